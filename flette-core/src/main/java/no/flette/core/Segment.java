@@ -1,0 +1,21 @@
+package no.flette.core;
+
+import java.util.List;
+
+/**
+ * Consecutive records of one replica. No two records have the same path.
+ *
+ * @param context the writer's knowledge when it sealed the segment
+ */
+public record Segment(Dot firstDot, DotSet context, List<LogRecord> records) {
+  public static final int MAX_RECORD_COUNT = 4096;
+
+  public Dot getDot(int index) {
+    return new Dot(firstDot.replicaId(), firstDot.counter() + index);
+  }
+
+  public DotSet getDots() {
+    return DotSet.ofRange(
+        firstDot.replicaId(), firstDot.counter(), firstDot.counter() + records.size() - 1);
+  }
+}

@@ -1,0 +1,13 @@
+package no.flette.core;
+
+import java.util.List;
+import java.util.TreeSet;
+
+/** A set of server numbers, each from 0 to 254, in ascending order. */
+public record ServerSet(List<Integer> numbers) {
+  public static final ServerSet EMPTY = new ServerSet(List.of());
+
+  public ServerSet {
+    numbers = List.copyOf(new TreeSet<>(numbers));
+  }
+}

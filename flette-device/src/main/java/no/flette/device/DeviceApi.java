@@ -1,0 +1,69 @@
+package no.flette.device;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The operations of a running device. Call on its event loop; futures complete there. */
+public interface DeviceApi {
+  /** The state of a device. Folders are keyed by name. */
+  record Status(
+      int reachableServerCount,
+      int serverCount,
+      boolean isPaused,
+      Map<String, FolderStatus> folders) {}
+
+  /**
+   * The state of one folder.
+   *
+   * @param queuedCount local changes that are not acknowledged
+   * @param downloadCount remote changes that are not in the working copy
+   * @param fileCount paths with a live file or symbolic link
+   * @param problems why the folder as a whole cannot make progress, and warnings
+   * @param blocked the first of the {@code blockedCount} paths that cannot be synced
+   */
+  record FolderStatus(
+      long queuedCount,
+      long downloadCount,
+      long conflictCount,
+      long blockedCount,
+      long fileCount,
+      List<String> problems,
+      List<BlockedPath> blocked) {}
+
+  /** A path that cannot be synced now. */
+  record BlockedPath(String path, String reason) {}
+
+  /** A path with concurrent versions. */
+  record Conflict(String folder, String path, List<ConflictVersion> versions) {}
+
+  /**
+   * One side of a conflict.
+   *
+   * @param file where the working copy shows it, relative to the folder root
+   */
+  record ConflictVersion(String version, String device, long timeMillis, long size, String file) {}
+
+  Status getStatus();
+
+  /** Completes when every change made before the call is acknowledged. The caller may cancel it. */
+  CompletableFuture<Void> awaitAcknowledged();
+
+  /**
+   * Completes when, in addition, everything acknowledged anywhere before the call is in the working
+   * copy. Open and blocked files are not awaited. The caller may cancel it.
+   */
+  CompletableFuture<Void> awaitSynced();
+
+  /** Cuts or restores network traffic. Completes when the setting is durable. */
+  CompletableFuture<Void> setPaused(boolean isPaused);
+
+  List<Conflict> listConflicts();
+
+  /**
+   * Queues a version with the content of {@code keepFile} that replaces all versions of {@code
+   * path} shown in the working copy. Both paths are relative to the folder root. Completes when the
+   * change is durably queued; fails with an {@link IOException} that names the cause of a refusal.
+   */
+  CompletableFuture<Void> resolveConflict(String folder, String path, String keepFile);
+}

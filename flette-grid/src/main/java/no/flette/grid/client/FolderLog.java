@@ -1,0 +1,71 @@
+package no.flette.grid.client;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.CommittedSegment;
+import no.flette.core.DotSet;
+import no.flette.core.LogRecord;
+
+/**
+ * Appends to this device's log of one folder and follows all other logs. Confined to the event
+ * loop.
+ */
+public interface FolderLog {
+  /** The device's merged state. */
+  interface Listener {
+    DotSet getKnowledge();
+
+    /**
+     * Merges a verified segment that the knowledge does not cover, one per loop task. Segments come
+     * in causal order when their predecessors are readable, and out of order otherwise.
+     */
+    void onSegment(CommittedSegment segment);
+
+    /** Reports that the set of reachable servers, or the device's access, changed. */
+    void onConnectivityChange();
+  }
+
+  /**
+   * A segment that 10 servers have prepared.
+   *
+   * @param commit the signed commit with everything that {@link #commit} needs after a restart
+   */
+  record PreparedSegment(CommittedSegment segment, ByteString commit) {}
+
+  /** Starts following the feeds. Called once. */
+  void subscribe(Listener listener);
+
+  /**
+   * Returns why nothing can be written now, such as too few reachable servers, if there is a
+   * reason.
+   */
+  Optional<String> findWriteProblem();
+
+  /**
+   * Assigns dots to {@code records} and prepares them as one segment on 10 servers. Nothing is
+   * visible yet. At most one call is in progress; the next may start once the caller has made the
+   * result durable. A failure discards the segment and its dots are never assigned again.
+   *
+   * @param uploads the source of all content in {@code records}; an upload may span several
+   *     segments
+   */
+  CompletableFuture<PreparedSegment> prepare(
+      DotSet context, List<LogRecord> records, List<Upload> uploads);
+
+  /**
+   * Publishes a commit that the caller has made durable. Completes when 10 servers durably hold the
+   * commit and everything it references. Retries and substitutes until then, across outages.
+   */
+  CompletableFuture<Void> commit(ByteString commit);
+
+  /**
+   * Completes when every segment acknowledged anywhere before this call has been merged. Waits as
+   * long as too few feeds are reachable to establish that. The caller may cancel the future.
+   */
+  CompletableFuture<Void> awaitBarrier();
+
+  /** Returns the number of announced records that are not merged yet. */
+  long getUnmergedRecordCount();
+}

@@ -1,0 +1,14 @@
+package no.flette.grid.client;
+
+import java.util.List;
+import no.flette.core.Content;
+import no.flette.core.ServerSet;
+
+/** Content that is ready to be referenced by a segment. */
+public interface Upload {
+  /** Returns one content per input, in input order. */
+  List<Content> getContents();
+
+  /** Returns the target servers. Uploads with equal holders belong in one segment. */
+  ServerSet getHolders();
+}

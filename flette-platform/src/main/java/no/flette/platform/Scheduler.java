@@ -1,0 +1,63 @@
+package no.flette.platform;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's event loop. All protocol state of a node is confined to it.
+ *
+ * <p>Tasks run one at a time, in submission order. An exception that escapes a task stops the node.
+ * Unless documented otherwise, every future in Flette completes on the loop. Only {@link #execute}
+ * may be called from another thread.
+ */
+public interface Scheduler extends Executor {
+  /** A scheduled task. */
+  interface Timer {
+    /** Prevents the task from running. Has no effect after it ran. */
+    void cancel();
+  }
+
+  /** Runs {@code task} on the loop after {@code delay} of monotonic time. */
+  Timer schedule(Duration delay, Runnable task);
+
+  /**
+   * Runs blocking or CPU-bound {@code work} on a worker thread of {@code lane}. The work must not
+   * access loop-confined state or wait for other work.
+   */
+  <T extends @Nullable Object> CompletableFuture<T> offload(Lane lane, Callable<T> work);
+
+  /**
+   * Ends a future chain. An {@link IOException} goes to {@code onFailure}. Any other exception,
+   * including one thrown by a callback, is a defect and stops the node. Callbacks run as a new
+   * task.
+   */
+  default <T extends @Nullable Object> void observe(
+      CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<IOException> onFailure) {
+    var _ =
+        future.whenComplete((value, error) ->
+            execute(() -> {
+              if (error == null) {
+                onSuccess.accept(value);
+              } else {
+                onFailure.accept(Futures.requireIoException(error));
+              }
+            }));
+  }
+
+  /** Ends a future chain in which every failure stops the node. */
+  default <T extends @Nullable Object> void observe(
+      CompletableFuture<T> future, Consumer<T> onSuccess) {
+    observe(
+        future,
+        onSuccess,
+        error -> {
+          throw new UncheckedIOException(error);
+        });
+  }
+}

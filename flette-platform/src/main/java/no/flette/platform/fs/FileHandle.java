@@ -1,0 +1,23 @@
+package no.flette.platform.fs;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** An open regular file. Thread-safe. It never prevents another program from using the file. */
+public interface FileHandle extends Closeable {
+  /** Reads {@code length} bytes, or fewer at the end of the file, and returns the count. */
+  int read(long position, byte[] buffer, int offset, int length) throws IOException;
+
+  /** Writes all remaining bytes of {@code data}. After a failure any part may have been written. */
+  void write(long position, ByteBuffer data) throws IOException;
+
+  void truncate(long size) throws IOException;
+
+  FileStat stat() throws IOException;
+
+  void setAttributes(long modifiedNanos, boolean isExecutable) throws IOException;
+
+  /** Makes the content and size durable, but not the directory entry. */
+  void sync() throws IOException;
+}

@@ -1,0 +1,80 @@
+package no.flette.platform.fs;
+
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One directory tree. Thread-safe and blocking.
+ *
+ * <p>Paths are relative to the root and separated by {@code /}; the root is the empty string. No
+ * operation follows a symbolic link in any component or leaves the root. The root is resolved by
+ * name in each operation, so a replaced root is visible. Nothing is durable before {@link #sync}. A
+ * rename is atomic across a power loss. Missing entries throw {@link NoSuchFileException} and
+ * existing targets throw {@link FileAlreadyExistsException}.
+ */
+public interface FileSystem {
+  /** How a file is opened. */
+  enum OpenMode {
+    READ,
+    READ_WRITE,
+    CREATE_NEW
+  }
+
+  /**
+   * Returns null if no entry has exactly this spelling, even on a file system that folds case or
+   * Unicode, or if an ancestor is not a directory. Every other failure throws.
+   */
+  @Nullable FileStat stat(String path) throws IOException;
+
+  /** Returns the children of a directory, sorted by name. */
+  List<DirectoryEntry> list(String path) throws IOException;
+
+  /** Opens a regular file. Fails without blocking on any other type. */
+  FileHandle open(String path, OpenMode mode) throws IOException;
+
+  String readSymlink(String path) throws IOException;
+
+  void createSymlink(String path, String target) throws IOException;
+
+  void createDirectory(String path) throws IOException;
+
+  /** Moves an entry. Never replaces {@code target}. */
+  void rename(String source, String target) throws IOException;
+
+  /**
+   * Moves the non-directory {@code source} to {@code target}, and the entry that was at {@code
+   * target} to {@code displaced}. The new file inherits the read and write permissions of the old
+   * one. Atomic for observers of {@code target} where the platform allows it. After a crash or
+   * failure the old entry is at one of the three paths, and the new one at {@code source} or {@code
+   * target}.
+   */
+  void replace(String source, String target, String displaced) throws IOException;
+
+  /** Deletes a file or a symbolic link. */
+  void deleteFile(String path) throws IOException;
+
+  /** Deletes an empty directory, or throws {@link DirectoryNotEmptyException}. */
+  void deleteDirectory(String path) throws IOException;
+
+  /**
+   * Makes the content and attributes of the listed files, and the entries of the listed
+   * directories, durable. Skips paths that are missing or are symbolic links.
+   */
+  void sync(Collection<String> paths) throws IOException;
+
+  /** Returns whether the operating system shows that some process has the file open for writing. */
+  boolean isOpenForWriting(String path) throws IOException;
+
+  /** Returns why this file system cannot store the path component {@code name}, if it cannot. */
+  Optional<String> findNameProblem(String name);
+
+  long getUsableBytes() throws IOException;
+
+  /** Starts a watcher that delivers batches of events on the event loop. */
+  Watcher watch(Scheduler scheduler, Consumer<List<Watcher.Event>> listener) throws IOException;
+}

@@ -1,0 +1,31 @@
+package no.flette.platform.fs;
+
+import java.io.Closeable;
+import java.io.IOException;
+
+/** Reports changes to the direct children of registered directories. Events are only hints. */
+public interface Watcher extends Closeable {
+  /** What happened to a path. */
+  enum Kind {
+    /** A regular file was created or written, and may still be open. */
+    WRITING,
+    /**
+     * A file was closed after writing, or an entry was moved in, created or given new attributes.
+     */
+    CHANGED,
+    /** An entry was deleted or moved away. */
+    REMOVED,
+    /** Events were lost. The path is empty. */
+    OVERFLOW
+  }
+
+  /** One change, with a path relative to the root. */
+  record Event(Kind kind, String path) {}
+
+  /**
+   * Registers a directory until it is deleted or moved. Idempotent and thread-safe.
+   *
+   * @throws IOException if the directory is missing or the watch limit is reached
+   */
+  void addDirectory(String path) throws IOException;
+}

@@ -1,0 +1,9 @@
+package no.flette.platform.net;
+
+/** A TCP endpoint. */
+public record Address(String host, int port) {
+  @Override
+  public String toString() {
+    return host + ":" + port;
+  }
+}

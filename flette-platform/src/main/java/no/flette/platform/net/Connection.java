@@ -1,0 +1,37 @@
+package no.flette.platform.net;
+
+import com.google.protobuf.MessageLite;
+import java.io.IOException;
+
+/**
+ * An ordered stream of frames, confined to the event loop. The peer receives a prefix of the frames
+ * sent. A connection can stall without closing, so callers detect failure by timeout.
+ */
+public interface Connection {
+  /** Receives a connection's events on the event loop. */
+  interface Listener {
+    void onFrame(byte[] frame);
+
+    /** Called once, as the last event, also after a local {@link #close}. */
+    void onClose(IOException cause);
+  }
+
+  Fingerprint getPeer();
+
+  /** Starts delivery. Called once. */
+  void start(Listener listener);
+
+  /** Queues {@code message} as one frame. Has no effect on a closed connection. */
+  void send(MessageLite message);
+
+  /** Suspends or resumes reading, which applies back-pressure to the peer. */
+  void setReading(boolean isReading);
+
+  /** Returns the bytes queued by {@link #send} that the operating system has not accepted yet. */
+  long getUnsentBytes();
+
+  /** Returns the bytes received so far, including those of an incomplete frame. */
+  long getReceivedBytes();
+
+  void close();
+}

@@ -1,0 +1,39 @@
+package no.flette.platform.store;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A persistent map ordered by unsigned key bytes. Confined to the event loop, except {@link #sync}.
+ *
+ * <p>Reads see all earlier writes. The writes between two commits are atomic. A process crash keeps
+ * every commit. A power loss keeps a prefix of the commits that includes each one made before the
+ * last completed {@link #sync} began. A storage failure throws {@link UncheckedIOException}.
+ */
+public interface KeyValueStore extends Closeable {
+  /** Opens or creates the stores of one node by name. */
+  interface Factory {
+    KeyValueStore open(String name) throws IOException;
+  }
+
+  /** A key and its value. */
+  @SuppressWarnings("ArrayRecordComponent") // Rows are never compared.
+  record Row(byte[] key, byte[] value) {}
+
+  byte @Nullable [] get(byte[] key);
+
+  /** Returns the first {@code limit} rows with {@code fromKey <= key < toKey}, in key order. */
+  List<Row> scan(byte[] fromKey, byte[] toKey, int limit);
+
+  void put(byte[] key, byte[] value);
+
+  void delete(byte[] key);
+
+  /** Ends the current transaction without waiting for the disk. */
+  void commit();
+
+  /** Blocks until earlier commits are durable. Thread-safe; call it on a worker thread. */
+  void sync() throws IOException;
+}

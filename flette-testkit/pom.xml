@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>no.flette</groupId>
+    <artifactId>flette</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>flette-testkit</artifactId>
+  <description>Simulator, promise checker and acceptance tests.</description>
+  <dependencies>
+    <dependency>
+      <groupId>no.flette</groupId>
+      <artifactId>flette-cli</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>no.flette</groupId>
+      <artifactId>flette-simulation</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
