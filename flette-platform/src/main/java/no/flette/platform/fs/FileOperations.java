@@ -1,0 +1,118 @@
+package no.flette.platform.fs;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.List;
+import no.flette.platform.fs.FileSystem.OpenMode;
+
+/** Whole-file operations on top of {@link FileSystem}. All of them block. */
+public final class FileOperations {
+  private static final int MAX_READ_BYTES = 1 << 30;
+  private static final String TEMPORARY_SUFFIX = ".flette-new";
+  private static final String DISPLACED_SUFFIX = ".flette-old";
+
+  private FileOperations() {}
+
+  /**
+   * Returns the content of a file. Where {@link FileSystem#replace} is not atomic, an interrupted
+   * {@link #writeAtomically} leaves only the displaced file, whose content is then returned.
+   *
+   * @throws NoSuchFileException if {@code path} does not exist
+   */
+  public static byte[] readAll(FileSystem fileSystem, String path) throws IOException {
+    try {
+      return readFile(fileSystem, path);
+    } catch (NoSuchFileException missing) {
+      if (fileSystem.stat(path + DISPLACED_SUFFIX) == null) {
+        throw missing;
+      }
+      return readFile(fileSystem, path + DISPLACED_SUFFIX);
+    }
+  }
+
+  /**
+   * Creates or replaces a file durably. After a crash, {@link #readAll} returns the old or the new
+   * content. The parent directory must exist, and calls for one {@code path} must not overlap.
+   */
+  public static void writeAtomically(FileSystem fileSystem, String path, byte[] content)
+      throws IOException {
+    String temporary = path + TEMPORARY_SUFFIX;
+    String displaced = path + DISPLACED_SUFFIX;
+    deleteIfExists(fileSystem, temporary);
+    try (FileHandle file = fileSystem.open(temporary, OpenMode.CREATE_NEW)) {
+      file.write(0, ByteBuffer.wrap(content));
+      file.sync();
+    }
+    if (fileSystem.stat(path) == null) {
+      fileSystem.rename(temporary, path);
+    } else {
+      deleteIfExists(fileSystem, displaced);
+      fileSystem.replace(temporary, path, displaced);
+    }
+    fileSystem.sync(List.of(getParent(path)));
+    deleteIfExists(fileSystem, displaced);
+  }
+
+  /** Creates a directory and its missing ancestors, and makes each new entry durable. */
+  public static void ensureDirectory(FileSystem fileSystem, String path) throws IOException {
+    FileStat stat = fileSystem.stat(path);
+    if (stat != null && stat.type() == FileStat.Type.DIRECTORY) {
+      return;
+    }
+    if (path.isEmpty()) {
+      throw new NoSuchFileException(path, null, "the root directory does not exist");
+    }
+    ensureDirectory(fileSystem, getParent(path));
+    try {
+      fileSystem.createDirectory(path);
+    } catch (FileAlreadyExistsException exists) {
+      FileStat existing = fileSystem.stat(path);
+      if (existing == null || existing.type() != FileStat.Type.DIRECTORY) {
+        throw exists;
+      }
+    }
+    fileSystem.sync(List.of(path, getParent(path)));
+  }
+
+  /** Deletes a file or a symbolic link, and returns whether it existed. */
+  public static boolean deleteIfExists(FileSystem fileSystem, String path) throws IOException {
+    try {
+      fileSystem.deleteFile(path);
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  /** Returns the parent of {@code path}. The parent of a top-level entry is the empty string. */
+  public static String getParent(String path) {
+    return path.substring(0, Math.max(0, path.lastIndexOf('/')));
+  }
+
+  /** Returns the last component of {@code path}. */
+  public static String getName(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+
+  /** Returns the path of the child {@code name} of {@code directory}. */
+  public static String joinPath(String directory, String name) {
+    return directory.isEmpty() ? name : directory + "/" + name;
+  }
+
+  private static byte[] readFile(FileSystem fileSystem, String path) throws IOException {
+    try (FileHandle file = fileSystem.open(path, OpenMode.READ)) {
+      long size = file.stat().size();
+      if (size > MAX_READ_BYTES) {
+        throw new FileSystemException(
+            path, null, "size of " + size + " bytes exceeds the limit of " + MAX_READ_BYTES);
+      }
+      byte[] content = new byte[(int) size];
+      int readCount = file.read(0, content, 0, content.length);
+      return readCount == content.length ? content : Arrays.copyOf(content, readCount);
+    }
+  }
+}
