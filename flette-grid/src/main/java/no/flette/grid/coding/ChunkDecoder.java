@@ -1,0 +1,88 @@
+package no.flette.grid.coding;
+
+import java.io.IOException;
+import java.util.List;
+import no.flette.core.ChunkRef;
+import no.flette.core.Content;
+import no.flette.core.Hash;
+import no.flette.core.PackId;
+import no.flette.core.PackRange;
+import no.flette.grid.trust.FolderKeys;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns 3 shares into verified plaintext. Not thread-safe. Use one instance for a run of chunks: it
+ * keeps the tables of the last servers and the key of the last pack.
+ */
+public final class ChunkDecoder {
+  private record CachedCipher(PackId packId, int keyEpoch, ChunkCipher cipher) {}
+
+  private final FolderKeys keys;
+  private ReedSolomon.@Nullable Decoder erasureDecoder;
+  private @Nullable CachedCipher cachedCipher;
+
+  public ChunkDecoder(FolderKeys keys) {
+    this.keys = keys;
+  }
+
+  /**
+   * Returns the plaintext of {@code chunk}.
+   *
+   * @param shares the chunk's range from 3 distinct servers
+   * @throws CorruptChunkException if a share or {@code chunk} is wrong
+   * @throws IOException if this device lacks the key of the chunk's epoch
+   */
+  public byte[] decode(ChunkRef chunk, List<ShareSlice> shares) throws IOException {
+    PackRange range = chunk.range();
+    try {
+      checkLengths(chunk, shares);
+      byte[] framed = getErasureDecoder(shares).decode(shares, range.length());
+      byte[] payload = getCipher(range.packId(), chunk.keyEpoch()).decrypt(range.offset(), framed);
+      byte[] plaintext =
+          payload.length == chunk.size() ? payload : Compression.decompress(payload, chunk.size());
+      if (!Hash.compute(plaintext).equals(chunk.hash())) {
+        throw new CorruptChunkException("plaintext digest mismatch");
+      }
+      return plaintext;
+    } catch (CorruptChunkException e) {
+      throw new CorruptChunkException(
+          "cannot decode the chunk at offset %d of pack %s: %s"
+              .formatted(range.offset(), range.packId(), e.getMessage()),
+          e);
+    }
+  }
+
+  private static void checkLengths(ChunkRef chunk, List<ShareSlice> shares)
+      throws CorruptChunkException {
+    int length = chunk.range().length();
+    if (chunk.size() < 1
+        || chunk.size() > Content.MAX_CHUNK_BYTES
+        || length < 1
+        || length > ChunkCipher.computeShareLength(chunk.size())) {
+      throw new CorruptChunkException(
+          "invalid plaintext size " + chunk.size() + " or share length " + length);
+    }
+    for (ShareSlice share : shares) {
+      if (share.bytes().length - share.offset() < length) {
+        throw new CorruptChunkException("truncated share from server " + share.serverNumber());
+      }
+    }
+  }
+
+  private ReedSolomon.Decoder getErasureDecoder(List<ShareSlice> shares) {
+    if (erasureDecoder == null || !erasureDecoder.canDecode(shares)) {
+      erasureDecoder = new ReedSolomon.Decoder(shares);
+    }
+    return erasureDecoder;
+  }
+
+  private ChunkCipher getCipher(PackId packId, int keyEpoch) throws IOException {
+    if (cachedCipher == null
+        || !cachedCipher.packId().equals(packId)
+        || cachedCipher.keyEpoch() != keyEpoch) {
+      cachedCipher =
+          new CachedCipher(packId, keyEpoch, new ChunkCipher(keys.getKey(keyEpoch), packId));
+    }
+    return cachedCipher.cipher();
+  }
+}

@@ -1,0 +1,102 @@
+package no.flette.grid.coding;
+
+import static no.flette.core.Content.MAX_CHUNK_BYTES;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import no.flette.core.Hash;
+import no.flette.platform.fs.FileHandle;
+
+/**
+ * Splits files at content-defined boundaries with FastCDC, so that an edit changes only the chunks
+ * around it. Thread-safe. Content hashes depend on the boundaries: the constants are a format.
+ */
+public final class ContentChunker {
+  /** The most that one call to {@link #readBlock} reads. */
+  public static final int BLOCK_BYTES = 4 << 20;
+
+  static final int MIN_CHUNK_BYTES = 64 << 10;
+
+  // A boundary is 4 times as likely after this length as before it, which narrows the distribution.
+  private static final int NORMAL_CHUNK_BYTES = 192 << 10;
+  private static final long STRICT_MASK = -1L << (Long.SIZE - 19);
+  private static final long LOOSE_MASK = -1L << (Long.SIZE - 17);
+  private static final long[] GEAR = buildGearTable();
+
+  /** One chunk's plaintext, inside the buffer of its block. */
+  @SuppressWarnings("ArrayRecordComponent") // Chunks are compared by hash.
+  public record Chunk(byte[] buffer, int offset, int length) {
+    public Hash computeHash() {
+      return Hash.compute(buffer, offset, length);
+    }
+  }
+
+  /** Consecutive chunks of a file, and the file position after the last one. */
+  public record Block(List<Chunk> chunks, long endPosition) {}
+
+  private ContentChunker() {}
+
+  /**
+   * Reads the next chunks of the first {@code size} bytes of {@code file}. Blocks.
+   *
+   * @param position 0, or the end position of the previous block; less than {@code size}
+   * @throws EOFException if the file is shorter than {@code size}
+   */
+  public static Block readBlock(FileHandle file, long size, long position) throws IOException {
+    byte[] buffer = new byte[(int) Math.min(BLOCK_BYTES, size - position)];
+    int readCount = file.read(position, buffer, 0, buffer.length);
+    if (readCount < buffer.length) {
+      throw new EOFException("the file became shorter than " + size + " bytes while it was read");
+    }
+    if (size <= MAX_CHUNK_BYTES) {
+      return new Block(List.of(new Chunk(buffer, 0, buffer.length)), size);
+    }
+    boolean isLastBlock = position + buffer.length == size;
+    List<Chunk> chunks = new ArrayList<>();
+    int offset = 0;
+    while (offset < buffer.length) {
+      int end = findChunkEnd(buffer, offset);
+      if (end == buffer.length && !isLastBlock) {
+        break; // The chunk may continue, so the next block reads it again.
+      }
+      chunks.add(new Chunk(buffer, offset, end - offset));
+      offset = end;
+    }
+    return new Block(chunks, position + offset);
+  }
+
+  private static int findChunkEnd(byte[] buffer, int start) {
+    int limit = Math.min(buffer.length, start + MAX_CHUNK_BYTES);
+    int normalEnd = Math.min(limit, start + NORMAL_CHUNK_BYTES);
+    int end = findBoundary(buffer, start + MIN_CHUNK_BYTES, normalEnd, STRICT_MASK);
+    return end < normalEnd ? end : findBoundary(buffer, normalEnd, limit, LOOSE_MASK);
+  }
+
+  /** Returns the first index from {@code from} whose 64 preceding bytes match, or {@code limit}. */
+  private static int findBoundary(byte[] buffer, int from, int limit, long mask) {
+    if (from >= limit) {
+      return limit;
+    }
+    long fingerprint = 0;
+    for (int i = from - Long.SIZE; i < from; i++) {
+      fingerprint = (fingerprint << 1) + GEAR[buffer[i] & 0xff];
+    }
+    for (int i = from; i < limit; i++) {
+      if ((fingerprint & mask) == 0) {
+        return i;
+      }
+      fingerprint = (fingerprint << 1) + GEAR[buffer[i] & 0xff];
+    }
+    return limit;
+  }
+
+  private static long[] buildGearTable() {
+    long[] table = new long[256];
+    for (int value = 0; value < table.length; value++) {
+      table[value] = Hash.compute(new byte[] {(byte) value}).word0();
+    }
+    return table;
+  }
+}

@@ -1,0 +1,37 @@
+package no.flette.grid.coding;
+
+import java.util.List;
+import no.flette.core.PackId;
+import no.flette.core.PackRange;
+
+/** An immutable sequence of encrypted chunks that yields any server's share. Thread-safe. */
+public final class Pack {
+  private final PackRange range;
+
+  // Plane i is the concatenation of fragment i of every chunk, so one pass codes the whole pack.
+  private final byte[][] planes;
+
+  Pack(PackId id, byte[][] planes, int shareLength) {
+    this.range = new PackRange(id, 0, shareLength);
+    this.planes = planes;
+  }
+
+  public PackId getId() {
+    return range.packId();
+  }
+
+  /** Returns the range of all chunks. Its length is the length of each share. */
+  public PackRange getRange() {
+    return range;
+  }
+
+  /** Computes the share of one server. The caller owns the array. */
+  public byte[] encodeShare(int server) {
+    return encodeShares(List.of(server)).getFirst();
+  }
+
+  /** Computes the shares of {@code servers}, in order, faster than one call per server does. */
+  public List<byte[]> encodeShares(List<Integer> servers) {
+    return ReedSolomon.encode(planes, range.length(), servers);
+  }
+}

@@ -1,0 +1,101 @@
+package no.flette.grid.coding;
+
+import static no.flette.grid.coding.ReedSolomon.FRAGMENT_COUNT;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import no.flette.core.ChunkRef;
+import no.flette.core.Content;
+import no.flette.core.Hash;
+import no.flette.core.PackId;
+import no.flette.core.PackRange;
+import no.flette.grid.trust.FolderKeys;
+
+/** Compresses and encrypts chunks into one new pack. Single-use and not thread-safe. */
+public final class PackBuilder {
+  private final PackId packId;
+  private final int keyEpoch;
+  private final ChunkCipher cipher;
+  private final byte[][] planes = new byte[FRAGMENT_COUNT][0];
+  private byte[] framed = new byte[0];
+  private int shareLength;
+
+  /**
+   * Starts a pack with a new ID, under the current key.
+   *
+   * @param random the source of the pack ID, which must never repeat within a folder
+   */
+  public PackBuilder(RandomGenerator random, FolderKeys keys) throws IOException {
+    this.packId = new PackId(random.nextLong(), random.nextLong());
+    this.keyEpoch = keys.getCurrentEpoch();
+    this.cipher = new ChunkCipher(keys.getKey(keyEpoch), packId);
+  }
+
+  /** Allocates space for {@code chunkCount} more chunks that total {@code totalSize} bytes. */
+  public void reserve(int chunkCount, int totalSize) {
+    ensureCapacity(
+        shareLength
+            + ChunkCipher.computeShareLength(totalSize)
+            + chunkCount * ChunkCipher.computeShareLength(1));
+  }
+
+  /** Appends one chunk of 1 to {@link Content#MAX_CHUNK_BYTES} bytes. */
+  public ChunkRef append(byte[] data) {
+    return append(data, 0, data.length, Hash.compute(data));
+  }
+
+  /** Appends one chunk whose plaintext digest {@code hash} the caller already has. */
+  public ChunkRef append(byte[] data, int offset, int length, Hash hash) {
+    if (length < 1 || length > Content.MAX_CHUNK_BYTES) {
+      throw new IllegalArgumentException(
+          "chunk length " + length + " is not from 1 to " + Content.MAX_CHUNK_BYTES);
+    }
+    byte[] compressed = Compression.compress(data, offset, length);
+    PackRange range =
+        compressed == null
+            ? appendPayload(data, offset, length)
+            : appendPayload(compressed, 0, compressed.length);
+    return new ChunkRef(range, keyEpoch, length, hash);
+  }
+
+  /** Appends {@code data} of any length as consecutive chunks of the maximum size. */
+  public List<ChunkRef> appendSplit(byte[] data) {
+    List<ChunkRef> chunks = new ArrayList<>();
+    for (int offset = 0; offset < data.length; offset += Content.MAX_CHUNK_BYTES) {
+      int length = Math.min(Content.MAX_CHUNK_BYTES, data.length - offset);
+      chunks.add(append(data, offset, length, Hash.compute(data, offset, length)));
+    }
+    return chunks;
+  }
+
+  /** Returns the pack of the chunks appended so far. */
+  public Pack build() {
+    return new Pack(packId, planes.clone(), shareLength);
+  }
+
+  private PackRange appendPayload(byte[] payload, int offset, int length) {
+    PackRange range = new PackRange(packId, shareLength, ChunkCipher.computeShareLength(length));
+    if (framed.length < FRAGMENT_COUNT * range.length()) {
+      framed = new byte[FRAGMENT_COUNT * range.length()];
+    }
+    cipher.encrypt(range.offset(), payload, offset, length, framed);
+    ensureCapacity(range.getEnd());
+    for (int i = 0; i < FRAGMENT_COUNT; i++) {
+      System.arraycopy(framed, i * range.length(), planes[i], range.offset(), range.length());
+    }
+    shareLength = range.getEnd();
+    return range;
+  }
+
+  private void ensureCapacity(int capacity) {
+    if (capacity > planes[0].length) {
+      int newCapacity = Math.max(capacity, 2 * planes[0].length);
+      for (int i = 0; i < FRAGMENT_COUNT; i++) {
+        planes[i] = Arrays.copyOf(planes[i], newCapacity);
+      }
+    }
+  }
+}
