@@ -1,0 +1,114 @@
+package no.flette.core;
+
+import java.util.Locale;
+
+/** The names that are not synced by default. All rules ignore letter case. */
+public final class IgnoreRules {
+  /** How the working copy treats a name. */
+  public enum Tier {
+    SYNCED,
+    /** Operating system metadata; may be removed together with its parent directory. */
+    JUNK,
+    /** Shows that an application has a document open on this device. */
+    LOCK,
+    /** Never removed, because it may be the only copy of a document after a crash. */
+    TEMPORARY
+  }
+
+  private static final String OFFICE_LOCK_PREFIX = "~$";
+  private static final String LIBREOFFICE_LOCK_PREFIX = ".~lock.";
+  private static final String MACOS_SAFE_SAVE_EXTENSION_PREFIX = ".sb-";
+  private static final int MAX_WORD_REPLACED_CHAR_COUNT = 2;
+
+  private IgnoreRules() {}
+
+  /** Returns the tier of one path component. File rules do not apply to directories. */
+  public static Tier classify(String name, boolean isDirectory) {
+    String lowerName = name.toLowerCase(Locale.ROOT);
+    Tier tier = isDirectory ? classifyDirectory(lowerName) : classifyFile(lowerName);
+    return tier == Tier.SYNCED
+            && lowerName.startsWith(MACOS_SAFE_SAVE_EXTENSION_PREFIX, lowerName.lastIndexOf('.'))
+        ? Tier.TEMPORARY
+        : tier;
+  }
+
+  private static Tier classifyDirectory(String name) {
+    return switch (name) {
+      case ".spotlight-v100", ".fseventsd", ".temporaryitems" -> Tier.JUNK;
+      case "revit_temp", ".trashes", "$recycle.bin" -> Tier.TEMPORARY;
+      default -> Tier.SYNCED;
+    };
+  }
+
+  private static Tier classifyFile(String name) {
+    if (name.startsWith("._")
+        || name.equals(".ds_store")
+        || name.equals("icon\r")
+        || name.equals("thumbs.db")
+        || name.equals("desktop.ini")) {
+      return Tier.JUNK;
+    }
+    if (name.startsWith(OFFICE_LOCK_PREFIX)
+        || (name.startsWith(LIBREOFFICE_LOCK_PREFIX) && name.endsWith("#"))) {
+      return Tier.LOCK;
+    }
+    return switch (name.substring(Math.max(0, name.lastIndexOf('.')))) {
+      case ".dwl", ".dwl2", ".rhl", ".3dmrhl", ".idlk" -> Tier.LOCK;
+      case ".lck" -> name.endsWith(".pln.lck") ? Tier.LOCK : Tier.SYNCED;
+      case ".tmp", ".osl-tmp", ".sv$", ".ac$", ".crdownload", ".part" -> Tier.TEMPORARY;
+      case ".tc" -> name.endsWith(".pln.tc") ? Tier.TEMPORARY : Tier.SYNCED;
+      default -> Tier.SYNCED;
+    };
+  }
+
+  /**
+   * Returns whether the file {@code lockName} shows that {@code documentName}, in the same
+   * directory, is open. Word and InDesign abbreviate the document's name, so one lock can match
+   * several documents. A false match only delays an install; a missed one could hide a conflict.
+   */
+  public static boolean isLockFor(String lockName, String documentName) {
+    String lock = PathKeys.normalize(lockName).toLowerCase(Locale.ROOT);
+    String document = PathKeys.normalize(documentName).toLowerCase(Locale.ROOT);
+    String extension = PathKeys.getExtension(document);
+    String stem = document.substring(0, document.length() - extension.length());
+    if (lock.equals(LIBREOFFICE_LOCK_PREFIX + document + "#")
+        || isOfficeLockFor(lock, document, extension)) {
+      return true;
+    }
+    return switch (extension) {
+      // AutoCAD
+      case ".dwg", ".dxf", ".dwt", ".dws" ->
+          lock.equals(stem + ".dwl") || lock.equals(stem + ".dwl2");
+      // Archicad
+      case ".pln" -> lock.equals(document + ".lck");
+      // Rhino
+      case ".3dm" ->
+          lock.equals(document + ".rhl")
+              || lock.equals(stem + ".rhl")
+              || lock.equals(stem + ".3dmrhl");
+      case ".indd", ".indt", ".indb", ".indl", ".icml" -> isInDesignLockFor(lock, stem);
+      default -> false;
+    };
+  }
+
+  /** Excel and PowerPoint prepend "~$". Word may overwrite the first characters with it. */
+  private static boolean isOfficeLockFor(String lock, String document, String extension) {
+    if (!lock.startsWith(OFFICE_LOCK_PREFIX) || lock.equals(document)) {
+      return false;
+    }
+    String suffix = lock.substring(OFFICE_LOCK_PREFIX.length());
+    boolean keepsWholeName = extension.startsWith(".xl") || extension.startsWith(".pp");
+    return document.endsWith(suffix)
+        && document.length() - suffix.length()
+            <= (keepsWholeName ? 0 : MAX_WORD_REPLACED_CHAR_COUNT);
+  }
+
+  /** InDesign writes "~PREFIX~RANDOM.idlk", where PREFIX is a prefix of the document's stem. */
+  private static boolean isInDesignLockFor(String lock, String stem) {
+    int prefixEnd = lock.lastIndexOf('~');
+    return lock.startsWith("~")
+        && lock.endsWith(".idlk")
+        && prefixEnd > 1
+        && stem.startsWith(lock.substring(1, prefixEnd));
+  }
+}

@@ -1,0 +1,118 @@
+package no.flette.core;
+
+import java.nio.charset.StandardCharsets;
+import java.text.Normalizer;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * Operations on path keys: case-sensitive NFC names joined by '/', relative to the folder root. The
+ * root is the empty string. A valid key can still be illegal on a particular file system.
+ */
+public final class PathKeys {
+  /** The top-level directory of a working copy that holds Flette's own files. */
+  public static final String METADATA_DIRECTORY = ".flette";
+
+  public static final int MAX_PATH_BYTES = 4096;
+
+  /** Above 255 because NTFS counts UTF-16 units, each of which takes up to 3 bytes in UTF-8. */
+  public static final int MAX_NAME_BYTES = 1024;
+
+  public static final int MAX_DEPTH = 256;
+
+  // U+0300 is the first code point that NFC can change or combine with its predecessor.
+  private static final char FIRST_COMBINING_MARK = 0x300;
+
+  private PathKeys() {}
+
+  /** Returns the parent's key; the empty string for a top-level path. */
+  public static String getParent(String path) {
+    return path.substring(0, Math.max(0, path.lastIndexOf('/')));
+  }
+
+  public static String getName(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+
+  public static String join(String parent, String name) {
+    return parent.isEmpty() ? name : parent + '/' + name;
+  }
+
+  /** Returns the NFC form of a name or path. */
+  public static String normalize(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) >= FIRST_COMBINING_MARK) {
+        return Normalizer.normalize(text, Normalizer.Form.NFC);
+      }
+    }
+    return text;
+  }
+
+  /** Returns the reason why {@code path} is not a valid key of an item, if there is one. */
+  public static Optional<String> findProblem(String path) {
+    if (path.isEmpty()) {
+      return Optional.of("path is empty");
+    }
+    if (exceedsUtf8Bytes(path, MAX_PATH_BYTES)) {
+      return Optional.of("path is longer than " + MAX_PATH_BYTES + " bytes in UTF-8");
+    }
+    return findEncodingProblem(path).or(() -> findNameProblem(path));
+  }
+
+  private static Optional<String> findEncodingProblem(String path) {
+    for (int i = 0; i < path.length(); ) {
+      int codePoint = path.codePointAt(i);
+      if (codePoint == 0) {
+        return Optional.of("path contains a NUL character");
+      }
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        return Optional.of("path contains an unpaired surrogate");
+      }
+      i += Character.charCount(codePoint);
+    }
+    return normalize(path).equals(path)
+        ? Optional.empty()
+        : Optional.of("path is not in Unicode normalization form NFC");
+  }
+
+  private static Optional<String> findNameProblem(String path) {
+    String[] names = path.split("/", -1);
+    if (names.length > MAX_DEPTH) {
+      return Optional.of("path has " + names.length + " components; the limit is " + MAX_DEPTH);
+    }
+    for (String name : names) {
+      if (name.isEmpty()) {
+        return Optional.of("path has an empty component");
+      }
+      if (name.equals(".") || name.equals("..")) {
+        return Optional.of("path has the component \"" + name + "\"");
+      }
+      if (exceedsUtf8Bytes(name, MAX_NAME_BYTES)) {
+        return Optional.of(
+            "path has a component longer than " + MAX_NAME_BYTES + " bytes in UTF-8");
+      }
+    }
+    // toUpperCase expands the "fl" ligature U+FB02, as full Unicode case folding does.
+    if (path.startsWith(".")
+        && names[0].toUpperCase(Locale.ROOT).equalsIgnoreCase(METADATA_DIRECTORY)) {
+      return Optional.of("the top-level name \"" + METADATA_DIRECTORY + "\" is reserved");
+    }
+    return Optional.empty();
+  }
+
+  static int countUtf8Bytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8).length;
+  }
+
+  /** Returns the suffix of {@code name} from its last dot, or "" if only a leading dot exists. */
+  static String getExtension(String name) {
+    int dotIndex = name.lastIndexOf('.');
+    return dotIndex > 0 ? name.substring(dotIndex) : "";
+  }
+
+  private static boolean exceedsUtf8Bytes(String text, int maxBytes) {
+    // A char takes 1 to 3 bytes, so most strings need no encoding.
+    return text.length() > maxBytes
+        || (text.length() * 3 > maxBytes && countUtf8Bytes(text) > maxBytes);
+  }
+}

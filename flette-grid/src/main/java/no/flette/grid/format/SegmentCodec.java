@@ -1,0 +1,109 @@
+package no.flette.grid.format;
+
+import static no.flette.grid.format.FormatException.checkRange;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import no.flette.core.Dot;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.core.PathKeys;
+import no.flette.core.Segment;
+import no.flette.grid.proto.RecordProto;
+import no.flette.grid.proto.SegmentProto;
+
+/** Encodes the plaintext body of a segment. */
+public final class SegmentCodec {
+  public static final int MAX_ENCODED_BYTES = 64 << 20;
+
+  private static final Envelope ENVELOPE = new Envelope("segment", 1, MAX_ENCODED_BYTES);
+
+  private SegmentCodec() {}
+
+  /**
+   * Returns the encoding of {@code segment}, verified by decoding it: a committed segment is
+   * immutable, so one that readers reject would be a permanent gap in the log.
+   *
+   * @throws IllegalArgumentException if {@link #decode} would not return an equal segment
+   */
+  public static byte[] encode(Segment segment) {
+    SegmentProto.Builder proto =
+        SegmentProto.newBuilder()
+            .setReplicaId(segment.firstDot().replicaId())
+            .setFirstCounter(segment.firstDot().counter())
+            .setContext(WireTypes.toProto(segment.context()));
+    long previousMillis = 0;
+    for (LogRecord record : segment.records()) {
+      proto.addRecords(encodeRecord(record, previousMillis));
+      previousMillis = record.timeMillis();
+    }
+    byte[] bytes = ENVELOPE.wrap(proto.build());
+    try {
+      if (!decode(bytes).equals(segment)) {
+        throw new FormatException("a path or symlink target is not valid Unicode");
+      }
+    } catch (FormatException e) {
+      throw new IllegalArgumentException(
+          "segment " + segment.firstDot() + " is invalid: " + e.getMessage(), e);
+    }
+    return bytes;
+  }
+
+  public static Segment decode(byte[] bytes) throws FormatException {
+    SegmentProto proto = ENVELOPE.unwrap(bytes, SegmentProto.parser());
+    int recordCount = proto.getRecordsCount();
+    checkRange("segment record count", recordCount, 1, Segment.MAX_RECORD_COUNT);
+    Dot firstDot = WireTypes.toDot(proto.getReplicaId(), proto.getFirstCounter());
+    checkRange("last counter", firstDot.counter() + recordCount - 1, 1, WireTypes.MAX_COUNTER);
+    List<LogRecord> records = new ArrayList<>(recordCount);
+    Set<String> paths = HashSet.newHashSet(recordCount);
+    long previousMillis = 0;
+    for (RecordProto recordProto : proto.getRecordsList()) {
+      Optional<String> problem = PathKeys.findProblem(recordProto.getPath());
+      if (problem.isPresent()) {
+        throw new FormatException("record " + records.size() + ": " + problem.get());
+      }
+      if (!paths.add(recordProto.getPath())) {
+        throw new FormatException("record " + records.size() + ": duplicate path");
+      }
+      LogRecord record = decodeRecord(recordProto, previousMillis);
+      records.add(record);
+      previousMillis = record.timeMillis();
+    }
+    return new Segment(firstDot, WireTypes.fromProto(proto.getContext()), List.copyOf(records));
+  }
+
+  private static RecordProto encodeRecord(LogRecord record, long previousMillis) {
+    RecordProto.Builder proto =
+        RecordProto.newBuilder()
+            .setPath(record.path())
+            .setTimeDeltaMillis(record.timeMillis() - previousMillis)
+            .setRankDelta(record.rank() - record.timeMillis());
+    Item item = record.item();
+    if (item != null) {
+      proto.setItem(VersionCodec.toProto(item));
+    }
+    if (!record.survivors().isEmpty()) {
+      proto.setSurvivors(WireTypes.toProto(record.survivors()));
+    }
+    if (!record.extraContext().isEmpty()) {
+      proto.setExtraContext(WireTypes.toProto(record.extraContext()));
+    }
+    return proto.build();
+  }
+
+  private static LogRecord decodeRecord(RecordProto proto, long previousMillis)
+      throws FormatException {
+    long timeMillis = previousMillis + proto.getTimeDeltaMillis();
+    return new LogRecord(
+        proto.getPath(),
+        proto.hasItem() ? VersionCodec.fromProto(proto.getItem()) : null,
+        timeMillis,
+        timeMillis + proto.getRankDelta(),
+        WireTypes.fromProto(proto.getSurvivors()),
+        WireTypes.fromProto(proto.getExtraContext()));
+  }
+}
