@@ -32,4 +32,66 @@ public final class PackRanges {
     }
     return List.copyOf(coalesced);
   }
+
+  /** Returns the coalesced parts of {@code ranges} that are not in {@code removed}. */
+  public static List<PackRange> subtract(
+      Collection<PackRange> ranges, Collection<PackRange> removed) {
+    List<PackRange> cuts = coalesce(removed);
+    List<PackRange> result = new ArrayList<>();
+    int first = 0;
+    for (PackRange range : coalesce(ranges)) {
+      while (first < cuts.size() && isBefore(cuts.get(first), range)) {
+        first++;
+      }
+      int next = range.offset();
+      for (int index = first; index < cuts.size() && !isBefore(range, cuts.get(index)); index++) {
+        if (next < cuts.get(index).offset()) {
+          result.add(withBounds(range, next, cuts.get(index).offset()));
+        }
+        next = cuts.get(index).getEnd();
+      }
+      if (next < range.getEnd()) {
+        result.add(withBounds(range, next, range.getEnd()));
+      }
+    }
+    return result;
+  }
+
+  /**
+   * Returns {@code ranges}, in order, as batches of at most {@code maxBytes} bytes and {@code
+   * maxCount} ranges. Only a range that is longer than {@code maxBytes} is split.
+   */
+  public static List<List<PackRange>> partition(
+      Collection<PackRange> ranges, int maxBytes, int maxCount) {
+    List<List<PackRange>> batches = new ArrayList<>();
+    int freeBytes = 0;
+    for (PackRange range : ranges) {
+      for (int offset = range.offset(); offset < range.getEnd(); ) {
+        int length = Math.min(maxBytes, range.getEnd() - offset);
+        if (length > freeBytes || batches.getLast().size() == maxCount) {
+          batches.add(new ArrayList<>());
+          freeBytes = maxBytes;
+        }
+        batches.getLast().add(new PackRange(range.packId(), offset, length));
+        freeBytes -= length;
+        offset += length;
+      }
+    }
+    return batches;
+  }
+
+  public static long sumLengths(Collection<PackRange> ranges) {
+    return ranges.stream().mapToLong(PackRange::length).sum();
+  }
+
+  /** Returns the range from {@code start} to {@code end}, exclusive, of the same pack. */
+  public static PackRange withBounds(PackRange range, int start, int end) {
+    return new PackRange(range.packId(), start, end - start);
+  }
+
+  private static boolean isBefore(PackRange left, PackRange right) {
+    return left.packId().equals(right.packId())
+        ? left.getEnd() <= right.offset()
+        : ORDER.compare(left, right) < 0;
+  }
 }
