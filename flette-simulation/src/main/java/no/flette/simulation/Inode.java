@@ -1,0 +1,107 @@
+package no.flette.simulation;
+
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/** A file, directory or symbolic link. It has at most one directory entry. */
+final class Inode {
+  /** A directory entry. {@code key} is the folded {@code name}. */
+  record Location(Inode directory, String key, String name) {}
+
+  final long number;
+  final FileStat.Type type;
+  final FileData data = new FileData();
+  final Map<String, Inode> children = new TreeMap<>();
+  @Nullable Location location;
+  String symlinkTarget = "";
+  long modifiedNanos;
+  long changeNanos;
+  boolean isExecutable;
+  boolean isUnreadable;
+  boolean isMountPoint;
+  int writerCount;
+
+  /** Handles of other programs, which block renames and deletes on Windows. */
+  int foreignHandleCount;
+
+  private long syncedModifiedNanos;
+  private long syncedChangeNanos;
+  private boolean isSyncedExecutable;
+
+  Inode(long number, FileStat.Type type, long nowNanos) {
+    this.number = number;
+    this.type = type;
+    touch(nowNanos);
+    sync();
+  }
+
+  boolean isDirectory() {
+    return type == FileStat.Type.DIRECTORY;
+  }
+
+  String getName() {
+    return location == null ? "" : location.name;
+  }
+
+  @Nullable Inode getParent() {
+    return location == null ? null : location.directory;
+  }
+
+  void touch(long nowNanos) {
+    modifiedNanos = nowNanos;
+    changeNanos = nowNanos;
+  }
+
+  void moveTo(@Nullable Location target) {
+    if (location != null) {
+      location.directory.children.remove(location.key);
+    }
+    location = target;
+    if (target != null) {
+      target.directory.children.put(target.key, this);
+    }
+  }
+
+  void visitTree(Consumer<Inode> visitor) {
+    visitor.accept(this);
+    children.values().forEach(child -> child.visitTree(visitor));
+  }
+
+  void sync() {
+    data.sync();
+    syncedModifiedNanos = modifiedNanos;
+    syncedChangeNanos = changeNanos;
+    isSyncedExecutable = isExecutable;
+  }
+
+  void losePower(RandomGenerator random) {
+    data.losePower(random);
+    if (random.nextBoolean()) {
+      modifiedNanos = syncedModifiedNanos;
+      changeNanos = syncedChangeNanos;
+      isExecutable = isSyncedExecutable;
+    }
+    writerCount = 0;
+    foreignHandleCount = 0;
+    sync();
+  }
+
+  /** Returns a detached, fully synced copy of this subtree. */
+  Inode copyTree() {
+    Inode copy = new Inode(number, type, changeNanos);
+    copy.data.write(0, ByteBuffer.wrap(data.toByteArray()));
+    copy.symlinkTarget = symlinkTarget;
+    copy.modifiedNanos = modifiedNanos;
+    copy.isExecutable = isExecutable;
+    copy.isMountPoint = isMountPoint;
+    copy.sync();
+    children.forEach(
+        (key, child) -> child.copyTree().moveTo(new Location(copy, key, child.getName())));
+    return copy;
+  }
+}

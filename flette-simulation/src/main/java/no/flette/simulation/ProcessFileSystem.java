@@ -1,0 +1,209 @@
+package no.flette.simulation;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.DirectoryEntry;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.Watcher;
+import no.flette.simulation.OperationHook.Operation;
+import org.jspecify.annotations.Nullable;
+
+/** One process's view of a disk. Runs the node's hook before each operation. */
+final class ProcessFileSystem implements FileSystem {
+  private final SimulatedProcess process;
+  private final String diskName;
+  private final SimulatedDisk disk;
+
+  ProcessFileSystem(SimulatedProcess process, String diskName, SimulatedDisk disk) {
+    this.process = process;
+    this.diskName = diskName;
+    this.disk = disk;
+  }
+
+  @Override
+  public @Nullable FileStat stat(String path) throws IOException {
+    runHook(Operation.STAT, path);
+    return disk.stat(path);
+  }
+
+  @Override
+  public List<DirectoryEntry> list(String path) throws IOException {
+    runHook(Operation.LIST, path);
+    return disk.list(path);
+  }
+
+  @Override
+  public FileHandle open(String path, OpenMode mode) throws IOException {
+    runHook(mode == OpenMode.CREATE_NEW ? Operation.CREATE : Operation.OPEN, path);
+    return new ProcessFileHandle(path, disk.open(path, mode, false));
+  }
+
+  @Override
+  public String readSymlink(String path) throws IOException {
+    runHook(Operation.READ, path);
+    return disk.readSymlink(path);
+  }
+
+  @Override
+  public void createSymlink(String path, String target) throws IOException {
+    runHook(Operation.CREATE, path);
+    disk.createSymlink(path, target);
+  }
+
+  @Override
+  public void createDirectory(String path) throws IOException {
+    runHook(Operation.CREATE, path);
+    disk.createDirectory(path);
+  }
+
+  @Override
+  public void rename(String source, String target) throws IOException {
+    runHook(Operation.RENAME, source);
+    disk.rename(source, target);
+  }
+
+  @Override
+  public void replace(String source, String target, String displaced) throws IOException {
+    runHook(Operation.REPLACE, target);
+    disk.replace(source, target, displaced, () -> runHook(Operation.RENAME, source));
+  }
+
+  @Override
+  public void deleteFile(String path) throws IOException {
+    runHook(Operation.DELETE, path);
+    disk.deleteFile(path);
+  }
+
+  @Override
+  public void deleteDirectory(String path) throws IOException {
+    runHook(Operation.DELETE, path);
+    disk.deleteDirectory(path);
+  }
+
+  @Override
+  public void sync(Collection<String> paths) throws IOException {
+    for (String path : paths) {
+      runHook(Operation.SYNC, path);
+      disk.sync(List.of(path));
+    }
+  }
+
+  @Override
+  public boolean isOpenForWriting(String path) throws IOException {
+    runHook(Operation.STAT, path);
+    return disk.isOpenForWriting(path);
+  }
+
+  @Override
+  public Optional<String> findNameProblem(String name) {
+    return disk.findNameProblem(name);
+  }
+
+  @Override
+  public long getUsableBytes() throws IOException {
+    runHook(Operation.STAT, "");
+    return disk.getUsableBytes();
+  }
+
+  @Override
+  public Watcher watch(Scheduler scheduler, Consumer<List<Watcher.Event>> listener)
+      throws IOException {
+    runHook(Operation.WATCH, "");
+    return new ProcessWatcher(disk.watch(scheduler, listener));
+  }
+
+  private void runHook(Operation operation, String path) throws IOException {
+    process.beforeOperation(operation, diskName, path);
+  }
+
+  /** Closes its delegate when the process ends. */
+  private class OwnedResource<T extends Closeable> implements Closeable, SimulatedProcess.Resource {
+    final T delegate;
+
+    OwnedResource(T delegate) {
+      this.delegate = delegate;
+      process.addResource(this);
+    }
+
+    @Override
+    public void close() throws IOException {
+      process.removeResource(this);
+      delegate.close();
+    }
+
+    @Override
+    public void release(boolean isPowerLoss) {
+      try {
+        delegate.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private final class ProcessWatcher extends OwnedResource<Watcher> implements Watcher {
+    ProcessWatcher(Watcher watcher) {
+      super(watcher);
+    }
+
+    @Override
+    public void addDirectory(String path) throws IOException {
+      runHook(Operation.WATCH, path);
+      delegate.addDirectory(path);
+    }
+  }
+
+  private final class ProcessFileHandle extends OwnedResource<FileHandle> implements FileHandle {
+    private final String path;
+
+    ProcessFileHandle(String path, FileHandle handle) {
+      super(handle);
+      this.path = path;
+    }
+
+    @Override
+    public int read(long position, byte[] buffer, int offset, int length) throws IOException {
+      runHook(Operation.READ, path);
+      return delegate.read(position, buffer, offset, length);
+    }
+
+    @Override
+    public void write(long position, ByteBuffer data) throws IOException {
+      runHook(Operation.WRITE, path);
+      delegate.write(position, data);
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      runHook(Operation.TRUNCATE, path);
+      delegate.truncate(size);
+    }
+
+    @Override
+    public FileStat stat() throws IOException {
+      runHook(Operation.STAT, path);
+      return delegate.stat();
+    }
+
+    @Override
+    public void setAttributes(long modifiedNanos, boolean isExecutable) throws IOException {
+      runHook(Operation.SET_ATTRIBUTES, path);
+      delegate.setAttributes(modifiedNanos, isExecutable);
+    }
+
+    @Override
+    public void sync() throws IOException {
+      runHook(Operation.SYNC, path);
+      delegate.sync();
+    }
+  }
+}

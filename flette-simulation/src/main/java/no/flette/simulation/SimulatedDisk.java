@@ -1,0 +1,354 @@
+package no.flette.simulation;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileSystemException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import no.flette.platform.Clock;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.DirectoryEntry;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.Watcher;
+import no.flette.simulation.Inode.Location;
+import org.jspecify.annotations.Nullable;
+
+/** An in-memory directory tree as other programs see it, with the faults that a disk can have. */
+public final class SimulatedDisk implements FileSystem {
+  /** An immutable image of a disk, including inode numbers and timestamps. */
+  public static final class Snapshot {
+    private final Inode root;
+    private final long nextInodeNumber;
+
+    private Snapshot(InodeTree tree) {
+      root = tree.root.copyTree();
+      nextInodeNumber = tree.nextInodeNumber;
+    }
+  }
+
+  /** Runs between the two renames of a replace that is not atomic. */
+  interface ReplaceStep {
+    void run() throws IOException;
+  }
+
+  private final InodeTree tree;
+  private final SplittableRandom random;
+  private WatcherFaults watcherFaults = WatcherFaults.NONE;
+
+  SimulatedDisk(Clock clock, FileSystemProfile profile, SplittableRandom random) {
+    this.tree = new InodeTree(profile, clock);
+    this.random = random;
+  }
+
+  @Override
+  public @Nullable FileStat stat(String path) throws IOException {
+    Inode inode = tree.find(path, true);
+    return inode == null ? null : tree.getStat(inode);
+  }
+
+  @Override
+  public List<DirectoryEntry> list(String path) throws IOException {
+    return tree.require(path, FileStat.Type.DIRECTORY).children.values().stream()
+        .map(child -> new DirectoryEntry(child.getName(), tree.getStat(child)))
+        .sorted(Comparator.comparing(DirectoryEntry::name))
+        .toList();
+  }
+
+  /** Opens a file as another program. On Windows the handle blocks renames and deletes. */
+  @Override
+  public FileHandle open(String path, OpenMode mode) throws IOException {
+    return open(path, mode, true);
+  }
+
+  FileHandle open(String path, OpenMode mode, boolean isForeign) throws IOException {
+    Inode inode =
+        mode == OpenMode.CREATE_NEW
+            ? create(path, FileStat.Type.FILE)
+            : tree.require(path, FileStat.Type.FILE);
+    return new SimulatedFileHandle(tree, inode, mode != OpenMode.READ, isForeign);
+  }
+
+  @Override
+  public String readSymlink(String path) throws IOException {
+    return tree.require(path, FileStat.Type.SYMLINK).symlinkTarget;
+  }
+
+  @Override
+  public void createSymlink(String path, String target) throws IOException {
+    create(path, FileStat.Type.SYMLINK).symlinkTarget = target;
+  }
+
+  @Override
+  public void createDirectory(String path) throws IOException {
+    create(path, FileStat.Type.DIRECTORY);
+  }
+
+  @Override
+  public void rename(String source, String target) throws IOException {
+    Inode inode = requireMovable(source);
+    Location location = tree.requireVacant(target, source.equals(target) ? null : inode);
+    for (Inode parent = location.directory(); parent != null; parent = parent.getParent()) {
+      if (parent.equals(inode)) {
+        throw new FileSystemException(source, target, "the target is inside the source");
+      }
+    }
+    tree.move(tree.journal.beginTransaction(), inode, location);
+  }
+
+  @Override
+  public void replace(String source, String target, String displaced) throws IOException {
+    replace(source, target, displaced, () -> {});
+  }
+
+  void replace(String source, String target, String displaced, ReplaceStep betweenRenames)
+      throws IOException {
+    Inode newInode = requireMovable(source);
+    Inode oldInode = requireMovable(target);
+    Location sourceLocation = tree.requireVacant(source, newInode);
+    Location targetLocation = tree.requireVacant(target, oldInode);
+    tree.requireVacant(displaced, null);
+    if (tree.profile == FileSystemProfile.WINDOWS) {
+      rename(target, displaced);
+      betweenRenames.run();
+      rename(source, target);
+      return;
+    }
+    DirectoryJournal.Transaction exchange = tree.journal.beginTransaction();
+    tree.move(exchange, oldInode, null);
+    tree.move(exchange, newInode, targetLocation);
+    tree.move(exchange, oldInode, sourceLocation);
+    betweenRenames.run();
+    rename(source, displaced);
+  }
+
+  @Override
+  public void deleteFile(String path) throws IOException {
+    Inode inode = requireMovable(path);
+    if (inode.isDirectory()) {
+      throw new FileSystemException(path, null, "is a directory");
+    }
+    tree.usableBytes += inode.data.getSize();
+    tree.move(tree.journal.beginTransaction(), inode, null);
+  }
+
+  @Override
+  public void deleteDirectory(String path) throws IOException {
+    if (!tree.require(path, FileStat.Type.DIRECTORY).children.isEmpty()) {
+      throw new DirectoryNotEmptyException(path);
+    }
+    tree.move(tree.journal.beginTransaction(), requireMovable(path), null);
+  }
+
+  @Override
+  public void sync(Collection<String> paths) throws IOException {
+    List<Inode> directories = new ArrayList<>();
+    for (String path : paths) {
+      Inode inode = tree.find(path, false);
+      if (inode != null) {
+        inode.sync();
+        if (inode.isDirectory()) {
+          directories.add(inode);
+        }
+      }
+    }
+    if (!directories.isEmpty()) {
+      tree.journal.syncDirectories(directories);
+    }
+  }
+
+  @Override
+  public boolean isOpenForWriting(String path) throws IOException {
+    return tree.require(path).writerCount > 0;
+  }
+
+  @Override
+  public Optional<String> findNameProblem(String name) {
+    return tree.profile.findNameProblem(name);
+  }
+
+  @Override
+  public long getUsableBytes() {
+    return tree.usableBytes;
+  }
+
+  @Override
+  public Watcher watch(Scheduler scheduler, Consumer<List<Watcher.Event>> listener) {
+    return new SimulatedWatcher(tree, () -> watcherFaults, random, scheduler, listener);
+  }
+
+  /** Creates or overwrites a file in place, without a sync. Creates missing parent directories. */
+  public void writeFile(String path, byte[] content) throws IOException {
+    createDirectories(path.substring(0, Math.max(0, path.lastIndexOf('/'))));
+    OpenMode mode = tree.find(path, false) == null ? OpenMode.CREATE_NEW : OpenMode.READ_WRITE;
+    try (FileHandle handle = open(path, mode)) {
+      handle.truncate(0);
+      handle.write(0, ByteBuffer.wrap(content));
+    }
+  }
+
+  public byte[] readFile(String path) throws IOException {
+    return tree.require(path, FileStat.Type.FILE).data.toByteArray();
+  }
+
+  public void createDirectories(String path) throws IOException {
+    if (tree.find(path, false) == null) {
+      createDirectories(path.substring(0, Math.max(0, path.lastIndexOf('/'))));
+      createDirectory(path);
+    }
+  }
+
+  /** Moves a file over {@code target} atomically, as an application's save does. */
+  public void renameReplacing(String source, String target) throws IOException {
+    if (tree.find(target, false) == null) {
+      rename(source, target);
+      return;
+    }
+    Inode newInode = requireMovable(source);
+    Inode oldInode = requireMovable(target);
+    if (oldInode.isDirectory()) {
+      throw new FileSystemException(source, target, "the target is a directory");
+    }
+    Location location = tree.requireVacant(target, oldInode);
+    DirectoryJournal.Transaction transaction = tree.journal.beginTransaction();
+    transaction.move(oldInode, null);
+    tree.move(transaction, newInode, location);
+  }
+
+  public void deleteRecursively(String path) throws IOException {
+    if (!tree.require(path).isDirectory()) {
+      deleteFile(path);
+      return;
+    }
+    for (DirectoryEntry entry : list(path)) {
+      deleteRecursively(path + "/" + entry.name());
+    }
+    deleteDirectory(path);
+  }
+
+  /** Returns every entry below the root by path, including those in unreadable directories. */
+  public SortedMap<String, FileStat> listRecursively() {
+    SortedMap<String, FileStat> stats = new TreeMap<>();
+    collectStats(tree.root, "", stats);
+    return stats;
+  }
+
+  /** Makes everything durable, as the operating system's write-back eventually does. */
+  public void syncAll() {
+    tree.root.visitTree(Inode::sync);
+    tree.journal.syncAll();
+  }
+
+  /** Flips one random bit of a non-empty file without changing its metadata. */
+  public void corruptFile(String path) throws IOException {
+    FileData data = tree.require(path, FileStat.Type.FILE).data;
+    data.flipBit(random.nextInt(data.getSize()), random.nextInt(Byte.SIZE));
+  }
+
+  /** Sets the free space. At zero, creations fail and writes cannot extend a file. */
+  public void setUsableBytes(long usableBytes) {
+    tree.usableBytes = usableBytes;
+  }
+
+  /** Denies all access to a file's content or to a directory's entries. */
+  public void makeUnreadable(String path) throws IOException {
+    Inode inode = tree.require(path);
+    inode.isUnreadable = true;
+    tree.notifyWatchers(inode, Watcher.Kind.CHANGED);
+  }
+
+  public void makeAllReadable() {
+    tree.root.visitTree(inode -> {
+      if (inode.isUnreadable) {
+        inode.isUnreadable = false;
+        tree.notifyWatchers(inode, Watcher.Kind.CHANGED);
+      }
+    });
+  }
+
+  public void setMountPoint(String path, boolean isMountPoint) throws IOException {
+    tree.require(path).isMountPoint = isMountPoint;
+  }
+
+  /** Sets the granularity of timestamps. The default is 4 ms. */
+  public void setTimestampTick(Duration tick) {
+    tree.timestampTickNanos = tick.toNanos();
+  }
+
+  public void setWatcherFaults(WatcherFaults faults) {
+    watcherFaults = faults;
+  }
+
+  /** Substitutes an empty directory for the root without any watcher event, as an unmount does. */
+  public void replaceRoot() {
+    mount(tree.allocateInode(FileStat.Type.DIRECTORY));
+  }
+
+  public Snapshot takeSnapshot() {
+    return new Snapshot(tree);
+  }
+
+  /** Substitutes a copy of {@code snapshot} for the root without any watcher event. */
+  public void restoreSnapshot(Snapshot snapshot) {
+    mount(snapshot.root.copyTree());
+    tree.nextInodeNumber = Math.max(tree.nextInodeNumber, snapshot.nextInodeNumber);
+  }
+
+  void losePower() {
+    tree.mountCount++;
+    tree.journal.losePower(random);
+    tree.root.visitTree(inode -> inode.losePower(random));
+  }
+
+  private void mount(Inode root) {
+    tree.mountCount++;
+    tree.journal.syncAll();
+    tree.root = root;
+  }
+
+  private Inode create(String path, FileStat.Type type) throws IOException {
+    Location location = tree.requireVacant(path, null);
+    if (tree.usableBytes == 0) {
+      throw InodeTree.createDiskFullException(path);
+    }
+    Inode inode = tree.allocateInode(type);
+    tree.move(tree.journal.beginTransaction(), inode, location);
+    return inode;
+  }
+
+  private Inode requireMovable(String path) throws IOException {
+    Inode inode = tree.require(path);
+    if (inode.location == null || inode.isMountPoint) {
+      throw new FileSystemException(path, null, "Device or resource busy");
+    }
+    if (tree.profile == FileSystemProfile.WINDOWS && hasForeignHandle(inode)) {
+      throw new FileSystemException(path, null, "sharing violation: in use by another process");
+    }
+    return inode;
+  }
+
+  private static boolean hasForeignHandle(Inode inode) {
+    return inode.foreignHandleCount > 0
+        || inode.children.values().stream().anyMatch(SimulatedDisk::hasForeignHandle);
+  }
+
+  private void collectStats(Inode directory, String prefix, SortedMap<String, FileStat> stats) {
+    for (Inode child : directory.children.values()) {
+      String path = prefix + child.getName();
+      stats.put(path, tree.getStat(child));
+      if (child.isDirectory()) {
+        collectStats(child, path + "/", stats);
+      }
+    }
+  }
+}

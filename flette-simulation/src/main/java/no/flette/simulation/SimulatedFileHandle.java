@@ -1,0 +1,120 @@
+package no.flette.simulation;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.NonWritableChannelException;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.Watcher;
+
+/** An open inode. It stays usable after the file is renamed or deleted. */
+final class SimulatedFileHandle implements FileHandle {
+  private final InodeTree tree;
+  private final Inode inode;
+  private final boolean isWritable;
+  private final boolean isForeign;
+  private final int mountCount;
+  private boolean isClosed;
+
+  SimulatedFileHandle(InodeTree tree, Inode inode, boolean isWritable, boolean isForeign) {
+    this.tree = tree;
+    this.inode = inode;
+    this.isWritable = isWritable;
+    this.isForeign = isForeign;
+    mountCount = tree.mountCount;
+    countHandle(1);
+  }
+
+  @Override
+  public int read(long position, byte[] buffer, int offset, int length) throws IOException {
+    requireOpen();
+    return inode.data.read(position, buffer, offset, length);
+  }
+
+  @Override
+  public void write(long position, ByteBuffer data) throws IOException {
+    requireWritable();
+    long growth = Math.max(0, position + data.remaining() - inode.data.getSize());
+    long excess = Math.max(0, growth - tree.usableBytes);
+    int length = (int) Math.max(0, data.remaining() - excess);
+    if (length > 0) {
+      inode.data.write(Math.toIntExact(position), data.slice(data.position(), length));
+      data.position(data.position() + length);
+      tree.usableBytes -= growth - excess;
+      recordWrite();
+    }
+    if (data.hasRemaining()) {
+      throw InodeTree.createDiskFullException(inode.getName());
+    }
+  }
+
+  @Override
+  public void truncate(long size) throws IOException {
+    requireWritable();
+    if (size < inode.data.getSize()) {
+      tree.usableBytes += inode.data.getSize() - size;
+      inode.data.resize((int) size);
+      recordWrite();
+    }
+  }
+
+  @Override
+  public FileStat stat() throws IOException {
+    requireOpen();
+    return tree.getStat(inode);
+  }
+
+  @Override
+  public void setAttributes(long modifiedNanos, boolean isExecutable) throws IOException {
+    requireOpen();
+    inode.modifiedNanos = modifiedNanos;
+    inode.changeNanos = tree.getTimestampNanos();
+    inode.isExecutable = isExecutable;
+    tree.notifyWatchers(inode, Watcher.Kind.CHANGED);
+  }
+
+  @Override
+  public void sync() throws IOException {
+    requireOpen();
+    inode.sync();
+  }
+
+  @Override
+  public void close() {
+    if (isOpen()) {
+      isClosed = true;
+      countHandle(-1);
+      if (isWritable) {
+        tree.notifyWatchers(inode, Watcher.Kind.CHANGED);
+      }
+    }
+  }
+
+  private void countHandle(int delta) {
+    inode.writerCount += isWritable ? delta : 0;
+    inode.foreignHandleCount += isForeign ? delta : 0;
+  }
+
+  private void recordWrite() {
+    inode.touch(tree.getTimestampNanos());
+    tree.notifyWatchers(inode, Watcher.Kind.WRITING);
+  }
+
+  private boolean isOpen() {
+    return !isClosed && mountCount == tree.mountCount;
+  }
+
+  private void requireOpen() throws IOException {
+    if (!isOpen()) {
+      throw new ClosedChannelException();
+    }
+  }
+
+  private void requireWritable() throws IOException {
+    requireOpen();
+    if (!isWritable) {
+      throw new NonWritableChannelException();
+    }
+  }
+}

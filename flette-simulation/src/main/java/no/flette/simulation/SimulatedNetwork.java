@@ -1,0 +1,140 @@
+package no.flette.simulation;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import no.flette.platform.net.Address;
+
+/** The links between all nodes, and the faults that can be injected into them. */
+public final class SimulatedNetwork {
+  private record Link(SimulatedNode sender, SimulatedNode receiver) {}
+
+  private static final class Uplink {
+    final long bytesPerSecond;
+    long idleAtNanos;
+
+    Uplink(long bytesPerSecond) {
+      this.bytesPerSecond = bytesPerSecond;
+    }
+  }
+
+  final SplittableRandom random;
+  final Map<Address, ProcessNetwork.Acceptor> acceptors = new HashMap<>();
+  final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+  private final SimulatedWorld world;
+  private final Set<Link> blockedLinks = new HashSet<>();
+  private final Set<SimulatedNode> isolatedNodes = new HashSet<>();
+  private final Map<SimulatedNode, Uplink> uplinks = new HashMap<>();
+  private DelayRange latency = DelayRange.of(Duration.ofNanos(100_000), Duration.ofMillis(5));
+  private long sentBytes;
+
+  SimulatedNetwork(SimulatedWorld world, SplittableRandom random) {
+    this.world = world;
+    this.random = random;
+  }
+
+  /** Sets the one-way delay of each frame. Frames of different connections overtake each other. */
+  public void setLatency(DelayRange latency) {
+    this.latency = latency;
+  }
+
+  /** Limits what {@code node} sends. Its connections share the capacity equally. */
+  public void limitUplink(SimulatedNode node, long bytesPerSecond) {
+    uplinks.put(node, new Uplink(bytesPerSecond));
+  }
+
+  /** Holds frames in one direction, as TCP does while packets are lost, and fails new connects. */
+  public void block(SimulatedNode sender, SimulatedNode receiver) {
+    blockedLinks.add(new Link(sender, receiver));
+  }
+
+  public void unblock(SimulatedNode sender, SimulatedNode receiver) {
+    blockedLinks.remove(new Link(sender, receiver));
+    resumeTransmission();
+  }
+
+  /** Blocks both directions between two nodes. */
+  public void partition(SimulatedNode first, SimulatedNode second) {
+    block(first, second);
+    block(second, first);
+  }
+
+  /** Blocks or unblocks all traffic of {@code node}, independently of {@link #block}. */
+  public void setIsolated(SimulatedNode node, boolean isIsolated) {
+    if (isIsolated) {
+      isolatedNodes.add(node);
+    } else {
+      isolatedNodes.remove(node);
+      resumeTransmission();
+    }
+  }
+
+  /** Removes all blocks, isolations and uplink limits. Stalled connections stay stalled. */
+  public void heal() {
+    blockedLinks.clear();
+    isolatedNodes.clear();
+    uplinks.clear();
+    resumeTransmission();
+  }
+
+  /** Resets each connection of {@code node} with {@code probability}, losing frames in flight. */
+  public void resetConnections(SimulatedNode node, double probability) {
+    selectConnections(node, probability).forEach(SimulatedConnection::reset);
+  }
+
+  /** Makes each connection of {@code node}, with {@code probability}, drop all later frames. */
+  public void stallConnections(SimulatedNode node, double probability) {
+    selectConnections(node, probability).forEach(SimulatedConnection::stall);
+  }
+
+  /** Returns the total size of the frames that all nodes have sent. */
+  public long getSentBytes() {
+    return sentBytes;
+  }
+
+  void recordFrame(int length) {
+    sentBytes += length;
+    world.updateDigest(length);
+  }
+
+  long sampleLatencyNanos() {
+    return latency.sampleNanos(random);
+  }
+
+  boolean isBlocked(SimulatedNode sender, SimulatedNode receiver) {
+    return isolatedNodes.contains(sender)
+        || isolatedNodes.contains(receiver)
+        || (!blockedLinks.isEmpty() && blockedLinks.contains(new Link(sender, receiver)));
+  }
+
+  /** Queues {@code length} bytes on the uplink of {@code sender}; returns the delay until sent. */
+  long reserveUplink(SimulatedNode sender, int length) {
+    Uplink uplink = uplinks.get(sender);
+    if (uplink == null) {
+      return 0;
+    }
+    long durationNanos = length * 1_000_000_000L / uplink.bytesPerSecond;
+    uplink.idleAtNanos = Math.max(uplink.idleAtNanos, world.getNanos()) + durationNanos;
+    return uplink.idleAtNanos - world.getNanos();
+  }
+
+  private List<SimulatedConnection> selectConnections(SimulatedNode node, double probability) {
+    List<SimulatedConnection> selected = new ArrayList<>();
+    for (SimulatedConnection connection : connections) {
+      if (connection.getNode().equals(node) && random.nextDouble() < probability) {
+        selected.add(connection);
+      }
+    }
+    return selected;
+  }
+
+  private void resumeTransmission() {
+    connections.forEach(SimulatedConnection::resumeTransmission);
+  }
+}

@@ -1,0 +1,104 @@
+package no.flette.simulation;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import no.flette.platform.store.KeyValueStore;
+import no.flette.simulation.OperationHook.Operation;
+import org.jspecify.annotations.Nullable;
+
+/** One process's handle on a store. Arrays are copied in both directions, as a database would. */
+final class SimulatedStore implements KeyValueStore, SimulatedProcess.Resource {
+  private final SimulatedProcess process;
+  private final String name;
+  private final StoreState state;
+  private boolean isClosed;
+
+  SimulatedStore(SimulatedProcess process, String name, StoreState state) {
+    this.process = process;
+    this.name = name;
+    this.state = state;
+    process.addResource(this);
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    requireOpen();
+    byte[] value = state.rows.get(key);
+    return value == null ? null : value.clone();
+  }
+
+  @Override
+  public List<Row> scan(byte[] fromKey, byte[] toKey, int limit) {
+    requireOpen();
+    List<Row> rows = new ArrayList<>();
+    for (Map.Entry<byte[], byte[]> row : state.rows.tailMap(fromKey).entrySet()) {
+      if (rows.size() >= limit || Arrays.compareUnsigned(row.getKey(), toKey) >= 0) {
+        break;
+      }
+      rows.add(new Row(row.getKey().clone(), row.getValue().clone()));
+    }
+    return rows;
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    requireOpen();
+    state.write(key.clone(), value.clone());
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    requireOpen();
+    state.write(key.clone(), null);
+  }
+
+  @Override
+  public void commit() {
+    requireOpen();
+    try {
+      process.beforeOperation(Operation.STORE_COMMIT, name, "");
+    } catch (IOException e) {
+      state.rollBack();
+      throw new UncheckedIOException(e);
+    }
+    state.commit();
+  }
+
+  @Override
+  public void sync() throws IOException {
+    process.beforeOperation(Operation.STORE_SYNC, name, "");
+    if (isClosed) {
+      throw createClosedException();
+    }
+    state.sync();
+  }
+
+  @Override
+  public void close() {
+    process.removeResource(this);
+    release(false);
+  }
+
+  @Override
+  public void release(boolean isPowerLoss) {
+    if (!isClosed) {
+      isClosed = true;
+      state.rollBack();
+    }
+  }
+
+  private void requireOpen() {
+    process.requireAlive();
+    if (isClosed) {
+      throw new UncheckedIOException(createClosedException());
+    }
+  }
+
+  private IOException createClosedException() {
+    return new IOException("store " + name + " is closed");
+  }
+}

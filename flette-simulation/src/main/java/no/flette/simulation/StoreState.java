@@ -1,0 +1,63 @@
+package no.flette.simulation;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a key-value store, with an undo log that reaches back to the last sync. */
+final class StoreState {
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Undo(byte[] key, byte @Nullable [] previousValue) {}
+
+  final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+  private final List<List<Undo>> unsyncedCommits = new ArrayList<>();
+  private List<Undo> transaction = new ArrayList<>();
+
+  /** Sets the value of {@code key}, or deletes the row if {@code value} is null. */
+  void write(byte[] key, byte @Nullable [] value) {
+    transaction.add(new Undo(key, setRow(key, value)));
+  }
+
+  void commit() {
+    if (!transaction.isEmpty()) {
+      unsyncedCommits.add(transaction);
+      transaction = new ArrayList<>();
+    }
+  }
+
+  void rollBack() {
+    undo(transaction);
+    transaction.clear();
+  }
+
+  void sync() {
+    unsyncedCommits.clear();
+  }
+
+  void losePower(RandomGenerator random) {
+    rollBack();
+    int keptCount = random.nextBoolean() ? 0 : random.nextInt(unsyncedCommits.size() + 1);
+    while (unsyncedCommits.size() > keptCount) {
+      undo(unsyncedCommits.removeLast());
+    }
+    sync();
+  }
+
+  StoreState copyCommitted() {
+    StoreState copy = new StoreState();
+    copy.rows.putAll(rows);
+    copy.undo(transaction);
+    return copy;
+  }
+
+  private void undo(List<Undo> writes) {
+    writes.reversed().forEach(write -> setRow(write.key, write.previousValue));
+  }
+
+  private byte @Nullable [] setRow(byte[] key, byte @Nullable [] value) {
+    return value == null ? rows.remove(key) : rows.put(key, value);
+  }
+}
