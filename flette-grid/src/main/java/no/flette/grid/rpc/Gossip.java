@@ -1,0 +1,107 @@
+package no.flette.grid.rpc;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import no.flette.grid.proto.Failure;
+import no.flette.grid.proto.Hello;
+import no.flette.grid.proto.Request;
+import no.flette.grid.proto.Response;
+import no.flette.grid.proto.Signed;
+import no.flette.grid.trust.Membership;
+import no.flette.grid.trust.MembershipStore;
+import no.flette.platform.Futures;
+import no.flette.platform.net.Fingerprint;
+
+/** The Hello exchange, which makes both ends of a channel hold the union of their statements. */
+final class Gossip {
+  static final int PROTOCOL_VERSION = 1;
+
+  private static final int MAX_BATCH_BYTES = Membership.MAX_STATEMENT_BYTES;
+  private static final int MAX_ROUND_COUNT = 1024;
+
+  private Gossip() {}
+
+  /** Runs the client side until neither end has a statement that the other lacks. */
+  static CompletableFuture<Void> synchronize(
+      RpcChannel channel, MembershipStore store, Fingerprint self) {
+    return sendHello(channel, createHello(store.get()))
+        .exceptionallyCompose(error -> {
+          IOException cause = Futures.requireIoException(error);
+          Optional<Signed> enrollment =
+              RemoteException.hasCode(cause, Failure.Code.UNKNOWN_PEER)
+                  ? store.get().findEnrollment(self)
+                  : Optional.empty();
+          return enrollment.isEmpty()
+              ? CompletableFuture.failedFuture(cause)
+              : sendHello(channel, createHello(store.get()).addStatements(enrollment.get()));
+        })
+        .thenCompose(reply -> continueExchange(channel, store, reply, 1));
+  }
+
+  /** Returns the answer to {@code received}, whose statements {@code membership} already has. */
+  static Hello.Builder createReply(Membership membership, Hello received) {
+    Hello.Builder reply = createHello(membership);
+    if (hasDigest(membership, received.getMembershipDigest())) {
+      return reply;
+    }
+    reply.addAllStatementIds(membership.listStatementIds());
+    if (received.getStatementIdsCount() > 0) {
+      int size = 0;
+      for (Signed statement : membership.listStatementsExcept(received.getStatementIdsList())) {
+        size += statement.getSerializedSize();
+        if (size > MAX_BATCH_BYTES) {
+          break;
+        }
+        reply.addStatements(statement);
+      }
+    }
+    return reply;
+  }
+
+  static ByteString encodeDigest(Membership membership) {
+    return ByteString.copyFrom(membership.getDigest().toBytes());
+  }
+
+  static boolean hasDigest(Membership membership, ByteString digest) {
+    return encodeDigest(membership).equals(digest);
+  }
+
+  private static Hello.Builder createHello(Membership membership) {
+    return Hello.newBuilder()
+        .setProtocolVersion(PROTOCOL_VERSION)
+        .setMembershipDigest(encodeDigest(membership));
+  }
+
+  private static CompletableFuture<Hello> sendHello(RpcChannel channel, Hello.Builder hello) {
+    return channel
+        .sendRequest(Request.newBuilder().setHello(hello).build())
+        .thenApply(Response::getHello);
+  }
+
+  private static CompletableFuture<Void> continueExchange(
+      RpcChannel channel, MembershipStore store, Hello received, int round) {
+    if (received.getProtocolVersion() != PROTOCOL_VERSION) {
+      return CompletableFuture.failedFuture(
+          new IOException(
+              "server uses protocol version "
+                  + received.getProtocolVersion()
+                  + "; expected "
+                  + PROTOCOL_VERSION));
+    }
+    return store
+        .merge(received.getStatementsList())
+        .thenCompose(_ -> {
+          if (hasDigest(store.get(), received.getMembershipDigest())) {
+            return CompletableFuture.completedFuture(null);
+          }
+          if (round == MAX_ROUND_COUNT) {
+            return CompletableFuture.failedFuture(
+                new IOException("memberships still differ after " + round + " exchanges"));
+          }
+          return sendHello(channel, createReply(store.get(), received))
+              .thenCompose(reply -> continueExchange(channel, store, reply, round + 1));
+        });
+  }
+}

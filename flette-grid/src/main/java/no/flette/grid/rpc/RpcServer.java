@@ -1,0 +1,211 @@
+package no.flette.grid.rpc;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import no.flette.grid.proto.Failure;
+import no.flette.grid.proto.Hello;
+import no.flette.grid.proto.MembershipUpdate;
+import no.flette.grid.proto.Notification;
+import no.flette.grid.proto.Request;
+import no.flette.grid.proto.Response;
+import no.flette.grid.trust.Member;
+import no.flette.grid.trust.Membership;
+import no.flette.grid.trust.MembershipStore;
+import no.flette.platform.Scheduler;
+import no.flette.platform.net.Address;
+import no.flette.platform.net.Connection;
+import no.flette.platform.net.Fingerprint;
+import no.flette.platform.net.Network;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Accepts connections, admits the members of the grid, and gossips the membership with them.
+ * Confined to the event loop.
+ *
+ * <p>Any key may complete the TLS handshake, because a new device can know of its enrollment before
+ * the server does. Until a statement names the key, the peer can only present statements.
+ */
+public final class RpcServer implements Closeable {
+  static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(15);
+  static final int MAX_UNKNOWN_PEER_COUNT = 32;
+
+  private static final int MAX_UNADMITTED_HELLO_COUNT = 2;
+  private static final Response SUCCESS = Response.getDefaultInstance();
+
+  /** Creates the state of one connection. */
+  @FunctionalInterface
+  public interface Acceptor {
+    /**
+     * Called when {@code peer} is admitted. The handler receives no Hello or Ping, and authorizes
+     * each request against the current membership. The channel closes when the peer is revoked or
+     * removed.
+     */
+    RpcChannel.Handler accept(Member peer, RpcChannel channel);
+  }
+
+  private final Scheduler scheduler;
+  private final MembershipStore store;
+  private final Acceptor acceptor;
+  private final Set<Session> sessions = new LinkedHashSet<>();
+  private final Set<Session> unknownSessions = new LinkedHashSet<>();
+  private final Runnable membershipListener = this::applyMembership;
+  private final Closeable listener;
+
+  /** Starts listening on {@code address}. */
+  public RpcServer(
+      Scheduler scheduler,
+      Network network,
+      Address address,
+      MembershipStore store,
+      Acceptor acceptor)
+      throws IOException {
+    this.scheduler = scheduler;
+    this.store = store;
+    this.acceptor = acceptor;
+    this.listener = network.listen(address, _ -> true, this::acceptConnection);
+    store.addListener(membershipListener);
+  }
+
+  public int getConnectionCount() {
+    return sessions.size();
+  }
+
+  @Override
+  public void close() throws IOException {
+    store.removeListener(membershipListener);
+    sessions.forEach(session -> session.channel.close(new IOException("the server is stopping")));
+    listener.close();
+  }
+
+  private void acceptConnection(Connection connection) {
+    Session session = new Session(connection);
+    sessions.add(session);
+    if (store.get().findMember(connection.getPeer()).isEmpty()) {
+      unknownSessions.add(session);
+    }
+    if (unknownSessions.size() > MAX_UNKNOWN_PEER_COUNT) {
+      // Evicting the oldest keeps idle connections from locking out a new device.
+      Session oldest = unknownSessions.iterator().next();
+      unknownSessions.remove(oldest);
+      oldest.channel.close(new IOException("too many connections from unknown keys"));
+    }
+    session.channel.start();
+  }
+
+  private void applyMembership() {
+    Membership membership = store.get();
+    Notification update =
+        Notification.newBuilder()
+            .setMembershipUpdate(
+                MembershipUpdate.newBuilder().setMembershipDigest(Gossip.encodeDigest(membership)))
+            .build();
+    for (Session session : sessions) {
+      if (session.handler == null) {
+        continue;
+      }
+      if (membership.findMember(session.channel.getPeer()).isPresent()) {
+        session.channel.sendNotification(update);
+      } else {
+        session.channel.close(createRefusal(membership, session.channel.getPeer()));
+      }
+    }
+  }
+
+  private static RemoteException createRefusal(Membership membership, Fingerprint peer) {
+    if (!membership.wasEnrolled(peer)) {
+      return new RemoteException(
+          Failure.Code.UNKNOWN_PEER, "key " + peer.hex() + " is not enrolled in this grid");
+    }
+    return new RemoteException(
+        Failure.Code.FORBIDDEN,
+        membership
+            .findDevice(peer)
+            .map(device -> "device '" + device.name() + "' is revoked")
+            .orElse("key " + peer.hex() + " was removed from this grid"));
+  }
+
+  private final class Session implements RpcChannel.Handler {
+    private final RpcChannel channel;
+    private final Scheduler.Timer admissionTimer;
+    private RpcChannel.@Nullable Handler handler;
+    private int unadmittedHelloCount;
+
+    Session(Connection connection) {
+      channel = new RpcChannel(scheduler, connection, this);
+      admissionTimer =
+          scheduler.schedule(
+              ADMISSION_TIMEOUT,
+              () ->
+                  channel.close(
+                      new IOException(
+                          "peer was not admitted within " + ADMISSION_TIMEOUT.toSeconds() + " s")));
+    }
+
+    @Override
+    public CompletableFuture<Response> onRequest(Request request) {
+      if (handler == null
+          && (!request.hasHello() || ++unadmittedHelloCount > MAX_UNADMITTED_HELLO_COUNT)) {
+        IOException cause = new IOException("peer sent a request without being admitted");
+        channel.close(cause);
+        return CompletableFuture.failedFuture(cause);
+      }
+      return switch (request.getBodyCase()) {
+        case HELLO -> answerHello(request.getHello());
+        case PING -> CompletableFuture.completedFuture(SUCCESS);
+        case BODY_NOT_SET ->
+            RpcChannel.refuseRequest(Failure.Code.MALFORMED, "request has no body of a known type");
+        default -> Objects.requireNonNull(handler).onRequest(request);
+      };
+    }
+
+    @Override
+    public void onNotification(Notification notification) {
+      if (handler == null) {
+        channel.close(new IOException("peer sent a notification without being admitted"));
+      } else {
+        handler.onNotification(notification);
+      }
+    }
+
+    @Override
+    public void onClose(IOException cause) {
+      admissionTimer.cancel();
+      sessions.remove(this);
+      unknownSessions.remove(this);
+      if (handler != null) {
+        handler.onClose(cause);
+      }
+    }
+
+    private CompletableFuture<Response> answerHello(Hello hello) {
+      if (hello.getProtocolVersion() != Gossip.PROTOCOL_VERSION) {
+        return RpcChannel.refuseRequest(
+            Failure.Code.UNSUPPORTED_VERSION,
+            "client uses protocol version %s; the server supports %s"
+                .formatted(hello.getProtocolVersion(), Gossip.PROTOCOL_VERSION));
+      }
+      return store.merge(hello.getStatementsList()).thenCompose(_ -> admitPeer(hello));
+    }
+
+    private CompletableFuture<Response> admitPeer(Hello hello) {
+      Membership membership = store.get();
+      Optional<Member> member = membership.findMember(channel.getPeer());
+      if (member.isEmpty()) {
+        return CompletableFuture.failedFuture(createRefusal(membership, channel.getPeer()));
+      }
+      if (handler == null && channel.isOpen()) {
+        admissionTimer.cancel();
+        unknownSessions.remove(this);
+        handler = acceptor.accept(member.get(), channel);
+      }
+      return CompletableFuture.completedFuture(
+          Response.newBuilder().setHello(Gossip.createReply(membership, hello)).build());
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package no.flette.grid.rpc;
+
+import java.time.Duration;
+import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends heartbeats and reports a peer from which no bytes arrive. Any byte is progress, so a slow
+ * link is not a stall. Silence is counted in timer ticks, so a pause of this process is not one
+ * either.
+ */
+final class StallDetector {
+  static final Duration BUSY_INTERVAL = Duration.ofSeconds(2);
+  static final Duration IDLE_INTERVAL = Duration.ofSeconds(10);
+  static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** The monitored channel. */
+  interface Target {
+    /** Returns a value that changes whenever the peer shows progress. */
+    long getProgress();
+
+    boolean isAwaitingResponse();
+
+    /** Returns whether the peer may be awaiting a response, and so expects frequent heartbeats. */
+    boolean isServing();
+
+    void sendHeartbeat();
+
+    void reportStall(Duration silence);
+  }
+
+  private final Scheduler scheduler;
+  private final Target target;
+  private Scheduler.@Nullable Timer timer;
+  private Duration interval = IDLE_INTERVAL;
+  private Duration silence = Duration.ZERO;
+  private long progress;
+
+  StallDetector(Scheduler scheduler, Target target) {
+    this.scheduler = scheduler;
+    this.target = target;
+  }
+
+  void start() {
+    scheduleTick(IDLE_INTERVAL);
+  }
+
+  /** Switches to the short interval. Silence while idle does not count against a request. */
+  void markBusy() {
+    if (timer != null && interval.equals(IDLE_INTERVAL)) {
+      timer.cancel();
+      silence = Duration.ZERO;
+      scheduleTick(BUSY_INTERVAL);
+    }
+  }
+
+  void stop() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+
+  private void scheduleTick(Duration delay) {
+    interval = delay;
+    timer = scheduler.schedule(delay, this::checkProgress);
+  }
+
+  private void checkProgress() {
+    long previous = progress;
+    progress = target.getProgress();
+    silence = progress == previous ? silence.plus(interval) : Duration.ZERO;
+    boolean isAwaitingResponse = target.isAwaitingResponse();
+    if (silence.compareTo(isAwaitingResponse ? RESPONSE_TIMEOUT : IDLE_TIMEOUT) >= 0) {
+      target.reportStall(silence);
+      return;
+    }
+    scheduleTick(isAwaitingResponse || target.isServing() ? BUSY_INTERVAL : IDLE_INTERVAL);
+    target.sendHeartbeat();
+  }
+}

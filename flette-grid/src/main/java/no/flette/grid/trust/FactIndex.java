@@ -1,0 +1,134 @@
+package no.flette.grid.trust;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import no.flette.grid.proto.DeviceFact;
+import no.flette.grid.proto.Fact;
+import no.flette.grid.proto.FolderFact;
+import no.flette.grid.proto.GrantFact;
+import no.flette.grid.proto.GrantFact.Access;
+import no.flette.grid.proto.KeyFact;
+import no.flette.grid.proto.ServerFact;
+import no.flette.platform.net.Address;
+import no.flette.platform.net.Fingerprint;
+import org.jspecify.annotations.Nullable;
+
+/** The state that results from applying facts in order. */
+final class FactIndex {
+  /** The facts about one folder, which may arrive before the folder's own fact. */
+  static final class FolderFacts {
+    @Nullable FolderFact folder;
+    final Map<String, GrantFact> grants = new TreeMap<>();
+    final Map<String, KeyFact> newestKeys = new HashMap<>();
+    final Set<String> pastWriters = new HashSet<>();
+    final NavigableMap<Integer, ByteString> wrappedPreviousKeys = new TreeMap<>();
+
+    int getEpoch() {
+      return wrappedPreviousKeys.isEmpty() ? 0 : wrappedPreviousKeys.lastKey();
+    }
+  }
+
+  /** Every server ever enrolled, in the order of enrollment. */
+  final Map<Fingerprint, ServerFact> servers = new LinkedHashMap<>();
+
+  /**
+   * The identities enrolled under each name. Concurrent administration can enroll several; the
+   * first is the member, and the commits of all stay verifiable.
+   */
+  final Map<String, List<PublicIdentity>> devices = new TreeMap<>();
+
+  final Map<Fingerprint, String> deviceNames = new HashMap<>();
+  final Set<String> revokedDevices = new HashSet<>();
+  final Map<Long, FolderFacts> folders = new LinkedHashMap<>();
+
+  void applyFact(Fact fact) {
+    switch (fact.getBodyCase()) {
+      case SERVER ->
+          servers.merge(
+              PublicIdentity.decodeFingerprint(fact.getServer().getFingerprint()),
+              fact.getServer(),
+              (previous, next) ->
+                  previous.getState() == ServerFact.State.REMOVED ? previous : next);
+      case DEVICE -> applyDevice(fact.getDevice());
+      case REVOKED_DEVICE -> revokedDevices.add(fact.getRevokedDevice());
+      case FOLDER -> ensureFolder(fact.getFolder().getFolderId()).folder = fact.getFolder();
+      case GRANT -> applyGrant(fact.getGrant());
+      case EPOCH ->
+          ensureFolder(fact.getEpoch().getFolderId())
+              .wrappedPreviousKeys
+              .put(fact.getEpoch().getEpoch(), fact.getEpoch().getWrappedPreviousKey());
+      case KEY ->
+          ensureFolder(fact.getKey().getFolderId())
+              .newestKeys
+              .merge(
+                  fact.getKey().getDevice(),
+                  fact.getKey(),
+                  (previous, next) -> next.getEpoch() > previous.getEpoch() ? next : previous);
+      case BODY_NOT_SET -> {} // A later release added this kind; the statement is still forwarded.
+    }
+  }
+
+  /**
+   * Returns the servers that are not removed. Of two with one number, the first enrolled counts.
+   */
+  NavigableMap<Integer, ServerInfo> indexServersByNumber() {
+    NavigableMap<Integer, ServerInfo> result = new TreeMap<>();
+    servers.forEach((fingerprint, fact) -> {
+      if (fact.getState() != ServerFact.State.REMOVED) {
+        Address address = new Address(fact.getHost(), fact.getPort());
+        boolean isDraining = fact.getState() == ServerFact.State.DRAINING;
+        result.putIfAbsent(
+            fact.getNumber(), new ServerInfo(fact.getNumber(), address, fingerprint, isDraining));
+      }
+    });
+    return result;
+  }
+
+  Optional<DeviceInfo> findDevice(String name) {
+    return Optional.ofNullable(devices.get(name))
+        .map(identities ->
+            new DeviceInfo(name, identities.getFirst(), revokedDevices.contains(name)));
+  }
+
+  Access getAccess(String device, long folderId) {
+    FolderFacts facts = folders.get(folderId);
+    GrantFact grant = facts == null ? null : facts.grants.get(device);
+    return grant == null || revokedDevices.contains(device) ? Access.NONE : grant.getAccess();
+  }
+
+  FolderFacts ensureFolder(long folderId) {
+    return folders.computeIfAbsent(folderId, _ -> new FolderFacts());
+  }
+
+  private void applyDevice(DeviceFact fact) {
+    PublicIdentity identity = PublicIdentity.fromProto(fact.getIdentity());
+    devices.computeIfAbsent(fact.getName(), _ -> new ArrayList<>(1)).add(identity);
+    deviceNames.putIfAbsent(identity.fingerprint(), fact.getName());
+  }
+
+  private void applyGrant(GrantFact grant) {
+    FolderFacts facts = ensureFolder(grant.getFolderId());
+    facts.grants.merge(
+        grant.getDevice(),
+        grant,
+        (previous, next) -> isOverriding(next, previous) ? next : previous);
+    if (grant.getAccess() == Access.READ_WRITE) {
+      facts.pastWriters.add(grant.getDevice());
+    }
+  }
+
+  private static boolean isOverriding(GrantFact next, GrantFact previous) {
+    return next.getGeneration() != previous.getGeneration()
+        ? next.getGeneration() > previous.getGeneration()
+        : next.getAccessValue() < previous.getAccessValue();
+  }
+}

@@ -1,0 +1,12 @@
+package no.flette.grid.trust;
+
+import java.time.Duration;
+import no.flette.grid.FolderId;
+
+/**
+ * A folder as one of its devices sees it.
+ *
+ * @param keys the keys in one membership; {@link MembershipStore#followKeys} tracks rotations
+ */
+public record FolderAccess(
+    FolderId id, String name, boolean canWrite, FolderKeys keys, Duration retention) {}

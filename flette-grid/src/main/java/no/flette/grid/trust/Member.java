@@ -1,0 +1,8 @@
+package no.flette.grid.trust;
+
+import no.flette.platform.net.Fingerprint;
+
+/** A node that the administrator enrolled. */
+public sealed interface Member permits ServerInfo, DeviceInfo {
+  Fingerprint fingerprint();
+}

@@ -1,0 +1,297 @@
+package no.flette.grid.trust;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import no.flette.grid.FolderId;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.DeviceFact;
+import no.flette.grid.proto.EpochFact;
+import no.flette.grid.proto.Fact;
+import no.flette.grid.proto.FolderFact;
+import no.flette.grid.proto.GrantFact;
+import no.flette.grid.proto.GrantFact.Access;
+import no.flette.grid.proto.KeyFact;
+import no.flette.grid.proto.ServerFact;
+import no.flette.grid.proto.Signed;
+import no.flette.grid.proto.Statement;
+import no.flette.grid.trust.FactIndex.FolderFacts;
+import no.flette.grid.trust.Secrets.Purpose;
+import no.flette.platform.net.Address;
+import no.flette.platform.net.Fingerprint;
+
+/**
+ * A set of changes that the administrator signs together. Each change sees the earlier ones. An
+ * invalid change throws an {@link IOException} that names the cause, and has no effect.
+ */
+public final class MembershipEdit {
+  private static final int MAX_HOST_LENGTH = 253;
+  private static final int MAX_PORT = 65_535;
+  private static final Duration MAX_RETENTION = Duration.ofDays(36_500);
+  private static final int MAX_FACT_BYTES = Membership.MAX_STATEMENT_BYTES / 2;
+
+  private final Administrator administrator;
+  private final Membership base;
+  private final FactIndex index;
+  private final List<Fact> facts = new ArrayList<>();
+  private final Map<PublicIdentity, ByteString> sharedSecrets = new HashMap<>();
+
+  MembershipEdit(Administrator administrator, Membership base) {
+    this.administrator = administrator;
+    this.base = base;
+    this.index = base.buildIndex();
+  }
+
+  /** Enrolls a server under a {@code number} that is unused or belonged to a removed server. */
+  public void addServer(int number, Address address, Fingerprint fingerprint) throws IOException {
+    if (number < 0 || number > WireTypes.MAX_SERVER_NUMBER) {
+      throw new IOException(
+          "server number " + number + " is outside 0.." + WireTypes.MAX_SERVER_NUMBER);
+    }
+    if (index.indexServersByNumber().containsKey(number)) {
+      throw new IOException("server number " + number + " is in use");
+    }
+    requireUnusedKey(fingerprint);
+    ServerFact.Builder server =
+        ServerFact.newBuilder()
+            .setNumber(number)
+            .setFingerprint(PublicIdentity.encodeFingerprint(fingerprint));
+    addServerFact(server, address);
+  }
+
+  public void setServerAddress(int number, Address address) throws IOException {
+    addServerFact(getServerFact(number), address);
+  }
+
+  public void setServerDraining(int number, boolean isDraining) throws IOException {
+    ServerFact.State state = isDraining ? ServerFact.State.DRAINING : ServerFact.State.ACTIVE;
+    addFact(Fact.newBuilder().setServer(getServerFact(number).setState(state)));
+  }
+
+  /** Removes a server permanently and frees its number. */
+  public void removeServer(int number) throws IOException {
+    addFact(Fact.newBuilder().setServer(getServerFact(number).setState(ServerFact.State.REMOVED)));
+  }
+
+  public void addDevice(String name, PublicIdentity identity) throws IOException {
+    String normalized = Names.normalizeDeviceName(name);
+    for (String existing : index.devices.keySet()) {
+      if (existing.equalsIgnoreCase(normalized)) {
+        throw new IOException(
+            "device name '" + name + "' is taken by '" + existing + "'; names are never reused");
+      }
+    }
+    requireUnusedKey(identity.fingerprint());
+    if (getSharedSecret(identity).equals(ByteString.copyFrom(new byte[Secrets.KEY_BYTES]))) {
+      throw new IOException("device '" + name + "' has an invalid X25519 public key");
+    }
+    addFact(
+        Fact.newBuilder()
+            .setDevice(
+                DeviceFact.newBuilder().setName(normalized).setIdentity(identity.toProto())));
+  }
+
+  /** Revokes a device permanently and rotates the key of every folder that it could read. */
+  public void revokeDevice(String name) throws IOException {
+    String device = getDevice(name).name();
+    List<Long> folderIds =
+        index.folders.keySet().stream()
+            .filter(id -> index.getAccess(device, id) != Access.NONE)
+            .toList();
+    addFact(Fact.newBuilder().setRevokedDevice(device));
+    folderIds.forEach(this::addEpoch);
+  }
+
+  public FolderId createFolder(String name, Duration retention, RandomGenerator random)
+      throws IOException {
+    String normalized = Names.normalizeFolderName(name);
+    for (FolderFacts existing : index.folders.values()) {
+      if (existing.folder != null
+          && administrator.decryptName(existing.folder).equalsIgnoreCase(normalized)) {
+        throw new IOException("a folder named '" + name + "' already exists");
+      }
+    }
+    long folderId = random.nextLong();
+    while (index.folders.containsKey(folderId)) {
+      folderId = random.nextLong();
+    }
+    addFolderFact(
+        FolderFact.newBuilder()
+            .setFolderId(folderId)
+            .setEncryptedName(administrator.encryptName(folderId, normalized)),
+        retention);
+    return new FolderId(folderId);
+  }
+
+  public void setRetention(FolderId folder, Duration retention) throws IOException {
+    addFolderFact(getFolderFact(folder).toBuilder(), retention);
+  }
+
+  /** Sets a device's access to a folder and gives it the keys of all epochs so far. */
+  public void grantAccess(String name, FolderId folder, boolean canWrite) throws IOException {
+    DeviceInfo device = getDevice(name);
+    long folderId = getFolderFact(folder).getFolderId();
+    addKey(device, folderId);
+    addGrant(device.name(), folderId, canWrite ? Access.READ_WRITE : Access.READ_ONLY);
+  }
+
+  /** Ends a device's access to a folder and rotates the folder's key. */
+  public void revokeAccess(String name, FolderId folder) throws IOException {
+    String device = getDevice(name).name();
+    if (index.getAccess(device, folder.value()) == Access.NONE) {
+      throw new IOException("device '" + device + "' has no access to folder " + folder);
+    }
+    addGrant(device, folder.value(), Access.NONE);
+    addEpoch(folder.value());
+  }
+
+  /** Starts a key epoch that only the folder's current devices can read. */
+  public void rotateKey(FolderId folder) throws IOException {
+    addEpoch(getFolderFact(folder).getFolderId());
+  }
+
+  /** Returns the signed changes: one statement, unless they exceed the size limit of one. */
+  public List<Signed> signStatements() {
+    List<Signed> statements = new ArrayList<>();
+    for (int next = 0; next < facts.size(); ) {
+      Statement.Builder statement =
+          Statement.newBuilder()
+              .setFormatVersion(SignedStatement.FORMAT_VERSION)
+              .setSequence(base.getNextSequence() + statements.size());
+      for (int size = 0; next < facts.size() && size < MAX_FACT_BYTES; next++) {
+        statement.addFacts(facts.get(next));
+        size += facts.get(next).getSerializedSize();
+      }
+      statements.add(administrator.signStatement(statement.build()));
+    }
+    return statements;
+  }
+
+  /** Returns the base membership merged with the signed changes. */
+  public Membership toMembership() throws IOException {
+    return base.merge(signStatements());
+  }
+
+  private void addFact(Fact.Builder builder) {
+    Fact fact = builder.build();
+    facts.add(fact);
+    index.applyFact(fact);
+  }
+
+  private void addServerFact(ServerFact.Builder server, Address address) throws IOException {
+    if (address.host().isBlank()
+        || address.host().length() > MAX_HOST_LENGTH
+        || address.port() < 1
+        || address.port() > MAX_PORT) {
+      throw new IOException(
+          "server address '" + address + "' needs a host name and a port in 1.." + MAX_PORT);
+    }
+    addFact(Fact.newBuilder().setServer(server.setHost(address.host()).setPort(address.port())));
+  }
+
+  private void addFolderFact(FolderFact.Builder folder, Duration retention) throws IOException {
+    if (retention.isNegative() || retention.compareTo(MAX_RETENTION) > 0) {
+      throw new IOException(
+          "retention " + retention + " is outside 0.." + MAX_RETENTION.toDays() + " days");
+    }
+    addFact(Fact.newBuilder().setFolder(folder.setRetentionMillis(retention.toMillis())));
+  }
+
+  private void addGrant(String device, long folderId, Access access) {
+    GrantFact previous = index.ensureFolder(folderId).grants.get(device);
+    addFact(
+        Fact.newBuilder()
+            .setGrant(
+                GrantFact.newBuilder()
+                    .setFolderId(folderId)
+                    .setDevice(device)
+                    .setAccess(access)
+                    .setGeneration(previous == null ? 0 : previous.getGeneration() + 1)));
+  }
+
+  private void addEpoch(long folderId) {
+    FolderFacts folder = index.ensureFolder(folderId);
+    int epoch = folder.getEpoch() + 1;
+    ByteString wrapped =
+        Secrets.applyKeystream(
+            administrator.deriveFolderKey(folderId, epoch),
+            Purpose.PREVIOUS_KEY,
+            folderId,
+            epoch,
+            administrator.deriveFolderKey(folderId, epoch - 1));
+    addFact(
+        Fact.newBuilder()
+            .setEpoch(
+                EpochFact.newBuilder()
+                    .setFolderId(folderId)
+                    .setEpoch(epoch)
+                    .setWrappedPreviousKey(wrapped)));
+    for (String name : folder.grants.keySet()) {
+      if (index.getAccess(name, folderId) != Access.NONE) {
+        index.findDevice(name).ifPresent(device -> addKey(device, folderId));
+      }
+    }
+  }
+
+  private void addKey(DeviceInfo device, long folderId) {
+    int epoch = index.ensureFolder(folderId).getEpoch();
+    ByteString wrapped =
+        Secrets.applyKeystream(
+            getSharedSecret(device.identity()),
+            Purpose.FOLDER_KEY,
+            folderId,
+            epoch,
+            administrator.deriveFolderKey(folderId, epoch));
+    addFact(
+        Fact.newBuilder()
+            .setKey(
+                KeyFact.newBuilder()
+                    .setFolderId(folderId)
+                    .setDevice(device.name())
+                    .setEpoch(epoch)
+                    .setWrappedKey(wrapped)));
+  }
+
+  private ByteString getSharedSecret(PublicIdentity identity) {
+    return sharedSecrets.computeIfAbsent(identity, administrator::computeSharedSecret);
+  }
+
+  private ServerFact.Builder getServerFact(int number) throws IOException {
+    ServerInfo server = index.indexServersByNumber().get(number);
+    if (server == null) {
+      throw new IOException("no server has number " + number);
+    }
+    return Objects.requireNonNull(index.servers.get(server.fingerprint())).toBuilder();
+  }
+
+  private DeviceInfo getDevice(String name) throws IOException {
+    DeviceInfo device =
+        index
+            .findDevice(Names.toNfc(name))
+            .orElseThrow(() -> new IOException("no device is named '" + name + "'"));
+    if (device.isRevoked()) {
+      throw new IOException("device '" + name + "' is revoked");
+    }
+    return device;
+  }
+
+  private FolderFact getFolderFact(FolderId id) throws IOException {
+    FolderFacts folder = index.folders.get(id.value());
+    if (folder == null || folder.folder == null) {
+      throw new IOException("no folder has ID " + id);
+    }
+    return folder.folder;
+  }
+
+  private void requireUnusedKey(Fingerprint fingerprint) throws IOException {
+    if (index.servers.containsKey(fingerprint) || index.deviceNames.containsKey(fingerprint)) {
+      throw new IOException("key " + fingerprint.hex() + " was already enrolled");
+    }
+  }
+}

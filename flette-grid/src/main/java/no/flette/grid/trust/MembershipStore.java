@@ -1,0 +1,189 @@
+package no.flette.grid.trust;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.Hash;
+import no.flette.grid.FolderId;
+import no.flette.grid.proto.Signed;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileOperations;
+import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's membership, kept in one file of its home directory that also pins the administrator's
+ * public key. Confined to the event loop, except {@link #get}.
+ */
+public final class MembershipStore {
+  public static final String FILE_NAME = "membership";
+
+  private static final int MAX_QUEUED_MERGE_COUNT = 4096;
+
+  private record Merge(List<Signed> statements, CompletableFuture<Void> result) {}
+
+  private final Scheduler scheduler;
+  private final FileSystem home;
+  private final Set<Runnable> listeners = new LinkedHashSet<>();
+  private final Queue<Merge> merges = new ArrayDeque<>();
+  private volatile Membership current;
+  private Hash savedDigest;
+
+  private MembershipStore(Scheduler scheduler, FileSystem home, Membership membership) {
+    this.scheduler = scheduler;
+    this.home = home;
+    this.current = membership;
+    this.savedDigest = membership.getDigest();
+  }
+
+  /** Writes {@code membership} to a home directory that no store has open. Blocks. */
+  public static void create(FileSystem home, Membership membership) throws IOException {
+    FileOperations.writeAtomically(home, FILE_NAME, membership.toBytes());
+  }
+
+  /** Reads the membership in {@code home}, which a running node may have open. Blocks. */
+  public static Membership load(FileSystem home) throws IOException {
+    return load(home, SignatureVerifier.ED25519);
+  }
+
+  /** Opens the store in {@code home}. Blocks. */
+  public static MembershipStore open(Scheduler scheduler, FileSystem home) throws IOException {
+    return open(scheduler, home, SignatureVerifier.ED25519);
+  }
+
+  /** Opens a store whose memberships check statements and commits with {@code verifier}. */
+  public static MembershipStore open(
+      Scheduler scheduler, FileSystem home, SignatureVerifier verifier) throws IOException {
+    return new MembershipStore(scheduler, home, load(home, verifier));
+  }
+
+  /** Returns the current membership. Thread-safe. */
+  public Membership get() {
+    return current;
+  }
+
+  /** Runs {@code listener} on the loop after each change, until it is removed. */
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  public void removeListener(Runnable listener) {
+    listeners.remove(listener);
+  }
+
+  /**
+   * Verifies and adds {@code statements}, and completes once they are durable. If one is invalid,
+   * none is added. If only the write fails, they still apply, so that a full disk cannot delay a
+   * revocation, and the next merge repeats the write.
+   */
+  public CompletableFuture<Void> merge(List<Signed> statements) {
+    if (statements.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (merges.size() >= MAX_QUEUED_MERGE_COUNT) {
+      return CompletableFuture.failedFuture(
+          new IOException(merges.size() + " membership merges are already queued"));
+    }
+    Merge merge = new Merge(statements, new CompletableFuture<>());
+    merges.add(merge);
+    if (merges.size() == 1) {
+      startMerge();
+    }
+    return merge.result();
+  }
+
+  /** Returns keys that start as those of {@code folder} and follow each later rotation. */
+  public FolderKeys followKeys(Identity identity, FolderAccess folder) {
+    RotatingKeys keys = new RotatingKeys(identity, folder);
+    keys.refreshKeys();
+    addListener(keys::refreshKeys);
+    return keys;
+  }
+
+  private static Membership load(FileSystem home, SignatureVerifier verifier) throws IOException {
+    return Membership.parse(FileOperations.readAll(home, FILE_NAME), verifier);
+  }
+
+  private void startMerge() {
+    Membership base = current;
+    List<Signed> statements = merges.element().statements();
+    scheduler.observe(
+        scheduler.offload(Lane.INTERACTIVE, () -> base.merge(statements)),
+        this::applyAndSave,
+        this::finishMerge);
+  }
+
+  private void applyAndSave(Membership merged) {
+    if (!merged.getDigest().equals(current.getDigest())) {
+      current = merged;
+      List.copyOf(listeners).forEach(Runnable::run);
+    }
+    if (merged.getDigest().equals(savedDigest)) {
+      finishMerge(null);
+      return;
+    }
+    scheduler.observe(
+        scheduler.offload(
+            Lane.INTERACTIVE,
+            () -> {
+              create(home, merged);
+              return merged.getDigest();
+            }),
+        digest -> {
+          savedDigest = digest;
+          finishMerge(null);
+        },
+        this::finishMerge);
+  }
+
+  private void finishMerge(@Nullable IOException error) {
+    CompletableFuture<Void> result = merges.remove().result();
+    if (!merges.isEmpty()) {
+      startMerge();
+    }
+    if (error == null) {
+      result.complete(null);
+    } else {
+      result.completeExceptionally(error);
+    }
+  }
+
+  /** Keeps the last known keys after access ends, so that transfers in progress fail normally. */
+  private final class RotatingKeys implements FolderKeys {
+    private final Identity identity;
+    private final FolderId folderId;
+    private volatile FolderKeys keys;
+
+    RotatingKeys(Identity identity, FolderAccess folder) {
+      this.identity = identity;
+      this.folderId = folder.id();
+      this.keys = folder.keys();
+    }
+
+    void refreshKeys() {
+      if (current
+          .findFolder(folderId)
+          .filter(folder -> folder.keyEpoch() > keys.getCurrentEpoch())
+          .isPresent()) {
+        current.listFolders(identity).stream()
+            .filter(folder -> folder.id().equals(folderId))
+            .forEach(folder -> keys = folder.keys());
+      }
+    }
+
+    @Override
+    public int getCurrentEpoch() {
+      return keys.getCurrentEpoch();
+    }
+
+    @Override
+    public byte[] getKey(int epoch) throws IOException {
+      return keys.getKey(epoch);
+    }
+  }
+}

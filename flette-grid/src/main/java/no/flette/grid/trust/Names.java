@@ -1,0 +1,60 @@
+package no.flette.grid.trust;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.text.Normalizer;
+import java.util.regex.Pattern;
+
+/** Validates names that become part of file names on every platform. */
+public final class Names {
+  public static final int MAX_DEVICE_NAME_BYTES = 32;
+  public static final int MAX_FOLDER_NAME_BYTES = 128;
+
+  private static final Pattern DEVICE_NAME =
+      Pattern.compile("[\\p{L}\\p{Nd}][\\p{L}\\p{M}\\p{Nd}_-]*");
+  private static final Pattern FOLDER_NAME =
+      Pattern.compile("(?![. ])[^\\p{C}<>:\"/\\\\|?*]+(?<![. ])");
+  private static final Pattern WINDOWS_RESERVED_NAME =
+      Pattern.compile("(?i)(con|prn|aux|nul|(com|lpt)[0-9¹²³]) *(\\..*)?");
+
+  private Names() {}
+
+  /** Returns {@code name} in NFC, or throws if it is not a valid device name. */
+  public static String normalizeDeviceName(String name) throws IOException {
+    String normalized = normalize("device", name, MAX_DEVICE_NAME_BYTES);
+    if (!DEVICE_NAME.matcher(normalized).matches()) {
+      throw new IOException(
+          "device name '%s' must start with a letter or digit and contain only letters, digits, '-' and '_'"
+              .formatted(name));
+    }
+    return normalized;
+  }
+
+  /** Returns {@code name} in NFC, or throws if it is not a portable directory name. */
+  public static String normalizeFolderName(String name) throws IOException {
+    String normalized = normalize("folder", name, MAX_FOLDER_NAME_BYTES);
+    if (!FOLDER_NAME.matcher(normalized).matches()) {
+      throw new IOException(
+          "folder name '%s' must not be empty, start or end with '.' or a space, or contain a control character or any of <>:\"/\\|?*"
+              .formatted(name));
+    }
+    if (WINDOWS_RESERVED_NAME.matcher(normalized).matches()) {
+      throw new IOException("folder name '" + name + "' is reserved on Windows");
+    }
+    return normalized;
+  }
+
+  static String toNfc(String name) {
+    return Normalizer.normalize(name, Normalizer.Form.NFC);
+  }
+
+  private static String normalize(String kind, String name, int maxBytes) throws IOException {
+    String normalized = toNfc(name);
+    int length = normalized.getBytes(StandardCharsets.UTF_8).length;
+    if (length > maxBytes) {
+      throw new IOException(
+          kind + " name has " + length + " bytes in UTF-8; the limit is " + maxBytes);
+    }
+    return normalized;
+  }
+}

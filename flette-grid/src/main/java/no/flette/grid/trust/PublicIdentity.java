@@ -1,0 +1,50 @@
+package no.flette.grid.trust;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.HexFormat;
+import no.flette.core.Hash;
+import no.flette.grid.format.Envelope;
+import no.flette.grid.proto.PublicIdentityProto;
+import no.flette.platform.net.Fingerprint;
+
+/** The public keys of a node, which the administrator needs to enroll it. */
+public record PublicIdentity(
+    Fingerprint fingerprint, ByteString signingKey, ByteString exchangeKey) {
+  private static final Envelope ENVELOPE = new Envelope("public identity", 1, 4096);
+
+  public static PublicIdentity parse(byte[] bytes) throws IOException {
+    PublicIdentityProto proto = ENVELOPE.unwrap(bytes, PublicIdentityProto.parser());
+    if (proto.getFingerprint().size() != Hash.BYTES
+        || proto.getSigningKey().size() != Secrets.KEY_BYTES
+        || proto.getExchangeKey().size() != Secrets.KEY_BYTES) {
+      throw new IOException("the public identity has a key that is not 32 bytes long");
+    }
+    return fromProto(proto);
+  }
+
+  public byte[] toBytes() {
+    return ENVELOPE.wrap(toProto());
+  }
+
+  static PublicIdentity fromProto(PublicIdentityProto proto) {
+    return new PublicIdentity(
+        decodeFingerprint(proto.getFingerprint()), proto.getSigningKey(), proto.getExchangeKey());
+  }
+
+  PublicIdentityProto toProto() {
+    return PublicIdentityProto.newBuilder()
+        .setFingerprint(encodeFingerprint(fingerprint))
+        .setSigningKey(signingKey)
+        .setExchangeKey(exchangeKey)
+        .build();
+  }
+
+  static Fingerprint decodeFingerprint(ByteString digest) {
+    return new Fingerprint(HexFormat.of().formatHex(digest.toByteArray()));
+  }
+
+  static ByteString encodeFingerprint(Fingerprint fingerprint) {
+    return ByteString.copyFrom(HexFormat.of().parseHex(fingerprint.hex()));
+  }
+}

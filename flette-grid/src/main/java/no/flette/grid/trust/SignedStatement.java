@@ -1,0 +1,32 @@
+package no.flette.grid.trust;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Comparator;
+import no.flette.core.Hash;
+import no.flette.grid.proto.Signed;
+import no.flette.grid.proto.Statement;
+
+/** A statement in its signed form, with the digest that the signature covers. */
+record SignedStatement(Signed signed, Hash digest, Statement statement) {
+  static final int FORMAT_VERSION = 1;
+  static final int MAX_BYTES = 1 << 20;
+
+  static final Comparator<SignedStatement> APPLICATION_ORDER =
+      Comparator.comparingLong((SignedStatement entry) -> entry.statement().getSequence())
+          .thenComparing(entry -> entry.digest().toBytes(), Arrays::compareUnsigned);
+
+  static SignedStatement parse(Signed signed, Hash digest) throws IOException {
+    Statement statement = Statement.parseFrom(signed.getPayload());
+    if (statement.getFormatVersion() != FORMAT_VERSION) {
+      throw new IOException(
+          "membership statement has unsupported format version " + statement.getFormatVersion());
+    }
+    return new SignedStatement(signed, digest, statement);
+  }
+
+  /** Returns a short name for gossip. Only the administrator could construct a collision. */
+  long getId() {
+    return digest.word0();
+  }
+}
