@@ -1,0 +1,35 @@
+package no.flette.grid.content;
+
+import static no.flette.grid.coding.ContentChunker.BLOCK_BYTES;
+
+import no.flette.platform.Environment;
+import no.flette.platform.Lane;
+
+/**
+ * The memory that all transfers of one device share. Confined to the event loop.
+ *
+ * <p>Each lane and direction has its own window, so a save never waits for bulk content and a slow
+ * uplink never stalls downloads. A byte in flight occupies about 4.3 bytes of heap in an upload
+ * (the pack and its 10 shares) and 3 in a download.
+ */
+public final class TransferBudget {
+  private final TransferWindow interactiveUploads;
+  private final TransferWindow interactiveDownloads;
+  private final TransferWindow bulkUploads;
+  private final TransferWindow bulkDownloads;
+
+  public TransferBudget(Environment environment) {
+    interactiveUploads = new TransferWindow(environment, BLOCK_BYTES, BLOCK_BYTES);
+    interactiveDownloads = new TransferWindow(environment, 2 * BLOCK_BYTES, 2 * BLOCK_BYTES);
+    bulkUploads = new TransferWindow(environment, 2 * BLOCK_BYTES, 6 * BLOCK_BYTES);
+    bulkDownloads = new TransferWindow(environment, 2 * BLOCK_BYTES, 6 * BLOCK_BYTES);
+  }
+
+  TransferWindow getUploadWindow(Lane lane) {
+    return lane == Lane.INTERACTIVE ? interactiveUploads : bulkUploads;
+  }
+
+  TransferWindow getDownloadWindow(Lane lane) {
+    return lane == Lane.INTERACTIVE ? interactiveDownloads : bulkDownloads;
+  }
+}
