@@ -70,6 +70,21 @@ final class DirectoryJournal {
   void syncDirectories(Collection<Inode> directories) {
     Set<Object> required = new HashSet<>();
     directories.forEach(directory -> required.add(new AllEntries(directory)));
+    syncProviders(required);
+  }
+
+  /** Makes durable the moves of {@code inodes} and of their ancestors. */
+  void syncInodes(Collection<Inode> inodes) {
+    Set<Object> required = new HashSet<>();
+    for (Inode inode : inodes) {
+      for (Inode member = inode; member != null; member = member.getParent()) {
+        required.add(member);
+      }
+    }
+    syncProviders(required);
+  }
+
+  private void syncProviders(Set<Object> required) {
     List<Transaction> remaining = new ArrayList<>();
     for (Transaction transaction : unsynced.reversed()) {
       if (Collections.disjoint(required, transaction.provided)) {

@@ -86,8 +86,6 @@ final class Inode {
       changeNanos = syncedChangeNanos;
       isExecutable = isSyncedExecutable;
     }
-    writerCount = 0;
-    foreignHandleCount = 0;
     sync();
   }
 

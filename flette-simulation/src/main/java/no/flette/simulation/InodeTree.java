@@ -21,6 +21,10 @@ final class InodeTree {
   final List<SimulatedWatcher> watchers = new ArrayList<>();
   private final Clock clock;
   Inode root;
+
+  /** While not null, collects each inode that is changed or moved. */
+  @Nullable List<Inode> changedInodes;
+
   long timestampTickNanos = 4_000_000;
   long usableBytes = 1L << 40;
   long nextInodeNumber = 2;
@@ -32,6 +36,14 @@ final class InodeTree {
     this.profile = profile;
     this.clock = clock;
     root = new Inode(1, FileStat.Type.DIRECTORY, getTimestampNanos());
+  }
+
+  void invalidateHandles() {
+    mountCount++;
+    root.visitTree(inode -> {
+      inode.writerCount = 0;
+      inode.foreignHandleCount = 0;
+    });
   }
 
   long getTimestampNanos() {
@@ -109,6 +121,9 @@ final class InodeTree {
   }
 
   void notifyWatchers(Inode inode, Watcher.Kind kind) {
+    if (changedInodes != null) {
+      changedInodes.add(inode);
+    }
     Location location = inode.location;
     if (location != null) {
       watchers.forEach(watcher -> watcher.report(location, kind));

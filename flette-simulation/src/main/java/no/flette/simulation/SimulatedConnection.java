@@ -36,6 +36,7 @@ final class SimulatedConnection implements Connection, SimulatedProcess.Resource
   private SimulatedConnection peer = this;
   private @Nullable Listener listener;
   private @Nullable IOException closeCause;
+  private int id;
   private boolean isReading = true;
   private boolean isTransmitting;
   private boolean isStalled;
@@ -55,6 +56,8 @@ final class SimulatedConnection implements Connection, SimulatedProcess.Resource
   static void pair(SimulatedConnection first, SimulatedConnection second) {
     first.peer = second;
     second.peer = first;
+    first.id = first.network.connectionCount++;
+    second.id = first.id;
   }
 
   @Override
@@ -76,6 +79,10 @@ final class SimulatedConnection implements Connection, SimulatedProcess.Resource
   public void send(MessageLite message) {
     if (closeCause != null) {
       return;
+    }
+    for (SimulatedNetwork.FrameObserver observer : network.frameObservers) {
+      observer.beforeSend(getNode(), peer.getNode(), id, message);
+      process.requireAlive();
     }
     byte[] frame = message.toByteArray();
     if (frame.length > Network.MAX_FRAME_BYTES) {

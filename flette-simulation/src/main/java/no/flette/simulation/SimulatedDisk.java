@@ -37,8 +37,9 @@ public final class SimulatedDisk implements FileSystem {
     }
   }
 
-  /** Runs between the two renames of a replace that is not atomic. */
-  interface ReplaceStep {
+  /** Some operations on a disk. */
+  @FunctionalInterface
+  public interface Action {
     void run() throws IOException;
   }
 
@@ -111,7 +112,7 @@ public final class SimulatedDisk implements FileSystem {
     replace(source, target, displaced, () -> {});
   }
 
-  void replace(String source, String target, String displaced, ReplaceStep betweenRenames)
+  void replace(String source, String target, String displaced, Action betweenRenames)
       throws IOException {
     Inode newInode = requireMovable(source);
     Inode oldInode = requireMovable(target);
@@ -249,6 +250,25 @@ public final class SimulatedDisk implements FileSystem {
     tree.journal.syncAll();
   }
 
+  /**
+   * Runs {@code action} with unlimited space, and makes its changes durable. Unlike a sync of the
+   * directory, this leaves unrelated operations of other programs volatile.
+   */
+  public void runDurably(Action action) throws IOException {
+    List<Inode> changed = new ArrayList<>();
+    long usableBytes = tree.usableBytes;
+    tree.changedInodes = changed;
+    tree.usableBytes = Integer.MAX_VALUE;
+    try {
+      action.run();
+    } finally {
+      tree.changedInodes = null;
+      tree.usableBytes = usableBytes;
+      changed.forEach(Inode::sync);
+      tree.journal.syncInodes(changed);
+    }
+  }
+
   /** Flips one random bit of a non-empty file without changing its metadata. */
   public void corruptFile(String path) throws IOException {
     FileData data = tree.require(path, FileStat.Type.FILE).data;
@@ -294,6 +314,14 @@ public final class SimulatedDisk implements FileSystem {
     mount(tree.allocateInode(FileStat.Type.DIRECTORY));
   }
 
+  /** Like {@link #replaceRoot}, and returns a task that puts the original root back. */
+  public Runnable detachRoot() {
+    Inode original = tree.root;
+    syncAll();
+    replaceRoot();
+    return () -> mount(original);
+  }
+
   public Snapshot takeSnapshot() {
     return new Snapshot(tree);
   }
@@ -305,13 +333,13 @@ public final class SimulatedDisk implements FileSystem {
   }
 
   void losePower() {
-    tree.mountCount++;
+    tree.invalidateHandles();
     tree.journal.losePower(random);
     tree.root.visitTree(inode -> inode.losePower(random));
   }
 
   private void mount(Inode root) {
-    tree.mountCount++;
+    tree.invalidateHandles();
     tree.journal.syncAll();
     tree.root = root;
   }

@@ -1,5 +1,6 @@
 package no.flette.simulation;
 
+import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +14,18 @@ import no.flette.platform.net.Address;
 
 /** The links between all nodes, and the faults that can be injected into them. */
 public final class SimulatedNetwork {
+  /** Sees each frame before it is sent. It may crash the sender, which suppresses the frame. */
+  @FunctionalInterface
+  public interface FrameObserver {
+    /**
+     * Observes one frame.
+     *
+     * @param connectionId the same in both directions of a connection
+     */
+    void beforeSend(
+        SimulatedNode sender, SimulatedNode receiver, int connectionId, MessageLite message);
+  }
+
   private record Link(SimulatedNode sender, SimulatedNode receiver) {}
 
   private static final class Uplink {
@@ -27,6 +40,8 @@ public final class SimulatedNetwork {
   final SplittableRandom random;
   final Map<Address, ProcessNetwork.Acceptor> acceptors = new HashMap<>();
   final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+  final List<FrameObserver> frameObservers = new ArrayList<>();
+  int connectionCount;
   private final SimulatedWorld world;
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Set<SimulatedNode> isolatedNodes = new HashSet<>();
@@ -37,6 +52,10 @@ public final class SimulatedNetwork {
   SimulatedNetwork(SimulatedWorld world, SplittableRandom random) {
     this.world = world;
     this.random = random;
+  }
+
+  public void addFrameObserver(FrameObserver observer) {
+    frameObservers.add(observer);
   }
 
   /** Sets the one-way delay of each frame. Frames of different connections overtake each other. */
