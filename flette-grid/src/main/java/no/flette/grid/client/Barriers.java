@@ -1,0 +1,93 @@
+package no.flette.grid.client;
+
+import static no.flette.grid.placement.Placement.HOLDER_COUNT;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import no.flette.grid.client.FeedSet.Feed;
+import no.flette.grid.proto.Barrier;
+import no.flette.grid.proto.Request;
+import no.flette.platform.Scheduler;
+
+/**
+ * Establishes that the feeds have announced every acknowledged commit. Such a commit is on 10 of N
+ * servers, so any N-9 feeds include one of them.
+ */
+final class Barriers {
+  private static final int MAX_WAITING_COUNT = 256;
+
+  private final class Round {
+    private final CompletableFuture<Void> result = new CompletableFuture<>();
+    private final Set<Feed> askedFeeds = new LinkedHashSet<>();
+    private final Set<GridServer> answeredServers = new LinkedHashSet<>();
+
+    void advance() {
+      // The pool has one open GridServer per number, so these have distinct numbers.
+      answeredServers.removeIf(GridServer::isClosed);
+      if (answeredServers.size() >= Math.max(1, pool.getServerCount() - (HOLDER_COUNT - 1))) {
+        rounds.remove(this);
+        inbox.completeWhenMerged(result);
+        return;
+      }
+      for (Feed feed : feeds.listSubscribedFeeds()) {
+        if (!answeredServers.contains(feed.getServer()) && askedFeeds.add(feed)) {
+          scheduler.observe(
+              feed.send(Request.newBuilder().setBarrier(Barrier.getDefaultInstance())),
+              _ -> {
+                answeredServers.add(feed.getServer());
+                if (rounds.contains(this)) {
+                  advance();
+                }
+              },
+              _ -> {
+                askedFeeds.remove(feed);
+                retryTimer.schedule();
+              });
+        }
+      }
+    }
+  }
+
+  private final ServerPool pool;
+  private final Scheduler scheduler;
+  private final FeedSet feeds;
+  private final SegmentInbox inbox;
+  private final RetryTimer retryTimer;
+  private final List<Round> rounds = new ArrayList<>();
+
+  Barriers(ServerPool pool, FeedSet feeds, SegmentInbox inbox) {
+    this.pool = pool;
+    this.scheduler = pool.getEnvironment().scheduler();
+    this.feeds = feeds;
+    this.inbox = inbox;
+    this.retryTimer = new RetryTimer(scheduler, this::advanceAll);
+  }
+
+  /** Implements {@link FolderLog#awaitBarrier}. */
+  CompletableFuture<Void> startBarrier() {
+    rounds.removeIf(round -> round.result.isDone());
+    if (rounds.size() >= MAX_WAITING_COUNT) {
+      return CompletableFuture.failedFuture(
+          new IOException(MAX_WAITING_COUNT + " barriers are already waiting"));
+    }
+    Round round = new Round();
+    rounds.add(round);
+    retryTimer.reset();
+    advanceAll();
+    return round.result;
+  }
+
+  /** Asks the feeds that a waiting barrier has not asked yet. */
+  void advanceAll() {
+    rounds.removeIf(round -> round.result.isDone());
+    for (Round round : List.copyOf(rounds)) {
+      if (rounds.contains(round)) {
+        round.advance();
+      }
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package no.flette.grid.client;
+
+import java.io.Closeable;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import no.flette.grid.FolderId;
+import no.flette.grid.content.GridFolderContent;
+import no.flette.grid.content.TransferBudget;
+import no.flette.grid.trust.Identity;
+import no.flette.grid.trust.MembershipStore;
+import no.flette.platform.Environment;
+import no.flette.platform.net.Network;
+
+/** A device's connections to the grid, shared by its folders. Confined to the event loop. */
+public final class GridClient implements Closeable {
+  private record OpenFolder(FolderLog log, FolderContent content) {}
+
+  private final Environment environment;
+  private final Identity identity;
+  private final MembershipStore membershipStore;
+  private final ServerPool pool;
+  private final TransferBudget budget;
+  private final Map<FolderId, OpenFolder> folders = new LinkedHashMap<>();
+
+  /** Creates a client that is offline. */
+  public GridClient(
+      Environment environment,
+      Network network,
+      Identity identity,
+      MembershipStore membershipStore) {
+    this.environment = environment;
+    this.identity = identity;
+    this.membershipStore = membershipStore;
+    this.pool = new ServerPool(environment, network, identity.getFingerprint(), membershipStore);
+    this.budget = new TransferBudget(environment);
+    pool.start();
+  }
+
+  /** Starts or stops all network traffic. */
+  public void setOnline(boolean isOnline) {
+    pool.setOnline(isOnline);
+  }
+
+  public int getReachableServerCount() {
+    return pool.listReachableServers().size();
+  }
+
+  /** Returns the folder's log; the same instance on every call. */
+  public FolderLog openLog(FolderId folderId) {
+    return folders.computeIfAbsent(folderId, this::openFolder).log();
+  }
+
+  /** Returns the folder's content store; the same instance on every call. */
+  public FolderContent openContent(FolderId folderId) {
+    return folders.computeIfAbsent(folderId, this::openFolder).content();
+  }
+
+  /** Closes all connections. Waiting commits and barriers never complete. */
+  @Override
+  public void close() {
+    pool.close();
+  }
+
+  private OpenFolder openFolder(FolderId folderId) {
+    FolderPermissions permissions = new FolderPermissions(identity, membershipStore, folderId);
+    ShareTransfer transfer = new ShareTransfer(pool, permissions);
+    GridFolderLog log = new GridFolderLog(pool, identity, permissions, transfer);
+    pool.addListener(log);
+    return new OpenFolder(log, new GridFolderContent(environment, transfer, budget));
+  }
+}

@@ -1,0 +1,78 @@
+package no.flette.grid.client;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import no.flette.core.ChunkRef;
+import no.flette.core.Hash;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.core.PackId;
+import no.flette.core.PackRange;
+import no.flette.core.Segment;
+import no.flette.grid.coding.Pack;
+import no.flette.grid.coding.PackBuilder;
+import no.flette.grid.format.PackRanges;
+import no.flette.grid.format.SegmentCodec;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.SegmentHeader;
+import no.flette.grid.trust.FolderKeys;
+
+/**
+ * An encoded segment that no server has prepared yet.
+ *
+ * @param inlinePacks the body's pack and the referenced deferred packs, which travel with Prepare
+ */
+record SegmentDraft(
+    ByteString header, Hash segmentId, List<ChunkRef> body, List<Pack> inlinePacks) {
+  private static final int HEADER_FORMAT_VERSION = 1;
+
+  /** A Prepare request must fit in one frame together with a full batch of shares. */
+  private static final int MAX_HEADER_BYTES = 7 << 20;
+
+  /** Encodes and encrypts {@code segment}. Runs on a worker. */
+  static SegmentDraft encode(
+      Segment segment, List<Pack> deferredPacks, FolderKeys keys, RandomGenerator random)
+      throws IOException {
+    PackBuilder builder = new PackBuilder(random, keys);
+    List<ChunkRef> body = builder.appendSplit(SegmentCodec.encode(segment));
+    Pack bodyPack = builder.build();
+
+    List<PackRange> ranges = new ArrayList<>(List.of(bodyPack.getRange()));
+    for (LogRecord record : segment.records()) {
+      if (record.item() instanceof Item.File file) {
+        ranges.addAll(file.content().listRanges());
+      }
+    }
+    List<PackRange> references = PackRanges.coalesce(ranges);
+    byte[] header =
+        SegmentHeader.newBuilder()
+            .setFormatVersion(HEADER_FORMAT_VERSION)
+            .setReplicaId(segment.firstDot().replicaId())
+            .setFirstCounter(segment.firstDot().counter())
+            .setRecordCount(segment.records().size())
+            .addAllReferences(WireTypes.toRangeProtos(references))
+            .build()
+            .toByteArray();
+    if (header.length > MAX_HEADER_BYTES) {
+      throw new IOException(
+          "the segment references %d ranges in a header of %d bytes; the limit is %d bytes"
+              .formatted(references.size(), header.length, MAX_HEADER_BYTES));
+    }
+
+    Map<PackId, Pack> unsentPacks = new LinkedHashMap<>();
+    deferredPacks.forEach(pack -> unsentPacks.put(pack.getId(), pack));
+    List<Pack> inlinePacks = new ArrayList<>(List.of(bodyPack));
+    for (PackRange range : references) {
+      Pack pack = unsentPacks.remove(range.packId());
+      if (pack != null) {
+        inlinePacks.add(pack);
+      }
+    }
+    return new SegmentDraft(ByteString.copyFrom(header), Hash.compute(header), body, inlinePacks);
+  }
+}

@@ -1,0 +1,175 @@
+package no.flette.grid.client;
+
+import static no.flette.grid.coding.ReedSolomon.FRAGMENT_COUNT;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.Segment;
+import no.flette.grid.client.ShareDecoding.ReceivedShare;
+import no.flette.grid.coding.ChunkDecoder;
+import no.flette.grid.content.ChunkStore.ChunkRead;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.SegmentCodec;
+import no.flette.grid.trust.FolderKeys;
+import no.flette.grid.trust.SignedCommit;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+
+/**
+ * Reads and decodes the bodies of verified commits. Urgent ones start at once, on the interactive
+ * lane. The backlog is read in batches, within a memory budget.
+ */
+final class SegmentLoader {
+  /** The holders announce a commit at nearly the same time, so a third share is prompt or lost. */
+  private static final Duration INLINE_SHARE_TIMEOUT = Duration.ofMillis(15);
+
+  /** The limit on the encoded size of the backlog bodies that are being read or await delivery. */
+  private static final int BACKLOG_BUDGET_BYTES = 16 << 20;
+
+  private static final int MAX_BATCH_COUNT = 512;
+
+  /** Receives each segment's result. */
+  interface Listener {
+    void onLoaded(AnnouncedSegment announced, Segment segment);
+
+    /** Reports a failure. A {@link FormatException} is permanent; any other is transient. */
+    void onFailure(AnnouncedSegment announced, IOException error);
+  }
+
+  private final Scheduler scheduler;
+  private final ShareTransfer transfer;
+  private final Listener listener;
+  private final Map<AnnouncedSegment, Scheduler.Timer> awaitingShares = new LinkedHashMap<>();
+  private final Queue<AnnouncedSegment> backlog = new ArrayDeque<>();
+  private final Set<AnnouncedSegment> charged = new LinkedHashSet<>();
+  private long chargedBytes;
+
+  SegmentLoader(Scheduler scheduler, ShareTransfer transfer, Listener listener) {
+    this.scheduler = scheduler;
+    this.transfer = transfer;
+    this.listener = listener;
+  }
+
+  void loadSegments(List<AnnouncedSegment> segments) {
+    List<AnnouncedSegment> withoutShares = new ArrayList<>();
+    for (AnnouncedSegment segment : segments) {
+      int shareCount = segment.listInlineShares().size();
+      if (!segment.isUrgent()) {
+        backlog.add(segment);
+      } else if (shareCount == 0) {
+        withoutShares.add(segment);
+      } else if (shareCount == FRAGMENT_COUNT) {
+        decodeInlineShares(segment);
+      } else {
+        awaitingShares.put(
+            segment,
+            scheduler.schedule(
+                INLINE_SHARE_TIMEOUT,
+                () -> {
+                  awaitingShares.remove(segment);
+                  readBodies(Lane.INTERACTIVE, List.of(segment));
+                }));
+      }
+    }
+    readBodies(Lane.INTERACTIVE, withoutShares);
+    readBacklog();
+  }
+
+  /** Reports that the third inline share of {@code segment} has arrived. */
+  void notifySharesComplete(AnnouncedSegment segment) {
+    Scheduler.Timer timer = awaitingShares.remove(segment);
+    if (timer != null) {
+      timer.cancel();
+      decodeInlineShares(segment);
+    }
+  }
+
+  /** Returns the memory of a segment that was merged or dropped to the budget. */
+  void releaseSegment(AnnouncedSegment segment) {
+    if (charged.remove(segment)) {
+      chargedBytes -= segment.getBodyBytes();
+      // Refilling only a half-empty budget keeps the batches large.
+      if (chargedBytes <= BACKLOG_BUDGET_BYTES / 2) {
+        readBacklog();
+      }
+    }
+  }
+
+  private void readBacklog() {
+    while (!backlog.isEmpty() && chargedBytes < BACKLOG_BUDGET_BYTES) {
+      List<AnnouncedSegment> batch = new ArrayList<>();
+      while (!backlog.isEmpty()
+          && chargedBytes < BACKLOG_BUDGET_BYTES
+          && batch.size() < MAX_BATCH_COUNT) {
+        AnnouncedSegment segment = backlog.remove();
+        charged.add(segment);
+        chargedBytes += segment.getBodyBytes();
+        batch.add(segment);
+      }
+      readBodies(Lane.BULK, batch);
+    }
+  }
+
+  private void decodeInlineShares(AnnouncedSegment segment) {
+    FolderKeys keys;
+    try {
+      keys = transfer.getKeys();
+    } catch (IOException e) {
+      listener.onFailure(segment, e);
+      return;
+    }
+    SignedCommit commit = segment.getCommit();
+    List<ReceivedShare> shares = segment.listInlineShares();
+    ShareDecoding decoding = new ShareDecoding(commit.body().getFirst(), shares, 0);
+    scheduler.observe(
+        scheduler.offload(
+            Lane.INTERACTIVE,
+            () -> decodeBody(commit, List.of(decoding.decode(new ChunkDecoder(keys))))),
+        decoded -> listener.onLoaded(segment, decoded),
+        _ -> readBodies(Lane.INTERACTIVE, List.of(segment)));
+  }
+
+  private void readBodies(Lane lane, List<AnnouncedSegment> segments) {
+    List<ChunkRead> reads = new ArrayList<>();
+    for (AnnouncedSegment segment : segments) {
+      SignedCommit commit = segment.getCommit();
+      commit.body().forEach(chunk -> reads.add(new ChunkRead(chunk, commit.holders())));
+    }
+    Iterator<CompletableFuture<byte[]>> chunks = transfer.readChunks(lane, reads).iterator();
+    for (AnnouncedSegment segment : segments) {
+      SignedCommit commit = segment.getCommit();
+      List<byte[]> body = new ArrayList<>();
+      CompletableFuture<Void> bodyRead = CompletableFuture.completedFuture(null);
+      for (int index = 0; index < commit.body().size(); index++) {
+        bodyRead = bodyRead.thenAcceptBoth(chunks.next(), (_, chunk) -> body.add(chunk));
+      }
+      scheduler.observe(
+          bodyRead.thenCompose(_ -> scheduler.offload(lane, () -> decodeBody(commit, body))),
+          decoded -> listener.onLoaded(segment, decoded),
+          error -> listener.onFailure(segment, error));
+    }
+  }
+
+  private static Segment decodeBody(SignedCommit commit, List<byte[]> chunks)
+      throws FormatException {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    chunks.forEach(body::writeBytes);
+    Segment segment = SegmentCodec.decode(body.toByteArray());
+    if (!segment.getDots().equals(commit.getDots())) {
+      throw new FormatException(
+          "the body has dots " + segment.getDots() + " but its commit has " + commit.getDots());
+    }
+    return segment;
+  }
+}
