@@ -1,0 +1,37 @@
+package no.flette.platform.fs;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+
+/** Opens directory trees on the host's file systems. */
+public final class FileSystems {
+  private FileSystems() {}
+
+  /**
+   * Returns the tree at {@code root}, which need not exist. Symbolic links in {@code root} itself
+   * are resolved once, now. The result holds no resources.
+   */
+  public static FileSystem open(Path root) throws IOException {
+    Path canonicalRoot = canonicalizePath(root.toAbsolutePath());
+    String system = System.getProperty("os.name");
+    String architecture = System.getProperty("os.arch");
+    if (system.equals("Linux")
+        && (architecture.equals("amd64") || architecture.equals("aarch64"))) {
+      return new LinuxFileSystem(canonicalRoot.toString());
+    }
+    throw new IOException("unsupported platform: " + system + " on " + architecture);
+  }
+
+  private static Path canonicalizePath(Path path) throws IOException {
+    try {
+      return path.toRealPath();
+    } catch (NoSuchFileException missing) {
+      Path parent = path.getParent();
+      if (parent == null) {
+        throw missing;
+      }
+      return canonicalizePath(parent).resolve(path.getFileName()).normalize();
+    }
+  }
+}

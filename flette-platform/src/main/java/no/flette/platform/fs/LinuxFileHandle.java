@@ -1,0 +1,140 @@
+package no.flette.platform.fs;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
+import java.util.Objects;
+import java.util.concurrent.locks.StampedLock;
+import no.flette.platform.fs.NativeBuffers.Region;
+
+/** An open regular file on Linux. */
+final class LinuxFileHandle implements FileHandle {
+  private static final long NANOS_PER_SECOND = 1_000_000_000;
+  private static final long UTIME_OMIT = (1L << 30) - 2;
+
+  private final LinuxRoot root;
+  private final Descriptor file;
+
+  /** Keeps close from releasing the descriptor number for reuse while an operation uses it. */
+  private final StampedLock closeLock = new StampedLock();
+
+  private boolean isClosed;
+
+  LinuxFileHandle(LinuxRoot root, Descriptor file) {
+    this.root = root;
+    this.file = file;
+  }
+
+  @Override
+  public int read(long position, byte[] buffer, int offset, int length) throws IOException {
+    Objects.checkFromIndexSize(offset, length, buffer.length);
+    Region data = NativeBuffers.getForThread().getData();
+    long stamp = lockOpenFile();
+    try {
+      int readCount = 0;
+      while (readCount < length) {
+        int requestBytes = Math.min(length - readCount, data.bytes().capacity());
+        long result =
+            Syscall.PREAD64.invoke(
+                file.number(), data.address(), requestBytes, position + readCount);
+        if (file.checkResult(result) == 0) {
+          break;
+        }
+        data.bytes().get(0, buffer, offset + readCount, (int) result);
+        readCount += (int) result;
+      }
+      return readCount;
+    } finally {
+      closeLock.unlockRead(stamp);
+    }
+  }
+
+  @Override
+  public void write(long position, ByteBuffer source) throws IOException {
+    Region data = NativeBuffers.getForThread().getData();
+    long stamp = lockOpenFile();
+    try {
+      long writePosition = position;
+      while (source.hasRemaining()) {
+        int requestBytes = Math.min(source.remaining(), data.bytes().capacity());
+        data.bytes().put(0, source, source.position(), requestBytes);
+        long result =
+            Syscall.PWRITE64.invoke(file.number(), data.address(), requestBytes, writePosition);
+        writePosition += file.checkResult(result);
+        source.position(source.position() + (int) result);
+      }
+    } finally {
+      closeLock.unlockRead(stamp);
+    }
+  }
+
+  @Override
+  public void truncate(long size) throws IOException {
+    long stamp = lockOpenFile();
+    try {
+      file.checkResult(Syscall.FTRUNCATE.invoke(file.number(), size));
+    } finally {
+      closeLock.unlockRead(stamp);
+    }
+  }
+
+  @Override
+  public FileStat stat() throws IOException {
+    long stamp = lockOpenFile();
+    try {
+      return root.toFileStat(file.stat());
+    } finally {
+      closeLock.unlockRead(stamp);
+    }
+  }
+
+  @Override
+  public void setAttributes(long modifiedNanos, boolean isExecutable) throws IOException {
+    long stamp = lockOpenFile();
+    try {
+      Statx current = file.stat();
+      if (PathRules.isExecutable(current.mode()) != isExecutable) {
+        file.setPermissions(current, PathRules.computePermissions(current.mode(), isExecutable));
+      }
+      Region times = NativeBuffers.getForThread().structure;
+      times.bytes().putLong(0, 0).putLong(8, UTIME_OMIT);
+      times.bytes().putLong(16, Math.floorDiv(modifiedNanos, NANOS_PER_SECOND));
+      times.bytes().putLong(24, Math.floorMod(modifiedNanos, NANOS_PER_SECOND));
+      file.checkResult(Syscall.UTIMENSAT.invoke(file.number(), 0, times.address()));
+    } finally {
+      closeLock.unlockRead(stamp);
+    }
+  }
+
+  @Override
+  public void sync() throws IOException {
+    long stamp = lockOpenFile();
+    try {
+      file.checkResult(Syscall.FSYNC.invoke(file.number()));
+    } finally {
+      closeLock.unlockRead(stamp);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    long stamp = closeLock.writeLock();
+    try {
+      if (!isClosed) {
+        isClosed = true;
+        file.close();
+      }
+    } finally {
+      closeLock.unlockWrite(stamp);
+    }
+  }
+
+  private long lockOpenFile() throws IOException {
+    long stamp = closeLock.readLock();
+    if (isClosed) {
+      closeLock.unlockRead(stamp);
+      throw new FileSystemException(file.path(), null, "the file is closed");
+    }
+    return stamp;
+  }
+}

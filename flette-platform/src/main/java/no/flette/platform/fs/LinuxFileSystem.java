@@ -1,0 +1,220 @@
+package no.flette.platform.fs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A directory tree on Linux. Each operation opens a directory with {@code RESOLVE_NO_SYMLINKS} and
+ * acts on one name in it, so a link that appears concurrently cannot redirect it.
+ */
+final class LinuxFileSystem implements FileSystem {
+  private static final int AT_REMOVEDIR = 0x200;
+  private static final int F_SETSIG = 10;
+  private static final int F_SETLEASE = 1024;
+  private static final int F_RDLCK = 0;
+  private static final int F_UNLCK = 2;
+  private static final int SIGURG = 23;
+
+  private final LinuxRoot root;
+
+  LinuxFileSystem(String canonicalRoot) {
+    root = new LinuxRoot(canonicalRoot);
+  }
+
+  @Override
+  public @Nullable FileStat stat(String path) throws IOException {
+    if (path.isEmpty()) {
+      Statx entry = root.statEntry(path);
+      return entry == null ? null : entry.toFileStat(false);
+    }
+    try (var parent = Descriptor.openIfPresent(root.resolveParent(path), Descriptor.LIST_FLAGS)) {
+      Statx entry = parent == null ? null : parent.statChild(FileOperations.getName(path));
+      if (parent == null || entry == null) {
+        return null;
+      }
+      LinuxRoot.Mount mount = root.getMount(entry);
+      boolean isMountPoint = !mount.containsEntry(entry);
+      boolean canFoldNames = isMountPoint || mount.canFoldNames() || parent.hasCasefoldFlag();
+      if (canFoldNames && !LinuxSpelling.isExact(root, path)) {
+        return null;
+      }
+      return entry.toFileStat(isMountPoint);
+    }
+  }
+
+  @Override
+  public List<DirectoryEntry> list(String path) throws IOException {
+    List<DirectoryEntry> entries = new ArrayList<>();
+    try (Descriptor directory = root.open(path, Descriptor.LIST_FLAGS)) {
+      for (byte[] encodedName : directory.readNames()) {
+        DirectoryEntry entry = readEntry(directory, encodedName);
+        if (entry != null) {
+          entries.add(entry);
+        }
+      }
+    }
+    entries.sort(Comparator.comparing(DirectoryEntry::name));
+    return entries;
+  }
+
+  @Override
+  public FileHandle open(String path, OpenMode mode) throws IOException {
+    if (mode == OpenMode.CREATE_NEW) {
+      return new LinuxFileHandle(root, root.open(path, Descriptor.CREATE_FLAGS));
+    }
+    int flags = mode == OpenMode.READ ? Descriptor.READ_FLAGS : Descriptor.READ_WRITE_FLAGS;
+    Descriptor file = root.open(path, flags);
+    try {
+      if (file.stat().getType() != FileStat.Type.FILE) {
+        throw FileErrors.createNotRegularFile(file.path());
+      }
+      return new LinuxFileHandle(root, file);
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public String readSymlink(String path) throws IOException {
+    NativeBuffers.Region buffer = NativeBuffers.getForThread().secondPath;
+    long length =
+        callInParent(
+            path,
+            (directory, name) ->
+                Syscall.READLINKAT.invoke(
+                    directory, name, buffer.address(), NativeBuffers.MAX_PATH_BYTES));
+    String target = PathRules.decodeUtf8(buffer.getStringBytes(0, (int) length));
+    if (target == null) {
+      throw new FileSystemException(
+          root.resolvePath(path), null, "the link target is not valid UTF-8");
+    }
+    return target;
+  }
+
+  @Override
+  public void createSymlink(String path, String target) throws IOException {
+    PathRules.checkSymlinkTarget(path, target);
+    long targetAddress = NativeBuffers.getForThread().secondPath.putString(target);
+    callInParent(
+        path, (directory, name) -> Syscall.SYMLINKAT.invoke(targetAddress, directory, name));
+  }
+
+  @Override
+  public void createDirectory(String path) throws IOException {
+    callInParent(path, (directory, name) -> Syscall.MKDIRAT.invoke(directory, name, 0777));
+  }
+
+  @Override
+  public void rename(String source, String target) throws IOException {
+    LinuxRenames.renameEntry(root, source, target);
+  }
+
+  @Override
+  public void replace(String source, String target, String displaced) throws IOException {
+    LinuxRenames.replaceEntry(root, source, target, displaced);
+  }
+
+  @Override
+  public void deleteFile(String path) throws IOException {
+    callInParent(path, (directory, name) -> Syscall.UNLINKAT.invoke(directory, name, 0));
+  }
+
+  @Override
+  public void deleteDirectory(String path) throws IOException {
+    callInParent(path, (directory, name) -> Syscall.UNLINKAT.invoke(directory, name, AT_REMOVEDIR));
+  }
+
+  @Override
+  public void sync(Collection<String> paths) throws IOException {
+    LinuxSync.syncPaths(root, paths);
+  }
+
+  /**
+   * The kernel refuses a read lease on a file that is open for writing. It also refuses, with
+   * another error, a lease on another user's file, for which the answer is then false.
+   */
+  @Override
+  public boolean isOpenForWriting(String path) throws IOException {
+    try (Descriptor file = root.openIfPresent(path, Descriptor.READ_FLAGS)) {
+      if (file == null) {
+        return false;
+      }
+      // A writer that opens the file during the lease raises a signal. The default, SIGIO, would
+      // terminate the process; SIGURG is ignored.
+      file.checkResult(Syscall.FCNTL.invoke(file.number(), F_SETSIG, SIGURG));
+      long result = Syscall.FCNTL.invoke(file.number(), F_SETLEASE, F_RDLCK);
+      if (result == 0) {
+        Syscall.FCNTL.invoke(file.number(), F_SETLEASE, F_UNLCK);
+      }
+      return result == -Errno.EAGAIN && Statfs.readDescriptor(file).hasReliableLeases();
+    }
+  }
+
+  @Override
+  public Optional<String> findNameProblem(String name) {
+    return hasWindowsNames()
+        ? PathRules.findSyntaxProblem(name).or(() -> WindowsNames.findProblem(name))
+        : PathRules.findPosixNameProblem(name);
+  }
+
+  @Override
+  public long getUsableBytes() throws IOException {
+    try (Descriptor directory = root.open("", Descriptor.LOOKUP_FLAGS)) {
+      return Statfs.readDescriptor(directory).usableBytes();
+    }
+  }
+
+  @Override
+  public Watcher watch(Scheduler scheduler, Consumer<List<Watcher.Event>> listener)
+      throws IOException {
+    return InotifyWatcher.start(root, new EventBatcher(scheduler, listener));
+  }
+
+  private boolean hasWindowsNames() {
+    try {
+      return root.getMount().type().hasWindowsNames();
+    } catch (IOException _) {
+      // The root is unreadable, which the next operation on the name reports.
+      return false;
+    }
+  }
+
+  /** Returns null if the entry was deleted after its name was listed. */
+  private @Nullable DirectoryEntry readEntry(Descriptor directory, byte[] encodedName) {
+    String name = PathRules.decodeUtf8(encodedName);
+    if (name == null) {
+      return new DirectoryEntry(new String(encodedName, UTF_8), null);
+    }
+    try {
+      Statx entry = directory.statChild(name);
+      return entry == null ? null : new DirectoryEntry(name, root.toFileStat(entry));
+    } catch (IOException _) {
+      return new DirectoryEntry(name, null);
+    }
+  }
+
+  private long callInParent(String path, EntryCall call) throws IOException {
+    String name = FileOperations.getName(path);
+    try (Descriptor parent = root.openParent(path)) {
+      long nameAddress = NativeBuffers.getForThread().firstPath.putString(name);
+      return Errno.checkResult(
+          call.invoke(parent.number(), nameAddress), parent.getChildPath(name));
+    }
+  }
+
+  /** A system call on one name in an open directory. */
+  private interface EntryCall {
+    long invoke(int directory, long nameAddress);
+  }
+}

@@ -1,0 +1,142 @@
+package no.flette.platform.fs;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+
+/** Renames that never destroy an entry. */
+final class LinuxRenames {
+  private static final int RENAME_NOREPLACE = 1;
+  private static final int RENAME_EXCHANGE = 2;
+  private static final String RESPELLING_SUFFIX = ".flette-rename";
+
+  /** A name in an open directory. */
+  private record Location(Descriptor directory, String name) implements AutoCloseable {
+    static Location open(LinuxRoot root, String path) throws IOException {
+      return new Location(root.openParent(path), FileOperations.getName(path));
+    }
+
+    String getPath() {
+      return directory.getChildPath(name);
+    }
+
+    Statx requireEntry() throws IOException {
+      Statx entry = directory.statChild(name);
+      if (entry == null) {
+        throw Errno.createException(-Errno.ENOENT, getPath(), null);
+      }
+      return entry;
+    }
+
+    @Override
+    public void close() throws IOException {
+      directory.close();
+    }
+  }
+
+  private LinuxRenames() {}
+
+  /** Implements {@link FileSystem#rename}. */
+  static void renameEntry(LinuxRoot root, String sourcePath, String targetPath) throws IOException {
+    try (var source = Location.open(root, sourcePath);
+        var target = Location.open(root, targetPath)) {
+      try {
+        renameWithoutReplacing(source, target);
+      } catch (FileAlreadyExistsException exists) {
+        if (!isRespelling(root, sourcePath, targetPath)) {
+          throw exists;
+        }
+        // Linux ignores a rename between two spellings of one entry.
+        var temporary = new Location(source.directory(), source.name() + RESPELLING_SUFFIX);
+        renameWithoutReplacing(source, temporary);
+        renameWithoutReplacing(temporary, target);
+      }
+    }
+  }
+
+  /** Returns whether the target is the source itself, in a directory that folds names. */
+  private static boolean isRespelling(LinuxRoot root, String sourcePath, String targetPath)
+      throws IOException {
+    Statx source = root.statEntry(sourcePath);
+    Statx target = root.statEntry(targetPath);
+    return source != null
+        && target != null
+        && source.inode() == target.inode()
+        && FileOperations.getParent(sourcePath).equals(FileOperations.getParent(targetPath))
+        && !LinuxSpelling.isExact(root, targetPath);
+  }
+
+  /** Implements {@link FileSystem#replace}. */
+  static void replaceEntry(
+      LinuxRoot root, String sourcePath, String targetPath, String displacedPath)
+      throws IOException {
+    try (var source = Location.open(root, sourcePath);
+        var target = Location.open(root, targetPath);
+        var displaced = Location.open(root, displacedPath)) {
+      Statx newEntry = source.requireEntry();
+      Statx oldEntry = target.requireEntry();
+      if (newEntry.getType() == FileStat.Type.DIRECTORY) {
+        throw FileErrors.createIsDirectory(source.getPath());
+      }
+      if (displaced.directory().statChild(displaced.name()) != null) {
+        throw Errno.createException(-Errno.EEXIST, displaced.getPath(), null);
+      }
+      inheritPermissions(source, newEntry, oldEntry);
+      long result = callWithLocations(Syscall.RENAMEAT2, source, target, RENAME_EXCHANGE);
+      if (result == -Errno.EINVAL) {
+        // NFS, CIFS and exFAT have no exchange.
+        renameWithoutReplacing(target, displaced);
+        renameWithoutReplacing(source, target);
+      } else {
+        checkResult(result, source, target);
+        renameWithoutReplacing(source, displaced);
+      }
+    }
+  }
+
+  private static void inheritPermissions(Location source, Statx newEntry, Statx oldEntry)
+      throws IOException {
+    int permissions =
+        PathRules.computePermissions(oldEntry.mode(), PathRules.isExecutable(newEntry.mode()));
+    if (newEntry.getType() == FileStat.Type.FILE
+        && oldEntry.getType() == FileStat.Type.FILE
+        && newEntry.getPermissions() != permissions) {
+      try (Descriptor file = Descriptor.open(source.getPath(), Descriptor.READ_FLAGS)) {
+        file.setPermissions(newEntry, permissions);
+      }
+    }
+  }
+
+  private static void renameWithoutReplacing(Location source, Location target) throws IOException {
+    long result = callWithLocations(Syscall.RENAMEAT2, source, target, RENAME_NOREPLACE);
+    if (result == -Errno.EINVAL) {
+      // NFS and some FUSE drivers reject the flag, after the kernel has found the target absent.
+      // A hard link cannot replace either. Without one, only that earlier check protects it.
+      result = callWithLocations(Syscall.LINKAT, source, target, 0);
+      if (result == 0) {
+        long name = NativeBuffers.getForThread().firstPath.putString(source.name());
+        result = Syscall.UNLINKAT.invoke(source.directory().number(), name, 0);
+      } else if (result != -Errno.EEXIST) {
+        result = callWithLocations(Syscall.RENAMEAT2, source, target, 0);
+      }
+    }
+    checkResult(result, source, target);
+  }
+
+  private static long callWithLocations(
+      Syscall syscall, Location source, Location target, int flags) throws IOException {
+    NativeBuffers buffers = NativeBuffers.getForThread();
+    return syscall.invoke(
+        source.directory().number(),
+        buffers.firstPath.putString(source.name()),
+        target.directory().number(),
+        buffers.secondPath.putString(target.name()),
+        flags);
+  }
+
+  private static void checkResult(long result, Location source, Location target)
+      throws IOException {
+    if (result < 0) {
+      throw Errno.createException(result, source.getPath(), target.getPath());
+    }
+  }
+}

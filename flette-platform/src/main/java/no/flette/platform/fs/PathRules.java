@@ -1,0 +1,90 @@
+package no.flette.platform.fs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.file.FileSystemException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The syntax of relative paths, names and permission bits on every platform. */
+final class PathRules {
+  private static final int MAX_POSIX_NAME_BYTES = 255;
+  private static final int READ_BITS = 0444;
+  private static final int READ_WRITE_BITS = 0666;
+  private static final int OWNER_EXECUTE_BIT = 0100;
+
+  private PathRules() {}
+
+  /** Returns the components of {@code path}, or throws if it could leave the root. */
+  static List<String> splitPath(String path) throws FileSystemException {
+    if (path.isEmpty()) {
+      return List.of();
+    }
+    List<String> names = Arrays.asList(path.split("/", -1));
+    for (String name : names) {
+      Optional<String> problem = findSyntaxProblem(name);
+      if (problem.isPresent()) {
+        throw new FileSystemException(path, null, "invalid path: " + problem.get());
+      }
+    }
+    return names;
+  }
+
+  /** Returns why {@code name} is not a path component on any platform, if it is not. */
+  static Optional<String> findSyntaxProblem(String name) {
+    if (name.isEmpty() || name.equals(".") || name.equals("..") || name.indexOf('/') >= 0) {
+      return Optional.of("'" + name + "' is not a file name");
+    }
+    return findEncodingProblem(name);
+  }
+
+  static Optional<String> findPosixNameProblem(String name) {
+    int byteCount = name.getBytes(UTF_8).length;
+    if (byteCount > MAX_POSIX_NAME_BYTES) {
+      return Optional.of(
+          "the name has " + byteCount + " bytes, and the limit is " + MAX_POSIX_NAME_BYTES);
+    }
+    return findSyntaxProblem(name);
+  }
+
+  static void checkSymlinkTarget(String path, String target) throws FileSystemException {
+    Optional<String> problem =
+        target.isEmpty() ? Optional.of("it is empty") : findEncodingProblem(target);
+    if (problem.isPresent()) {
+      throw new FileSystemException(path, null, "invalid link target: " + problem.get());
+    }
+  }
+
+  /** Returns null if {@code bytes} are not valid UTF-8. */
+  static @Nullable String decodeUtf8(byte[] bytes) {
+    String text = new String(bytes, UTF_8);
+    return Arrays.equals(text.getBytes(UTF_8), bytes) ? text : null;
+  }
+
+  static boolean isExecutable(int mode) {
+    return (mode & OWNER_EXECUTE_BIT) != 0;
+  }
+
+  /** Keeps the read and write bits of {@code mode}. Whoever may read an executable may run it. */
+  static int computePermissions(int mode, boolean isExecutable) {
+    int executeBits = isExecutable ? OWNER_EXECUTE_BIT | ((mode & READ_BITS) >> 2) : 0;
+    return (mode & READ_WRITE_BITS) | executeBits;
+  }
+
+  private static Optional<String> findEncodingProblem(String text) {
+    int index = 0;
+    while (index < text.length()) {
+      int codePoint = text.codePointAt(index);
+      if (codePoint == 0) {
+        return Optional.of("the character U+0000 is not allowed");
+      }
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        return Optional.of("an unpaired surrogate is not valid Unicode");
+      }
+      index += Character.charCount(codePoint);
+    }
+    return Optional.empty();
+  }
+}

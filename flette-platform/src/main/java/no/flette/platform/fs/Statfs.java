@@ -1,0 +1,49 @@
+package no.flette.platform.fs;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import no.flette.platform.fs.NativeBuffers.Region;
+
+/** The type and free space of a Linux file system, from the 64-bit {@code struct statfs}. */
+record Statfs(int magic, long usableBytes) {
+  private static final int EXT4 = 0xEF53;
+  private static final int XFS = 0x58465342;
+  private static final int BTRFS = 0x9123683E;
+  private static final int F2FS = 0xF2F52010;
+  private static final int TMPFS = 0x01021994;
+  private static final int OVERLAY = 0x794C7630;
+  private static final int NFS = 0x6969;
+  private static final int CIFS = 0xFF534D42;
+  private static final int SMB2 = 0xFE534D42;
+  private static final int VFAT = 0x4D44;
+  private static final int EXFAT = 0x2011BAB0;
+
+  static Statfs readDescriptor(Descriptor descriptor) throws IOException {
+    Region structure = NativeBuffers.getForThread().structure;
+    descriptor.checkResult(Syscall.FSTATFS.invoke(descriptor.number(), structure.address()));
+    ByteBuffer bytes = structure.bytes();
+    long availableBlocks = bytes.getLong(32);
+    long blockBytes = bytes.getLong(72);
+    return new Statfs((int) bytes.getLong(0), availableBlocks * blockBytes);
+  }
+
+  /**
+   * Returns whether this is a local Linux file system, on which names fold only in directories with
+   * the casefold attribute, and {@code syncfs} is as durable as an fsync of every file.
+   */
+  boolean isNative() {
+    return switch (magic) {
+      case EXT4, XFS, BTRFS, F2FS, TMPFS, OVERLAY -> true;
+      default -> false;
+    };
+  }
+
+  /** Network file systems refuse a lease whenever the server has not delegated the file. */
+  boolean hasReliableLeases() {
+    return magic != NFS && magic != CIFS && magic != SMB2;
+  }
+
+  boolean hasWindowsNames() {
+    return magic == VFAT || magic == EXFAT || magic == CIFS || magic == SMB2;
+  }
+}

@@ -1,0 +1,243 @@
+package no.flette.platform.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import no.flette.platform.fs.FileSystems;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The production {@link KeyValueStore}: a SQLite database behind a write buffer and a commit log.
+ *
+ * <p>A SQLite writer fsyncs whenever its WAL restarts, and the WAL restarts only if the writer
+ * pauses for a checkpoint. The event loop therefore never writes to SQLite. A commit appends to a
+ * log and stays in a sorted buffer. A background thread flushes a full buffer to the database and
+ * clears its log, while commits continue in a second buffer and log. See journal/index-store.md.
+ */
+public final class SqliteStore implements KeyValueStore {
+  private static final long FLUSH_THRESHOLD_BYTES = 1 << 20;
+
+  /** Above this size a commit waits for the running flush, which bounds memory and log size. */
+  private static final long MAX_BUFFER_BYTES = 16 << 20;
+
+  private static final WriteBuffer NO_WRITES = new WriteBuffer();
+
+  private final Path path;
+  private final SqliteDatabase database;
+  private final CommitLog firstLog;
+  private final CommitLog secondLog;
+
+  /** Held from the start of a flush to its end. */
+  private final Semaphore flushPermit = new Semaphore(1);
+
+  private CommitLog activeLog;
+  private WriteBuffer activeBuffer = new WriteBuffer();
+  private @Nullable CommitRecord transaction;
+  private long lastCommit;
+  private volatile WriteBuffer flushingBuffer = NO_WRITES;
+  private volatile @Nullable IOException failure;
+
+  private SqliteStore(Path path, SqliteDatabase database, CommitLog firstLog, CommitLog secondLog) {
+    this.path = path;
+    this.database = database;
+    this.firstLog = firstLog;
+    this.secondLog = secondLog;
+    this.activeLog = firstLog;
+  }
+
+  /** Returns a factory of stores in {@code directory}, which it creates if necessary. */
+  public static Factory createFactory(Path directory) {
+    return name -> openStore(directory.toAbsolutePath().resolve(name + ".db"));
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    byte[] value = activeBuffer.getEntries().get(key);
+    if (value == null) {
+      value = flushingBuffer.getEntries().get(key);
+    }
+    if (value != null) {
+      return WriteBuffer.isTombstone(value) ? null : value.clone();
+    }
+    try {
+      return database.readValue(key);
+    } catch (SQLException e) {
+      throw toUnchecked(describeFailure(path, e));
+    }
+  }
+
+  @Override
+  public List<Row> scan(byte[] fromKey, byte[] toKey, int limit) {
+    if (Arrays.compareUnsigned(fromKey, toKey) >= 0) {
+      return List.of();
+    }
+    try {
+      // The result is the same whether or not the database already holds the flushing buffer.
+      return database.readRange(fromKey, toKey, limit, List.of(flushingBuffer, activeBuffer));
+    } catch (SQLException e) {
+      throw toUnchecked(describeFailure(path, e));
+    }
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    ensureTransaction().addWrite(key, value);
+    activeBuffer.put(key.clone(), value.clone());
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    ensureTransaction().addWrite(key, null);
+    activeBuffer.delete(key.clone());
+  }
+
+  @Override
+  public void commit() {
+    throwIfFailed();
+    if (transaction == null) {
+      return;
+    }
+    ByteBuffer record = transaction.encode(++lastCommit);
+    transaction = null;
+    try {
+      activeLog.append(record);
+    } catch (IOException e) {
+      failure = describeFailure(path, e);
+      throwIfFailed();
+    }
+    long bufferBytes = activeBuffer.getWrittenBytes();
+    if (bufferBytes >= MAX_BUFFER_BYTES) {
+      flushPermit.acquireUninterruptibly();
+      startFlush();
+    } else if (bufferBytes >= FLUSH_THRESHOLD_BYTES && flushPermit.tryAcquire()) {
+      startFlush();
+    }
+  }
+
+  @Override
+  public void sync() throws IOException {
+    try {
+      firstLog.sync();
+      secondLog.sync();
+    } catch (IOException e) {
+      throw describeFailure(path, e);
+    }
+  }
+
+  /** Discards uncommitted writes. The next open replays the commits that are only in the log. */
+  @Override
+  public void close() throws IOException {
+    flushPermit.acquireUninterruptibly();
+    try (firstLog;
+        secondLog) {
+      database.close();
+    } catch (SQLException e) {
+      throw describeFailure(path, e);
+    } finally {
+      flushPermit.release();
+    }
+  }
+
+  private CommitRecord ensureTransaction() {
+    if (transaction == null) {
+      transaction = new CommitRecord();
+    }
+    return transaction;
+  }
+
+  /** The caller holds {@code flushPermit}, so the other log is empty unless a flush failed. */
+  private void startFlush() {
+    if (failure != null) {
+      flushPermit.release();
+      throwIfFailed();
+    }
+    CommitLog log = activeLog;
+    long flushedCommit = lastCommit;
+    flushingBuffer = activeBuffer;
+    activeBuffer = new WriteBuffer();
+    activeLog = log == firstLog ? secondLog : firstLog;
+    Thread.ofPlatform().name("store-flush").daemon().start(() -> runFlush(log, flushedCommit));
+  }
+
+  private void runFlush(CommitLog log, long flushedCommit) {
+    try {
+      database.flushBuffer(flushingBuffer, flushedCommit);
+      flushingBuffer = NO_WRITES;
+      log.clear();
+    } catch (Throwable e) {
+      failure = describeFailure(path, e);
+    } finally {
+      flushPermit.release();
+    }
+  }
+
+  /** Moves the longest gapless run of logged commits into the database, and drops the rest. */
+  private void recoverCommits() throws IOException, SQLException {
+    var recovered = new WriteBuffer();
+    ByteBuffer firstRecords = firstLog.readAll();
+    lastCommit = database.readFlushedCommit();
+    // Either log can be the older one.
+    for (ByteBuffer records : List.of(firstRecords, secondLog.readAll(), firstRecords)) {
+      lastCommit = CommitRecord.replayLog(records, lastCommit, recovered);
+    }
+    // Also without recovered writes: a killed flush may have left its transaction unsynced.
+    database.flushBuffer(recovered, lastCommit);
+    firstLog.clear();
+    secondLog.clear();
+  }
+
+  private void throwIfFailed() {
+    IOException cause = failure;
+    if (cause != null) {
+      throw toUnchecked(cause);
+    }
+  }
+
+  private static SqliteStore openStore(Path path) throws IOException {
+    Path directory = path.resolveSibling("");
+    CommitLog firstLog = null;
+    CommitLog secondLog = null;
+    SqliteDatabase database = null;
+    try {
+      createDurableDirectory(directory);
+      firstLog = new CommitLog(path.resolveSibling(path.getFileName() + "-log0"));
+      secondLog = new CommitLog(path.resolveSibling(path.getFileName() + "-log1"));
+      database = new SqliteDatabase(path);
+      var store = new SqliteStore(path, database, firstLog, secondLog);
+      store.recoverCommits();
+      FileSystems.open(directory).sync(List.of(""));
+      return store;
+    } catch (IOException | SQLException e) {
+      try (var _ = firstLog;
+          var _ = secondLog;
+          var _ = database) {
+        throw describeFailure(path, e);
+      } catch (SQLException closeFailure) {
+        throw describeFailure(path, closeFailure);
+      }
+    }
+  }
+
+  private static void createDurableDirectory(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDurableDirectory(parent);
+      Files.createDirectories(directory);
+      FileSystems.open(parent).sync(List.of(""));
+    }
+  }
+
+  private static IOException describeFailure(Path path, Throwable cause) {
+    return new IOException("store " + path + " failed: " + cause, cause);
+  }
+
+  private static UncheckedIOException toUnchecked(IOException cause) {
+    return new UncheckedIOException(cause.getMessage(), cause);
+  }
+}

@@ -1,0 +1,329 @@
+package no.flette.platform.fs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.platform.fs.Watcher.Event;
+import no.flette.platform.fs.Watcher.Kind;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The behaviour that every {@link FileSystem}, real or simulated, must have. */
+public abstract class FileSystemContract {
+  protected final List<Event> events = new CopyOnWriteArrayList<>();
+  protected FileSystem fileSystem;
+
+  /** Returns an empty tree. */
+  protected abstract FileSystem createFileSystem() throws IOException;
+
+  protected abstract Scheduler getScheduler();
+
+  /** Lets the scheduler run until {@code condition} holds, and fails after a timeout. */
+  protected abstract void waitUntil(BooleanSupplier condition);
+
+  /** Returns whether entries have an inode number and an executable bit. */
+  protected boolean hasPosixAttributes() {
+    return true;
+  }
+
+  @BeforeEach
+  protected void initializeFileSystem() throws IOException {
+    fileSystem = createFileSystem();
+  }
+
+  @Test
+  void readsWhatWasWrittenAtAnyPosition() throws IOException {
+    byte[] content = new byte[700_001];
+    new Random(1).nextBytes(content);
+    try (FileHandle file = fileSystem.open("file", OpenMode.CREATE_NEW)) {
+      ByteBuffer data = ByteBuffer.wrap(content);
+      file.write(10, data);
+      assertThat(data.hasRemaining()).isFalse();
+      byte[] buffer = new byte[content.length + 20];
+      assertThat(file.read(10, buffer, 5, content.length + 15)).isEqualTo(content.length);
+      assertThat(ByteBuffer.wrap(buffer, 5, content.length)).isEqualTo(ByteBuffer.wrap(content));
+      assertThat(file.read(content.length + 100, buffer, 0, 1)).isZero();
+      assertThat(file.stat().size()).isEqualTo(content.length + 10);
+    }
+  }
+
+  @Test
+  void truncateShrinksAndExtendsWithZeros() throws IOException {
+    writeFile("file", "abcdef");
+    try (FileHandle file = fileSystem.open("file", OpenMode.READ_WRITE)) {
+      file.truncate(2);
+      file.truncate(4);
+      file.sync();
+    }
+    assertThat(readFile("file")).isEqualTo("ab\0\0");
+  }
+
+  @Test
+  void readOnlyAndClosedHandlesRejectOperations() throws IOException {
+    writeFile("file", "a");
+    FileHandle file = fileSystem.open("file", OpenMode.READ);
+    assertThatIOException().isThrownBy(() -> file.write(0, ByteBuffer.allocate(1)));
+    file.close();
+    file.close();
+    assertThatIOException().isThrownBy(() -> file.read(0, new byte[1], 0, 1));
+  }
+
+  @Test
+  void attributesAndInodeSurviveRename() throws IOException {
+    long modifiedNanos = 1_700_000_000_123_456_000L;
+    FileStat before;
+    try (FileHandle file = fileSystem.open("source", OpenMode.CREATE_NEW)) {
+      file.setAttributes(modifiedNanos, true);
+      before = file.stat();
+    }
+    fileSystem.rename("source", "target");
+    FileStat after = fileSystem.stat("target");
+    assertThat(after.modifiedNanos()).isEqualTo(modifiedNanos);
+    assertThat(after.isExecutable()).isEqualTo(hasPosixAttributes());
+    assertThat(after.inode()).isEqualTo(before.inode());
+    assertThat(after.isMountPoint()).isFalse();
+    assertThat(fileSystem.stat("source")).isNull();
+  }
+
+  @Test
+  void statRequiresExactSpellingOfEveryComponent() throws IOException {
+    fileSystem.createDirectory("Bygg");
+    writeFile("Bygg/Gård.dwg", "a");
+    assertThat(fileSystem.stat("").type()).isEqualTo(FileStat.Type.DIRECTORY);
+    assertThat(fileSystem.stat("Bygg/Gård.dwg").type()).isEqualTo(FileStat.Type.FILE);
+    assertThat(fileSystem.stat("bygg/Gård.dwg")).isNull();
+    assertThat(fileSystem.stat("Bygg/gård.dwg")).isNull();
+    assertThat(fileSystem.stat("Bygg/Ga\u030ard.dwg")).isNull();
+    assertThat(fileSystem.stat("Bygg/Gård.dwg/child")).isNull();
+    assertThat(fileSystem.stat("missing/child")).isNull();
+    assertThat(fileSystem.stat("x".repeat(300))).isNull();
+  }
+
+  @Test
+  void renameChangesOnlyTheCase() throws IOException {
+    writeFile("PLAN.dwg", "a");
+    fileSystem.rename("PLAN.dwg", "plan.dwg");
+    assertThat(fileSystem.list("")).extracting(DirectoryEntry::name).containsExactly("plan.dwg");
+  }
+
+  @Test
+  void listsChildrenInNameOrder() throws IOException {
+    writeFile("ø", "abc");
+    writeFile(".a", "");
+    fileSystem.createDirectory("B");
+    fileSystem.createSymlink("c", "B");
+    List<DirectoryEntry> entries = fileSystem.list("");
+    assertThat(entries).extracting(DirectoryEntry::name).containsExactly(".a", "B", "c", "ø");
+    assertThat(entries)
+        .extracting(entry -> entry.stat().type())
+        .containsExactly(
+            FileStat.Type.FILE, FileStat.Type.DIRECTORY, FileStat.Type.SYMLINK, FileStat.Type.FILE);
+    assertThat(entries.getLast().stat()).isEqualTo(fileSystem.stat("ø"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"missing", "missing/child", "file/child"})
+  void missingEntriesThrowNoSuchFile(String path) throws IOException {
+    writeFile("file", "a");
+    assertMissing(() -> fileSystem.open(path, OpenMode.READ));
+    assertMissing(() -> fileSystem.list(path));
+    assertMissing(() -> fileSystem.readSymlink(path));
+    assertMissing(() -> fileSystem.rename(path, "target"));
+    assertMissing(() -> fileSystem.replace("file", path, "displaced"));
+    assertMissing(() -> fileSystem.deleteFile(path));
+    assertMissing(() -> fileSystem.deleteDirectory(path));
+    assertThat(fileSystem.isOpenForWriting(path)).isFalse();
+  }
+
+  @Test
+  void existingTargetsAreNeverReplaced() throws IOException {
+    writeFile("first", "1");
+    writeFile("second", "2");
+    writeFile("third", "3");
+    fileSystem.createDirectory("empty");
+    fileSystem.createDirectory("other");
+    assertExists(() -> fileSystem.open("first", OpenMode.CREATE_NEW));
+    assertExists(() -> fileSystem.createDirectory("first"));
+    assertExists(() -> fileSystem.createSymlink("first", "target"));
+    assertExists(() -> fileSystem.rename("second", "first"));
+    assertExists(() -> fileSystem.rename("other", "empty"));
+    assertExists(() -> fileSystem.replace("first", "second", "third"));
+    assertThat(readFile("first") + readFile("second") + readFile("third")).isEqualTo("123");
+  }
+
+  @Test
+  void wrongTypesAreRejected() throws IOException {
+    fileSystem.createDirectory("directory");
+    fileSystem.createDirectory("empty");
+    writeFile("directory/file", "a");
+    assertThatIOException().isThrownBy(() -> fileSystem.open("directory", OpenMode.READ));
+    assertThatIOException().isThrownBy(() -> fileSystem.list("directory/file"));
+    assertThatIOException().isThrownBy(() -> fileSystem.readSymlink("directory/file"));
+    assertThatIOException().isThrownBy(() -> fileSystem.deleteFile("empty"));
+    assertThatIOException().isThrownBy(() -> fileSystem.deleteDirectory("directory/file"));
+    assertThatIOException().isThrownBy(() -> fileSystem.replace("empty", "directory/file", "old"));
+    assertThatIOException().isThrownBy(() -> fileSystem.rename("directory", "directory/child"));
+    assertThatThrownBy(() -> fileSystem.deleteDirectory("directory"))
+        .isInstanceOf(DirectoryNotEmptyException.class);
+    fileSystem.deleteFile("directory/file");
+    fileSystem.deleteDirectory("directory");
+    assertThat(fileSystem.list("")).extracting(DirectoryEntry::name).containsExactly("empty");
+  }
+
+  @Test
+  void replaceKeepsTheOldEntry() throws IOException {
+    fileSystem.createDirectory("staging");
+    writeFile("staging/new", "new");
+    writeFile("file", "old");
+    fileSystem.replace("staging/new", "file", "staging/old");
+    assertThat(readFile("file")).isEqualTo("new");
+    assertThat(readFile("staging/old")).isEqualTo("old");
+    assertThat(fileSystem.stat("staging/new")).isNull();
+  }
+
+  @Test
+  void symbolicLinksAreNeverFollowed() throws IOException {
+    fileSystem.createDirectory("directory");
+    writeFile("directory/file", "a");
+    fileSystem.createSymlink("link", "directory");
+    fileSystem.createSymlink("file-link", "directory/file");
+    assertThat(fileSystem.readSymlink("file-link")).isEqualTo("directory/file");
+    assertThat(fileSystem.stat("link/file")).isNull();
+    assertThatIOException().isThrownBy(() -> fileSystem.list("link"));
+    assertThatIOException().isThrownBy(() -> fileSystem.open("file-link", OpenMode.READ));
+    assertThatIOException().isThrownBy(() -> fileSystem.open("link/new", OpenMode.CREATE_NEW));
+    assertThatIOException().isThrownBy(() -> fileSystem.createDirectory("link/new"));
+    assertThatIOException().isThrownBy(() -> fileSystem.rename("file-link", "link/new"));
+    assertMissing(() -> fileSystem.open("link/file", OpenMode.READ_WRITE));
+    assertMissing(() -> fileSystem.deleteFile("link/file"));
+    fileSystem.deleteFile("file-link");
+    fileSystem.deleteFile("link");
+    assertThat(fileSystem.list("directory")).extracting(DirectoryEntry::name).containsOnly("file");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"..", "../a", "a/../b", "/a", "a/", "a//b", "./b", "b\0c"})
+  void malformedPathsAreRejected(String path) throws IOException {
+    fileSystem.createDirectory("a");
+    assertThatIOException().isThrownBy(() -> fileSystem.stat(path));
+    assertThatIOException().isThrownBy(() -> fileSystem.open(path, OpenMode.CREATE_NEW));
+    assertThatIOException().isThrownBy(() -> fileSystem.createDirectory(path));
+  }
+
+  @Test
+  void syncSkipsMissingPathsAndLinksInSmallAndLargeBatches() throws IOException {
+    fileSystem.createSymlink("link", "missing");
+    List<String> paths = new ArrayList<>(List.of("", "link", "missing", "missing/child"));
+    fileSystem.sync(paths);
+    for (int index = 0; index < 300; index++) {
+      writeFile("file" + index, "a");
+      paths.add("file" + index);
+    }
+    fileSystem.sync(paths);
+    assertThat(fileSystem.list("")).hasSize(301);
+  }
+
+  @Test
+  void reportsNameProblemsAndUsableBytes() throws IOException {
+    assertThat(fileSystem.findNameProblem("Tegning æøå.dwg")).isEmpty();
+    assertThat(fileSystem.findNameProblem("x".repeat(256))).isPresent();
+    assertThat(fileSystem.getUsableBytes()).isPositive();
+  }
+
+  @Test
+  void writeAtomicallyCreatesReplacesAndLeavesNoOtherFile() throws IOException {
+    FileOperations.ensureDirectory(fileSystem, "a/b");
+    FileOperations.ensureDirectory(fileSystem, "a/b");
+    writeFile("a/b/file.flette-new", "interrupted");
+    FileOperations.writeAtomically(fileSystem, "a/b/file", "first".getBytes(UTF_8));
+    FileOperations.writeAtomically(fileSystem, "a/b/file", "second".getBytes(UTF_8));
+    assertThat(readFile("a/b/file")).isEqualTo("second");
+    assertThat(fileSystem.list("a/b")).hasSize(1);
+    assertExists(() -> FileOperations.ensureDirectory(fileSystem, "a/b/file"));
+  }
+
+  @Test
+  void readAllReturnsTheOldContentAfterAnInterruptedReplace() throws IOException {
+    writeFile("file.flette-old", "old");
+    assertThat(readFile("file")).isEqualTo("old");
+  }
+
+  @Test
+  void watcherReportsWritesRenamesAndDeletes() throws IOException {
+    fileSystem.createDirectory("directory");
+    try (Watcher watcher = startWatcher("", "directory", "directory")) {
+      writeFile("directory/file", "a");
+      waitForEvent(Kind.CHANGED, "directory/file");
+      fileSystem.rename("directory/file", "moved");
+      waitForEvent(Kind.REMOVED, "directory/file");
+      waitForEvent(Kind.CHANGED, "moved");
+      fileSystem.createSymlink("link", "moved");
+      waitForEvent(Kind.CHANGED, "link");
+      fileSystem.deleteFile("moved");
+      waitForEvent(Kind.REMOVED, "moved");
+      assertThatIOException().isThrownBy(() -> watcher.addDirectory("missing"));
+    }
+  }
+
+  @Test
+  void watcherReportsTheNewPathOfAMovedDirectoryOnceRegistered() throws IOException {
+    FileOperations.ensureDirectory(fileSystem, "old/child");
+    try (Watcher watcher = startWatcher("", "old", "old/child")) {
+      fileSystem.rename("old", "new");
+      waitForEvent(Kind.REMOVED, "old");
+      waitForEvent(Kind.CHANGED, "new");
+      writeFile("new/child/unwatched", "a");
+      watcher.addDirectory("new/child");
+      writeFile("new/child/file", "a");
+      waitForEvent(Kind.CHANGED, "new/child/file");
+      assertThat(events).noneMatch(event -> event.path().startsWith("old/child/"));
+    }
+  }
+
+  protected Watcher startWatcher(String... directories) throws IOException {
+    Watcher watcher = fileSystem.watch(getScheduler(), events::addAll);
+    for (String directory : directories) {
+      watcher.addDirectory(directory);
+    }
+    return watcher;
+  }
+
+  protected void waitForEvent(Kind kind, String path) {
+    waitUntil(() -> events.contains(new Event(kind, path)));
+  }
+
+  protected void writeFile(String path, String content) throws IOException {
+    try (FileHandle file = fileSystem.open(path, OpenMode.CREATE_NEW)) {
+      file.write(0, ByteBuffer.wrap(content.getBytes(UTF_8)));
+    }
+  }
+
+  protected String readFile(String path) throws IOException {
+    return new String(FileOperations.readAll(fileSystem, path), UTF_8);
+  }
+
+  private static void assertMissing(ThrowingCallable operation) {
+    assertThatThrownBy(operation).isInstanceOf(NoSuchFileException.class);
+  }
+
+  private static void assertExists(ThrowingCallable operation) {
+    assertThatThrownBy(operation).isInstanceOf(FileAlreadyExistsException.class);
+  }
+}

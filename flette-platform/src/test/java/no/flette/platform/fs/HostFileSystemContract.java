@@ -1,0 +1,121 @@
+package no.flette.platform.fs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import no.flette.platform.EventLoop;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Extends the contract with cases that need a real directory. */
+abstract class HostFileSystemContract extends FileSystemContract {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  @TempDir Path temporaryDirectory;
+  Path root;
+  private final EventLoop loop = new EventLoop("test", Throwable::printStackTrace);
+
+  abstract FileSystem openFileSystem(Path root) throws IOException;
+
+  @Override
+  protected FileSystem createFileSystem() throws IOException {
+    root = Files.createDirectory(temporaryDirectory.toRealPath().resolve("root"));
+    return openFileSystem(root);
+  }
+
+  @Override
+  protected Scheduler getScheduler() {
+    return loop;
+  }
+
+  @Override
+  protected void waitUntil(BooleanSupplier condition) {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - startNanos).as("%s", events).isLessThan(TIMEOUT.toNanos());
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
+  @AfterEach
+  void closeLoop() {
+    loop.close();
+  }
+
+  @Test
+  void replacedRootIsVisible() throws IOException {
+    writeFile("old", "a");
+    Files.move(root, root.resolveSibling("moved"));
+    assertThat(fileSystem.stat("")).isNull();
+    assertThat(fileSystem.stat("old")).isNull();
+    Files.createDirectory(root);
+    writeFile("new", "a");
+    assertThat(fileSystem.list("")).extracting(DirectoryEntry::name).containsExactly("new");
+  }
+
+  @Test
+  void errorsNameThePathAndTheCause() throws IOException {
+    fileSystem.createDirectory("directory");
+    writeFile("directory/file", "a");
+    assertThatIOException()
+        .isThrownBy(() -> fileSystem.deleteDirectory("directory"))
+        .withMessage(root.resolve("directory") + ": Directory not empty");
+    assertThatIOException()
+        .isThrownBy(() -> fileSystem.deleteFile("directory"))
+        .withMessage(root.resolve("directory") + ": Is a directory");
+    assertThatIOException()
+        .isThrownBy(() -> fileSystem.createDirectory("a\ud800"))
+        .withMessageContaining("unpaired surrogate");
+  }
+
+  @Test
+  @DisabledOnOs(OS.WINDOWS)
+  void replaceInheritsReadAndWritePermissions() throws IOException {
+    writeFile("target", "old");
+    Files.setPosixFilePermissions(
+        root.resolve("target"), PosixFilePermissions.fromString("rw-rw----"));
+    try (FileHandle file = fileSystem.open("source", OpenMode.CREATE_NEW)) {
+      file.setAttributes(0, true);
+    }
+    fileSystem.replace("source", "target", "displaced");
+    assertThat(Files.getPosixFilePermissions(root.resolve("target")))
+        .isEqualTo(PosixFilePermissions.fromString("rwxrwx---"));
+  }
+
+  @Test
+  @DisabledOnOs(OS.WINDOWS)
+  void fifoNeverBlocks() throws Exception {
+    runShell("mkfifo fifo");
+    assertThat(fileSystem.stat("fifo").type()).isEqualTo(FileStat.Type.OTHER);
+    assertThatIOException()
+        .isThrownBy(() -> fileSystem.open("fifo", OpenMode.READ))
+        .withMessageContaining("Not a regular file");
+    assertThat(fileSystem.isOpenForWriting("fifo")).isFalse();
+    fileSystem.sync(List.of("fifo"));
+  }
+
+  @Test
+  @DisabledOnOs({OS.WINDOWS, OS.MAC})
+  void invalidUtf8NameIsListedWithoutMetadata() throws Exception {
+    runShell("touch \"$(printf 'a\\377')\"");
+    assertThat(fileSystem.list("")).containsExactly(new DirectoryEntry("a\ufffd", null));
+  }
+
+  void runShell(String command) throws Exception {
+    Process process = new ProcessBuilder("sh", "-c", command).directory(root.toFile()).start();
+    assertThat(process.waitFor()).isZero();
+  }
+}

@@ -1,0 +1,154 @@
+package no.flette.platform.fs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import no.flette.platform.fs.Watcher.Event;
+import no.flette.platform.fs.Watcher.Kind;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+@EnabledOnOs(OS.LINUX)
+class LinuxFileSystemTest extends HostFileSystemContract {
+  @Override
+  FileSystem openFileSystem(Path root) throws IOException {
+    return FileSystems.open(root);
+  }
+
+  @Test
+  void rootMayBeReachedThroughALinkAndCreatedLater() throws IOException {
+    Path link = Files.createSymbolicLink(root.resolveSibling("link"), root);
+    FileSystem later = FileSystems.open(link.resolve("later"));
+    assertThat(later.stat("")).isNull();
+    fileSystem.createDirectory("later");
+    later.createDirectory("child");
+    assertThat(root.resolve("later/child")).isDirectory();
+  }
+
+  @Test
+  void detectsMountPoints() throws IOException {
+    assertThat(FileSystems.open(Path.of("/")).stat("proc").isMountPoint()).isTrue();
+  }
+
+  @Test
+  void overlongPathIsAnErrorAndNeverAbsent() {
+    assertThatIOException()
+        .isThrownBy(() -> fileSystem.stat("directory/".repeat(500) + "file"))
+        .withMessageContaining("exceed the limit of 4095");
+  }
+
+  @Test
+  void listsDirectoryLargerThanTheReadBuffer() throws IOException {
+    for (int index = 0; index < 1000; index++) {
+      writeFile("x".repeat(200) + index, "");
+    }
+    assertThat(fileSystem.list("")).hasSize(1000).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void detectsWritersButNotReaders() throws IOException {
+    writeFile("file", "a");
+    try (var _ = Files.newInputStream(root.resolve("file"))) {
+      assertThat(fileSystem.isOpenForWriting("file")).isFalse();
+      try (var _ = Files.newOutputStream(root.resolve("file"))) {
+        assertThat(fileSystem.isOpenForWriting("file")).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void leaseBreaksNeitherTerminateTheProcessNorFailTheWriter() throws Exception {
+    writeFile("file", "");
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      Future<?> writer =
+          executor.submit(() -> {
+            runShell("i=0; while [ $i -lt 5000 ]; do printf x >> file; i=$((i + 1)); done");
+            return null;
+          });
+      while (!writer.isDone()) {
+        fileSystem.isOpenForWriting("file");
+      }
+      writer.get();
+    }
+    assertThat(fileSystem.stat("file").size()).isEqualTo(5000);
+  }
+
+  @Test
+  void watcherSeparatesWritingFromClosing() throws IOException {
+    try (var _ = startWatcher("")) {
+      try (OutputStream output = Files.newOutputStream(root.resolve("file"))) {
+        output.write(1);
+        waitForEvent(Kind.WRITING, "file");
+        assertThat(events).doesNotContain(new Event(Kind.CHANGED, "file"));
+      }
+      waitForEvent(Kind.CHANGED, "file");
+      Files.createLink(root.resolve("hard-link"), root.resolve("file"));
+      waitForEvent(Kind.CHANGED, "hard-link");
+    }
+  }
+
+  @Test
+  void watchSurvivesLateEventsOfThePreviousDirectoryWithItsPath() throws IOException {
+    fileSystem.createDirectory("directory");
+    try (Watcher watcher = startWatcher("", "directory")) {
+      for (int index = 0; index < 100; index++) {
+        fileSystem.rename("directory", "moved" + index);
+        fileSystem.createDirectory("directory");
+        watcher.addDirectory("directory");
+        writeFile("directory/file" + index, "a");
+        waitForEvent(Kind.CHANGED, "directory/file" + index);
+      }
+    }
+  }
+
+  @Test
+  void replacedRootCausesOverflowAndCanBeWatchedAgain() throws IOException {
+    try (Watcher watcher = startWatcher("")) {
+      Files.move(root, root.resolveSibling("moved"));
+      waitForEvent(Kind.OVERFLOW, "");
+      events.clear();
+      Files.createDirectory(root);
+      watcher.addDirectory("");
+      fileSystem.createDirectory("child");
+      waitForEvent(Kind.CHANGED, "child");
+      fileSystem.deleteDirectory("child");
+      Files.delete(root);
+      waitForEvent(Kind.OVERFLOW, "");
+    }
+  }
+
+  @Test
+  void kernelQueueOverflowIsReported() throws IOException {
+    Path limitFile = Path.of("/proc/sys/fs/inotify/max_queued_events");
+    int queueLimit = Integer.parseInt(Files.readAllLines(limitFile).getFirst());
+    writeFile("first", "");
+    var batcher = new EventBatcher(getScheduler(), events::addAll);
+    try (Watcher watcher = InotifyWatcher.start(new LinuxRoot(root.toString()), batcher)) {
+      watcher.addDirectory("");
+      // Blocks the reader thread after its first read. Each iteration queues four events.
+      synchronized (batcher) {
+        for (int index = 0; index < queueLimit / 4 + 2000; index++) {
+          fileSystem.rename("first", "second");
+          fileSystem.rename("second", "first");
+        }
+      }
+      waitForEvent(Kind.OVERFLOW, "");
+    }
+  }
+
+  @Test
+  void spellingCheckAcceptsOnlyStoredNames() throws IOException {
+    FileOperations.ensureDirectory(fileSystem, "Bygg/123/Gård");
+    var linuxRoot = new LinuxRoot(root.toString());
+    assertThat(LinuxSpelling.isExact(linuxRoot, "Bygg/123/Gård")).isTrue();
+    assertThat(LinuxSpelling.isExact(linuxRoot, "BYGG/123/Gård")).isFalse();
+    assertThat(LinuxSpelling.isExact(linuxRoot, "Bygg/123/gård")).isFalse();
+  }
+}

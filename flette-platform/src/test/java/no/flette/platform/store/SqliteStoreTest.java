@@ -1,0 +1,156 @@
+package no.flette.platform.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+class SqliteStoreTest extends KeyValueStoreContract {
+  @TempDir Path directory;
+
+  @Override
+  protected KeyValueStore.Factory getFactory() {
+    return SqliteStore.createFactory(getStoreDirectory());
+  }
+
+  @Test
+  void tornOrCorruptRecordEndsRecovery() throws IOException {
+    byte[] log = concatenate(encodeCommit(1), encodeCommit(2), encodeCommit(3));
+    assertThat(recoverLogs("torn", Arrays.copyOf(log, log.length - 1), new byte[0])).isEqualTo(2);
+    log[log.length / 2] ^= 1;
+    assertThat(recoverLogs("corrupt", log, new byte[0])).isEqualTo(1);
+  }
+
+  @Test
+  void recoveryJoinsBothLogsInEitherOrder() throws IOException {
+    byte[] older = concatenate(encodeCommit(1), encodeCommit(2));
+    assertThat(recoverLogs("forward", older, encodeCommit(3))).isEqualTo(3);
+    assertThat(recoverLogs("backward", encodeCommit(3), older)).isEqualTo(3);
+  }
+
+  @Test
+  void commitsAfterAGapAreDroppedPermanently() throws IOException {
+    assertThat(recoverLogs("gap", encodeCommit(1), encodeCommit(3))).isEqualTo(1);
+    try (KeyValueStore reopened = getFactory().open("gap")) {
+      reopened.put(new byte[] {2}, new byte[0]);
+      reopened.commit();
+    }
+    try (KeyValueStore reopened = getFactory().open("gap")) {
+      assertThat(reopened.get(new byte[] {3})).isNull();
+    }
+  }
+
+  @Test
+  void logsStayBoundedUnderConstantWrites() throws IOException {
+    for (int index = 0; index < 1500; index++) {
+      store.put(new byte[] {(byte) (index % 50)}, new byte[64 << 10]);
+      store.commit();
+      for (String suffix : new String[] {"-wal", "-log0", "-log1"}) {
+        assertThat(Files.size(getStoreDirectory().resolve("store.db" + suffix)))
+            .isLessThan(17 << 20);
+      }
+    }
+  }
+
+  @Test
+  void rejectsSecondOpenUnknownVersionAndForeignFile() throws Exception {
+    assertThatIOException()
+        .isThrownBy(() -> getFactory().open("store"))
+        .withMessageContaining("already open");
+    Path newer = getStoreDirectory().resolve("newer.db");
+    try (var connection = DriverManager.getConnection("jdbc:sqlite:" + newer.toUri());
+        var statement = connection.createStatement()) {
+      statement.execute("PRAGMA user_version = 99");
+    }
+    assertThatIOException()
+        .isThrownBy(() -> getFactory().open("newer"))
+        .withMessageContainingAll("newer.db", "format version 99");
+    Files.writeString(getStoreDirectory().resolve("text.db"), "text".repeat(1000));
+    assertThatIOException()
+        .isThrownBy(() -> getFactory().open("text"))
+        .withMessageContainingAll("text.db", "not a database");
+  }
+
+  @Test
+  @DisabledOnOs(OS.WINDOWS)
+  void killedProcessKeepsEveryCommitAndLeavesNoLibraryCopy() throws Exception {
+    Path temporary = Files.createDirectory(directory.resolve("tmp"));
+    Process writer =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "-Djava.io.tmpdir=" + temporary,
+                "-cp",
+                System.getProperty("java.class.path"),
+                CommitWriter.class.getName(),
+                getStoreDirectory().toString())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    int reportedCount = 20_000;
+    try {
+      assertThat(writer.getInputStream().readNBytes(reportedCount)).hasSize(reportedCount);
+    } finally {
+      writer.destroyForcibly().waitFor();
+    }
+    assertThat(temporary).isEmptyDirectory();
+    try (KeyValueStore recovered = getFactory().open("killed")) {
+      int commitCount = ByteBuffer.wrap(recovered.get(new byte[] {-1})).getInt();
+      assertThat(commitCount).isGreaterThanOrEqualTo(reportedCount);
+      assertThat(recovered.scan(new byte[0], new byte[] {-1}, Integer.MAX_VALUE))
+          .hasSize(commitCount);
+    }
+  }
+
+  /** Commits a row and a counter, then prints one byte, until it is killed. */
+  static final class CommitWriter {
+    public static void main(String[] arguments) throws IOException {
+      KeyValueStore store = SqliteStore.createFactory(Path.of(arguments[0])).open("killed");
+      for (int count = 1; !System.out.checkError(); count++) {
+        byte[] encodedCount = ByteBuffer.allocate(4).putInt(count).array();
+        store.put(encodedCount, new byte[200]);
+        store.put(new byte[] {-1}, encodedCount);
+        store.commit();
+        System.out.print('.');
+      }
+    }
+  }
+
+  /** Has characters that are special in a JDBC URL. */
+  private Path getStoreDirectory() {
+    return directory.resolve("state/Bjørn's #1 100%");
+  }
+
+  /** Opens a store from the given logs and returns its row count. */
+  private int recoverLogs(String name, byte[] firstLog, byte[] secondLog) throws IOException {
+    Files.write(getStoreDirectory().resolve(name + ".db-log0"), firstLog);
+    Files.write(getStoreDirectory().resolve(name + ".db-log1"), secondLog);
+    try (KeyValueStore recovered = getFactory().open(name)) {
+      return recovered.scan(new byte[0], new byte[] {-1}, 10).size();
+    }
+  }
+
+  private static byte[] encodeCommit(int commitNumber) {
+    var record = new CommitRecord();
+    record.addWrite(new byte[] {(byte) commitNumber}, new byte[] {1});
+    ByteBuffer bytes = record.encode(commitNumber);
+    byte[] encoded = new byte[bytes.remaining()];
+    bytes.get(encoded);
+    return encoded;
+  }
+
+  private static byte[] concatenate(byte[]... parts) {
+    var output = new ByteArrayOutputStream();
+    Arrays.stream(parts).forEach(output::writeBytes);
+    return output.toByteArray();
+  }
+}
