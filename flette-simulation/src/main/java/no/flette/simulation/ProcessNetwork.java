@@ -7,7 +7,6 @@ import java.net.ConnectException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import no.flette.platform.Scheduler;
 import no.flette.platform.net.Address;
 import no.flette.platform.net.Connection;
@@ -18,8 +17,7 @@ import no.flette.platform.net.Network;
 final class ProcessNetwork implements Network {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
-  record Acceptor(
-      ProcessNetwork owner, Predicate<Fingerprint> isTrusted, Consumer<Connection> onAccept) {}
+  record Acceptor(ProcessNetwork owner, Consumer<Connection> onAccept) {}
 
   private final SimulatedWorld world;
   private final SimulatedNetwork network;
@@ -41,11 +39,9 @@ final class ProcessNetwork implements Network {
   }
 
   @Override
-  public Closeable listen(
-      Address address, Predicate<Fingerprint> isTrusted, Consumer<Connection> onAccept)
-      throws IOException {
+  public Closeable listen(Address address, Consumer<Connection> onAccept) throws IOException {
     process.requireAlive();
-    Acceptor acceptor = new Acceptor(this, isTrusted, onAccept);
+    Acceptor acceptor = new Acceptor(this, onAccept);
     if (network.acceptors.putIfAbsent(address, acceptor) != null) {
       throw new BindException("address " + address + " is already in use");
     }
@@ -84,8 +80,6 @@ final class ProcessNetwork implements Network {
       }
       if (!acceptor.owner.fingerprint.equals(expectedPeer)) {
         reply(() -> fail("the peer has an unexpected key"));
-      } else if (!acceptor.isTrusted.test(fingerprint)) {
-        reply(() -> fail("the peer does not trust this key"));
       } else {
         var local = new SimulatedConnection(world, process, expectedPeer);
         var remote = new SimulatedConnection(world, acceptor.owner.process, fingerprint);

@@ -41,6 +41,7 @@ final class SimulatedConnection implements Connection, SimulatedProcess.Resource
   private boolean isTransmitting;
   private boolean isStalled;
   private boolean isInputShutDown;
+  private int maxFrameBytes = Network.MAX_FRAME_BYTES;
   private long unreadBytes;
   private long receivedBytes;
 
@@ -96,6 +97,11 @@ final class SimulatedConnection implements Connection, SimulatedProcess.Resource
       // The peer's host answers data for an unknown connection with a reset.
       enqueue(null);
     }
+  }
+
+  @Override
+  public void setMaxFrameBytes(int maxFrameBytes) {
+    this.maxFrameBytes = maxFrameBytes;
   }
 
   @Override
@@ -216,6 +222,10 @@ final class SimulatedConnection implements Connection, SimulatedProcess.Resource
       if (frame == null) {
         peer.enqueue(null);
         markClosed(new IOException("connection closed by the peer"));
+      } else if (frame.length > maxFrameBytes) {
+        peer.enqueue(null);
+        markClosed(
+            new IOException("frame has " + frame.length + " bytes; the limit is " + maxFrameBytes));
       } else {
         unreadBytes -= frame.length;
         listener.onFrame(frame);

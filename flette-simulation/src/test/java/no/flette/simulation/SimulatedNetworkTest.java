@@ -46,9 +46,7 @@ class SimulatedNetworkTest {
 
   @BeforeEach
   void openConnection() throws IOException {
-    server
-        .getNetwork(SERVER_KEY)
-        .listen(ADDRESS, CLIENT_KEY::equals, accepted -> accepted.start(serverEvents));
+    server.getNetwork(SERVER_KEY).listen(ADDRESS, accepted -> accepted.start(serverEvents));
     connection = world.await(client.getNetwork(CLIENT_KEY).connect(ADDRESS, SERVER_KEY));
     connection.start(clientEvents);
   }
@@ -100,10 +98,10 @@ class SimulatedNetworkTest {
   }
 
   @Test
-  void untrustedKeyCannotConnect() {
+  void serverWithAnotherKeyIsRejected() {
     assertThatThrownBy(
-            () -> world.await(client.getNetwork(SERVER_KEY).connect(ADDRESS, SERVER_KEY)))
-        .hasMessageContaining("does not trust");
+            () -> world.await(client.getNetwork(CLIENT_KEY).connect(ADDRESS, CLIENT_KEY)))
+        .hasMessageContaining("unexpected key");
   }
 
   private void sendBytes(int length) {

@@ -35,6 +35,7 @@ public final class RpcServer implements Closeable {
   static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(15);
   static final int MAX_UNKNOWN_PEER_COUNT = 32;
 
+  private static final int MAX_UNKNOWN_PEER_FRAME_BYTES = Membership.MAX_STATEMENT_BYTES;
   private static final int MAX_UNADMITTED_HELLO_COUNT = 2;
   private static final Response SUCCESS = Response.getDefaultInstance();
 
@@ -68,7 +69,7 @@ public final class RpcServer implements Closeable {
     this.scheduler = scheduler;
     this.store = store;
     this.acceptor = acceptor;
-    this.listener = network.listen(address, _ -> true, this::acceptConnection);
+    this.listener = network.listen(address, this::acceptConnection);
     store.addListener(membershipListener);
   }
 
@@ -88,6 +89,7 @@ public final class RpcServer implements Closeable {
     sessions.add(session);
     if (store.get().findMember(connection.getPeer()).isEmpty()) {
       unknownSessions.add(session);
+      connection.setMaxFrameBytes(MAX_UNKNOWN_PEER_FRAME_BYTES);
     }
     if (unknownSessions.size() > MAX_UNKNOWN_PEER_COUNT) {
       // Evicting the oldest keeps idle connections from locking out a new device.
@@ -131,12 +133,14 @@ public final class RpcServer implements Closeable {
   }
 
   private final class Session implements RpcChannel.Handler {
+    private final Connection connection;
     private final RpcChannel channel;
     private final Scheduler.Timer admissionTimer;
     private RpcChannel.@Nullable Handler handler;
     private int unadmittedHelloCount;
 
     Session(Connection connection) {
+      this.connection = connection;
       channel = new RpcChannel(scheduler, connection, this);
       admissionTimer =
           scheduler.schedule(
@@ -202,6 +206,7 @@ public final class RpcServer implements Closeable {
       if (handler == null && channel.isOpen()) {
         admissionTimer.cancel();
         unknownSessions.remove(this);
+        connection.setMaxFrameBytes(Network.MAX_FRAME_BYTES);
         handler = acceptor.accept(member.get(), channel);
       }
       return CompletableFuture.completedFuture(

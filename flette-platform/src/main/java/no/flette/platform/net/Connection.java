@@ -24,6 +24,9 @@ public interface Connection {
   /** Queues {@code message} as one frame. Has no effect on a closed connection. */
   void send(MessageLite message);
 
+  /** Closes the connection if a later frame is larger. The default is the network's limit. */
+  void setMaxFrameBytes(int maxFrameBytes);
+
   /** Suspends or resumes reading, which applies back-pressure to the peer. */
   void setReading(boolean isReading);
 

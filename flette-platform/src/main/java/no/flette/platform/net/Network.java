@@ -4,7 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** Mutually authenticated connections of one node. Confined to the node's event loop. */
 public interface Network {
@@ -15,7 +14,6 @@ public interface Network {
    */
   CompletableFuture<Connection> connect(Address address, Fingerprint expectedPeer);
 
-  /** Accepts connections on {@code address} from peers whose key {@code isTrusted} accepts. */
-  Closeable listen(Address address, Predicate<Fingerprint> isTrusted, Consumer<Connection> onAccept)
-      throws IOException;
+  /** Accepts connections from any key. {@code onAccept} authorizes {@link Connection#getPeer}. */
+  Closeable listen(Address address, Consumer<Connection> onAccept) throws IOException;
 }

@@ -1,0 +1,236 @@
+package no.flette.grid.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import no.flette.grid.proto.Share;
+import no.flette.grid.trust.Identity;
+import no.flette.platform.EventLoop;
+import no.flette.platform.net.Address;
+import no.flette.platform.net.Connection;
+import no.flette.platform.net.Fingerprint;
+import no.flette.platform.net.NettyNetwork;
+import no.flette.platform.net.Network;
+import no.flette.platform.net.TlsCredentials;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Runs the real network on loopback. It is in this module because it needs {@link Identity}. */
+@Timeout(120)
+class NettyNetworkTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Identity serverIdentity = Identity.generate(random);
+  private final Identity clientIdentity = Identity.generate(random);
+  private final List<Throwable> defects = Collections.synchronizedList(new ArrayList<>());
+  private final EventLoop loop = new EventLoop("test", defects::add);
+  private final BlockingQueue<Connection> accepted = new LinkedBlockingQueue<>();
+  private NettyNetwork server;
+  private NettyNetwork client;
+  private Address address;
+
+  private static final class Recorder implements Connection.Listener {
+    final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+    final CompletableFuture<IOException> closeCause = new CompletableFuture<>();
+
+    @Override
+    public void onFrame(byte[] frame) {
+      frames.add(frame);
+    }
+
+    @Override
+    public void onClose(IOException cause) {
+      assertThat(closeCause.complete(cause)).isTrue();
+    }
+  }
+
+  @BeforeEach
+  void startNetworks() throws Exception {
+    try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new Address(probe.getInetAddress().getHostAddress(), probe.getLocalPort());
+    }
+    server = new NettyNetwork(loop, serverIdentity.toTlsCredentials());
+    client = new NettyNetwork(loop, clientIdentity.toTlsCredentials());
+    callOnLoop(() -> server.listen(address, accepted::add));
+  }
+
+  @AfterEach
+  void stopNetworks() {
+    client.close();
+    server.close();
+    loop.close();
+    assertThat(defects).isEmpty();
+  }
+
+  @Test
+  void authenticatesBothEndsAndDeliversFramesInOrder() throws Exception {
+    Connection outgoing = connect(serverIdentity.getFingerprint());
+    List<MessageLite> messages =
+        new ArrayList<>(List.of(createMessage(0), createMessage(Network.MAX_FRAME_BYTES - 5)));
+    for (int i = 0; i < 500; i++) {
+      messages.add(createMessage(random.nextInt(1 << random.nextInt(1, 19))));
+    }
+    startRecorder(outgoing);
+    loop.execute(() -> messages.forEach(outgoing::send));
+    Connection incoming = accepted.take();
+    Recorder recorder = startRecorder(incoming);
+
+    assertThat(incoming.getPeer()).isEqualTo(clientIdentity.getFingerprint());
+    long expectedBytes = 0;
+    for (MessageLite message : messages) {
+      assertThat(Arrays.mismatch(recorder.frames.take(), message.toByteArray())).isEqualTo(-1);
+      expectedBytes += Integer.BYTES + message.getSerializedSize();
+    }
+    assertThat(callOnLoop(incoming::getReceivedBytes)).isEqualTo(expectedBytes);
+    while (callOnLoop(outgoing::getUnsentBytes) != 0) {
+      Thread.sleep(1);
+    }
+  }
+
+  @Test
+  void rejectsServerWithAnotherKey() {
+    assertThatThrownBy(() -> connect(clientIdentity.getFingerprint()))
+        .hasMessageContaining("the peer has key " + serverIdentity.getFingerprint().hex());
+  }
+
+  @Test
+  void rejectsClientThatDoesNotOwnItsCertificate() throws Exception {
+    var credentials =
+        new TlsCredentials(
+            Identity.generate(random).toTlsCredentials().privateKey(),
+            clientIdentity.toTlsCredentials().certificate());
+    try (NettyNetwork mismatched = new NettyNetwork(loop, credentials)) {
+      var result = callOnLoop(() -> mismatched.connect(address, serverIdentity.getFingerprint()));
+      Connection connection = result.exceptionally(_ -> null).get();
+      if (connection != null) { // In TLS 1.3 the client finishes before the server has checked it.
+        startRecorder(connection).closeCause.get();
+      }
+    }
+    assertThat(callOnLoop(accepted::size)).isZero();
+  }
+
+  @Test
+  void closesPlaintextConnectionAndKeepsListening() throws Exception {
+    try (Socket socket = new Socket(address.host(), address.port())) {
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+      assertThat(socket.getInputStream().readAllBytes().length).isLessThan(16); // At most an alert.
+    }
+    connect(serverIdentity.getFingerprint());
+    assertThat(accepted.take().getPeer()).isEqualTo(clientIdentity.getFingerprint());
+  }
+
+  @Test
+  void reportsPortInUse() {
+    assertThatThrownBy(() -> callOnLoop(() -> client.listen(address, accepted::add)))
+        .cause()
+        .isInstanceOf(BindException.class)
+        .hasMessageContaining("cannot listen on " + address);
+  }
+
+  @Test
+  void reportsStoppedServerAndRebindsItsPort() throws Exception {
+    Recorder recorder = startRecorder(connect(serverIdentity.getFingerprint()));
+    accepted.take();
+    server.close();
+
+    assertThat(recorder.closeCause.get()).hasMessageContaining("closed by the peer");
+    server = new NettyNetwork(loop, serverIdentity.toTlsCredentials());
+    callOnLoop(() -> server.listen(address, accepted::add));
+    assertThat(connect(serverIdentity.getFingerprint()).getPeer())
+        .isEqualTo(serverIdentity.getFingerprint());
+  }
+
+  @Test
+  void closesConnectionOnOversizedFrame() throws Exception {
+    Connection outgoing = connect(serverIdentity.getFingerprint());
+    Recorder sender = startRecorder(outgoing);
+    loop.execute(() -> outgoing.send(createMessage(2000)));
+    Connection incoming = accepted.take();
+    loop.execute(() -> incoming.setMaxFrameBytes(1000));
+    Recorder receiver = startRecorder(incoming);
+
+    assertThat(receiver.closeCause.get()).hasMessageContaining("the limit is 1000");
+    assertThat(receiver.frames).isEmpty();
+    assertThat(sender.closeCause.get()).isNotNull();
+  }
+
+  @Test
+  void suspendedReadingAppliesBackPressure() throws Exception {
+    Connection outgoing = connect(serverIdentity.getFingerprint());
+    startRecorder(outgoing);
+    Connection incoming = accepted.take();
+    Recorder recorder = startRecorder(incoming);
+    MessageLite message = createMessage(1 << 20);
+    int frameCount = 128;
+    loop.execute(() -> {
+      incoming.setReading(false);
+      Collections.nCopies(frameCount, message).forEach(outgoing::send);
+    });
+    Thread.sleep(700);
+
+    assertThat(recorder.frames).isEmpty();
+    assertThat(callOnLoop(incoming::getReceivedBytes)).isLessThan(4 << 20);
+    assertThat(callOnLoop(outgoing::getUnsentBytes)).isGreaterThan(32 << 20);
+    loop.execute(() -> incoming.setReading(true));
+    for (int i = 0; i < frameCount; i++) {
+      assertThat(recorder.frames.take()).hasSize(message.getSerializedSize());
+    }
+  }
+
+  @Test
+  void deliversFramesSentBeforeLocalClose() throws Exception {
+    Connection outgoing = connect(serverIdentity.getFingerprint());
+    Recorder sender = startRecorder(outgoing);
+    Recorder receiver = startRecorder(accepted.take());
+    loop.execute(() -> {
+      outgoing.send(createMessage(10));
+      outgoing.close();
+      outgoing.send(createMessage(20));
+    });
+
+    assertThat(sender.closeCause.get()).hasMessage("connection closed locally");
+    receiver.closeCause.get();
+    assertThat(receiver.frames).hasSize(1);
+  }
+
+  private Connection connect(Fingerprint expectedPeer) throws Exception {
+    return callOnLoop(() -> client.connect(address, expectedPeer)).get();
+  }
+
+  private Recorder startRecorder(Connection connection) {
+    Recorder recorder = new Recorder();
+    loop.execute(() -> connection.start(recorder));
+    return recorder;
+  }
+
+  private static MessageLite createMessage(int size) {
+    byte[] data = new byte[size];
+    new SplittableRandom(size).nextBytes(data);
+    return Share.newBuilder().setData(ByteString.copyFrom(data)).build();
+  }
+
+  private <T> T callOnLoop(Callable<T> task) throws Exception {
+    var result = new FutureTask<>(task);
+    loop.execute(result);
+    return result.get();
+  }
+}

@@ -1,0 +1,237 @@
+package no.flette.platform.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The production {@link Network}: length-prefixed frames over mutual TLS 1.3 on TCP. */
+public final class NettyNetwork implements Network, Closeable {
+  /** One thread encrypts more than a 1 Gbit/s link carries. Threads start on first use. */
+  private static final int IO_THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
+  private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+  private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+  private static final int CLOSE_TIMEOUT_MILLIS = 2_000;
+  private static final int MAX_INBOUND_HANDSHAKE_COUNT = 1024;
+  private static final WriteBufferWaterMark WRITE_BUFFER_BYTES =
+      new WriteBufferWaterMark(64 << 10, 256 << 10);
+
+  private final Scheduler scheduler;
+  private final TlsContexts tlsContexts;
+  private final SslContext clientContext;
+  private final EventLoopGroup ioThreads;
+  private final AtomicInteger inboundHandshakeCount = new AtomicInteger();
+
+  /** Loads BoringSSL, which blocks. May be called on any thread. */
+  public NettyNetwork(Scheduler scheduler, TlsCredentials credentials) throws IOException {
+    this.scheduler = scheduler;
+    tlsContexts = new TlsContexts(credentials);
+    clientContext = tlsContexts.createClientContext();
+    ioThreads =
+        new MultiThreadIoEventLoopGroup(
+            IO_THREAD_COUNT,
+            new DefaultThreadFactory("network", /* daemon= */ true),
+            NioIoHandler.newFactory());
+  }
+
+  @Override
+  public CompletableFuture<Connection> connect(Address address, Fingerprint expectedPeer) {
+    CompletableFuture<Connection> result = new CompletableFuture<>();
+    Consumer<IOException> onFailure =
+        error ->
+            result.completeExceptionally(
+                new ConnectException("cannot connect to " + address + ": " + error.getMessage())
+                    .initCause(error));
+    Consumer<Connection> onSuccess =
+        connection -> {
+          if (!connection.getPeer().equals(expectedPeer)) {
+            onFailure.accept(
+                new IOException(
+                    "the peer has key "
+                        + connection.getPeer().hex()
+                        + "; expected "
+                        + expectedPeer.hex()));
+          }
+          if (!result.complete(connection)) {
+            connection.close();
+          }
+        };
+    // A slow name server must not block an I/O thread.
+    scheduler.observe(
+        scheduler.offload(Lane.INTERACTIVE, () -> resolveAddress(address)),
+        socketAddress -> openChannel(socketAddress, onSuccess, onFailure),
+        onFailure);
+    return result;
+  }
+
+  @Override
+  public Closeable listen(Address address, Consumer<Connection> onAccept) throws IOException {
+    SslContext serverContext = tlsContexts.createServerContext();
+    AtomicBoolean isClosed = new AtomicBoolean();
+    Consumer<Connection> onSuccess =
+        connection -> {
+          if (isClosed.get()) {
+            connection.close();
+          } else {
+            onAccept.accept(connection);
+          }
+        };
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(ioThreads)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptChannel(channel, serverContext, onSuccess);
+                  }
+                })
+            .bind(resolveAddress(address))
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      BindException failure =
+          new BindException("cannot listen on " + address + ": " + binding.cause().getMessage());
+      failure.initCause(binding.cause());
+      throw failure;
+    }
+    return () -> {
+      isClosed.set(true);
+      if (binding.channel().isOpen()) {
+        var _ = binding.channel().close().awaitUninterruptibly();
+      }
+    };
+  }
+
+  /** Closes all connections and listeners, and waits for the I/O threads to end. */
+  @Override
+  public void close() {
+    var _ =
+        ioThreads
+            .shutdownGracefully(0, CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+            .awaitUninterruptibly();
+  }
+
+  private static InetSocketAddress resolveAddress(Address address) throws IOException {
+    return new InetSocketAddress(InetAddress.getByName(address.host()), address.port());
+  }
+
+  private void openChannel(
+      InetSocketAddress address, Consumer<Connection> onSuccess, Consumer<IOException> onFailure) {
+    if (ioThreads.isShuttingDown()) {
+      onFailure.accept(new IOException("the network is closed"));
+      return;
+    }
+    var _ =
+        new Bootstrap()
+            .group(ioThreads)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            // Lets a restarted server bind a port that this socket happens to have as its local
+            // port.
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(
+                new ChannelInboundHandlerAdapter() {
+                  // A refused connection, which is retried often, then costs no TLS state.
+                  @Override
+                  public void channelActive(ChannelHandlerContext context) {
+                    var _ = startHandshake(context.channel(), clientContext, onSuccess, onFailure);
+                  }
+                })
+            .connect(address)
+            .addListener(result -> {
+              if (!result.isSuccess()) {
+                scheduler.execute(
+                    () -> onFailure.accept(NettyConnection.toIoException(result.cause())));
+              }
+            });
+  }
+
+  private void acceptChannel(Channel channel, SslContext context, Consumer<Connection> onSuccess) {
+    if (inboundHandshakeCount.get() >= MAX_INBOUND_HANDSHAKE_COUNT) {
+      var _ = channel.close();
+      return;
+    }
+    inboundHandshakeCount.incrementAndGet();
+    Consumer<IOException> onFailure =
+        error -> LOGGER.debug("TLS handshake with {} failed", channel.remoteAddress(), error);
+    var _ =
+        startHandshake(channel, context, onSuccess, onFailure)
+            .handshakeFuture()
+            .addListener(_ -> inboundHandshakeCount.decrementAndGet());
+  }
+
+  /** Runs the handshake on the I/O thread and reports its result on the event loop. */
+  private SslHandler startHandshake(
+      Channel channel,
+      SslContext context,
+      Consumer<Connection> onSuccess,
+      Consumer<IOException> onFailure) {
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    channel.config().setWriteBufferWaterMark(WRITE_BUFFER_BYTES);
+    SslHandler tls = context.newHandler(channel.alloc());
+    tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
+    tls.setCloseNotifyFlushTimeoutMillis(CLOSE_TIMEOUT_MILLIS);
+    channel
+        .pipeline()
+        .addLast(
+            tls,
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void userEventTriggered(ChannelHandlerContext context, Object event)
+                  throws IOException {
+                if (!(event instanceof SslHandshakeCompletionEvent completion)) {
+                  return;
+                }
+                if (!completion.isSuccess()) {
+                  exceptionCaught(context, completion.cause());
+                  return;
+                }
+                Fingerprint peer = TlsContexts.computePeerFingerprint(tls.engine().getSession());
+                Connection connection = new NettyConnection(scheduler, channel, peer);
+                context.pipeline().remove(this);
+                scheduler.execute(() -> onSuccess.accept(connection));
+              }
+
+              @Override
+              public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+                scheduler.execute(() -> onFailure.accept(NettyConnection.toIoException(error)));
+                var _ = context.close();
+              }
+            });
+    return tls;
+  }
+}
