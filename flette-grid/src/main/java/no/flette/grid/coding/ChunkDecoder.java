@@ -12,13 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns 3 shares into verified plaintext. Not thread-safe. Use one instance for a run of chunks: it
- * keeps the tables of the last servers and the key of the last pack.
+ * keeps the key of the last pack.
  */
 public final class ChunkDecoder {
   private record CachedCipher(PackId packId, int keyEpoch, ChunkCipher cipher) {}
 
   private final FolderKeys keys;
-  private ReedSolomon.@Nullable Decoder erasureDecoder;
   private @Nullable CachedCipher cachedCipher;
 
   public ChunkDecoder(FolderKeys keys) {
@@ -36,7 +35,7 @@ public final class ChunkDecoder {
     PackRange range = chunk.range();
     try {
       checkLengths(chunk, shares);
-      byte[] framed = getErasureDecoder(shares).decode(shares, range.length());
+      byte[] framed = ReedSolomon.decode(shares, range.length());
       byte[] payload = getCipher(range.packId(), chunk.keyEpoch()).decrypt(range.offset(), framed);
       byte[] plaintext =
           payload.length == chunk.size() ? payload : Compression.decompress(payload, chunk.size());
@@ -67,13 +66,6 @@ public final class ChunkDecoder {
         throw new CorruptChunkException("truncated share from server " + share.serverNumber());
       }
     }
-  }
-
-  private ReedSolomon.Decoder getErasureDecoder(List<ShareSlice> shares) {
-    if (erasureDecoder == null || !erasureDecoder.canDecode(shares)) {
-      erasureDecoder = new ReedSolomon.Decoder(shares);
-    }
-    return erasureDecoder;
   }
 
   private ChunkCipher getCipher(PackId packId, int keyEpoch) throws IOException {

@@ -11,7 +11,7 @@ import no.flette.grid.trust.FolderKeys;
 /** Makes the JVM load and compile the coding path before the first transfer needs it. */
 public final class CodingWarmUp {
   private static final List<Integer> SERVERS = List.of(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
-  private static final int PACK_COUNT = 100;
+  private static final int PACK_COUNT = 60;
   private static final int CHUNKS_PER_PACK = 64;
 
   private static final FolderKeys KEYS =
@@ -50,7 +50,7 @@ public final class CodingWarmUp {
     ChunkRef[] chunks = new ChunkRef[CHUNKS_PER_PACK];
     for (int i = 0; i < chunks.length; i++) {
       // Compiled code is discarded at the first branch that the profile never saw, so lengths vary.
-      int length = 1 + random.nextInt(i == 0 ? data.length : 1024);
+      int length = 1 + random.nextInt(i % 16 == 0 ? data.length : 1024);
       chunks[i] = builder.append(data, 0, length, Hash.compute(data, 0, length));
     }
     List<byte[]> shares = builder.build().encodeShares(SERVERS);

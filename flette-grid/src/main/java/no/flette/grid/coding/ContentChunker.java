@@ -17,12 +17,10 @@ public final class ContentChunker {
   /** The most that one call to {@link #readBlock} reads. */
   public static final int BLOCK_BYTES = 4 << 20;
 
-  static final int MIN_CHUNK_BYTES = 64 << 10;
+  static final int MIN_CHUNK_BYTES = 128 << 10;
 
-  // A boundary is 4 times as likely after this length as before it, which narrows the distribution.
-  private static final int NORMAL_CHUNK_BYTES = 192 << 10;
-  private static final long STRICT_MASK = -1L << (Long.SIZE - 19);
-  private static final long LOOSE_MASK = -1L << (Long.SIZE - 17);
+  // Past the minimum, one position in 128 Ki is a boundary, so the mean length is 256 KiB.
+  private static final long BOUNDARY_MASK = -1L << (Long.SIZE - 17);
   private static final long[] GEAR = buildGearTable();
 
   /** One chunk's plaintext, inside the buffer of its block. */
@@ -67,15 +65,10 @@ public final class ContentChunker {
     return new Block(chunks, position + offset);
   }
 
+  /** Returns the first allowed end whose 64 preceding bytes match, or the last allowed end. */
   private static int findChunkEnd(byte[] buffer, int start) {
+    int from = start + MIN_CHUNK_BYTES;
     int limit = Math.min(buffer.length, start + MAX_CHUNK_BYTES);
-    int normalEnd = Math.min(limit, start + NORMAL_CHUNK_BYTES);
-    int end = findBoundary(buffer, start + MIN_CHUNK_BYTES, normalEnd, STRICT_MASK);
-    return end < normalEnd ? end : findBoundary(buffer, normalEnd, limit, LOOSE_MASK);
-  }
-
-  /** Returns the first index from {@code from} whose 64 preceding bytes match, or {@code limit}. */
-  private static int findBoundary(byte[] buffer, int from, int limit, long mask) {
     if (from >= limit) {
       return limit;
     }
@@ -84,7 +77,7 @@ public final class ContentChunker {
       fingerprint = (fingerprint << 1) + GEAR[buffer[i] & 0xff];
     }
     for (int i = from; i < limit; i++) {
-      if ((fingerprint & mask) == 0) {
+      if ((fingerprint & BOUNDARY_MASK) == 0) {
         return i;
       }
       fingerprint = (fingerprint << 1) + GEAR[buffer[i] & 0xff];

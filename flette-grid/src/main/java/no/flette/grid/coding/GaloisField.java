@@ -2,9 +2,9 @@ package no.flette.grid.coding;
 
 /** Arithmetic in GF(256) modulo x^8 + x^4 + x^3 + x^2 + 1. Addition is exclusive or. */
 final class GaloisField {
-  static final int SIZE = 256;
+  static final int POLYNOMIAL = 0x11d;
 
-  private static final int POLYNOMIAL = 0x11d;
+  private static final int SIZE = 256;
   private static final int GROUP_ORDER = SIZE - 1;
 
   // Two periods, so that a sum of two logarithms needs no reduction.
@@ -30,20 +30,5 @@ final class GaloisField {
   /** Requires a {@code divisor} other than 0. */
   static int divide(int dividend, int divisor) {
     return multiply(dividend, POWERS[GROUP_ORDER - LOGARITHMS[divisor]]);
-  }
-
-  /** Returns a table in which byte {@code j} of entry {@code v} is {@code v * factors[j]}. */
-  static long[] buildProductTable(int... factors) {
-    long[] table = new long[SIZE];
-    for (int bit = 1; bit < SIZE; bit <<= 1) {
-      long products = 0;
-      for (int j = 0; j < factors.length; j++) {
-        products |= (long) multiply(bit, factors[j]) << (Byte.SIZE * j);
-      }
-      for (int lowerBits = 0; lowerBits < bit; lowerBits++) {
-        table[bit | lowerBits] = products ^ table[lowerBits];
-      }
-    }
-    return table;
   }
 }

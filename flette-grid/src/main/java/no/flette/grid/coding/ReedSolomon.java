@@ -1,10 +1,11 @@
 package no.flette.grid.coding;
 
-import static no.flette.grid.coding.GaloisField.buildProductTable;
 import static no.flette.grid.coding.GaloisField.divide;
 import static no.flette.grid.coding.GaloisField.multiply;
 
+import java.util.Arrays;
 import java.util.List;
+import no.flette.grid.coding.MatrixKernel.Row;
 
 /**
  * A bytewise Reed-Solomon code in which any 3 of 255 shares decode. Thread-safe.
@@ -18,154 +19,54 @@ public final class ReedSolomon {
 
   public static final int MAX_SERVER_NUMBER = 254;
 
-  private static final int SHARES_PER_PASS = 5;
-
-  // Short kernel calls reach the optimizing compiler sooner than one long loop does.
-  private static final int BLOCK_BYTES = 1024;
-
   private ReedSolomon() {}
 
   /** Returns the share of the first {@code length} fragment bytes for each of {@code servers}. */
   public static List<byte[]> encode(byte[][] fragments, int length, List<Integer> servers) {
-    servers.forEach(ReedSolomon::checkServerNumber);
     byte[][] shares = new byte[servers.size()][length];
-    int index = 0;
-    for (; index + SHARES_PER_PASS <= shares.length; index += SHARES_PER_PASS) {
-      int[] points = new int[SHARES_PER_PASS];
-      int[] squares = new int[SHARES_PER_PASS];
-      for (int j = 0; j < SHARES_PER_PASS; j++) {
-        points[j] = servers.get(index + j);
-        squares[j] = multiply(points[j], points[j]);
-      }
-      long[] linear = buildProductTable(points);
-      long[] quadratic = buildProductTable(squares);
-      for (int start = 0; start < length; start += BLOCK_BYTES) {
-        int end = Math.min(length, start + BLOCK_BYTES);
-        encodeBlock(fragments, linear, quadratic, shares, index, start, end);
-      }
+    int[][] factors = new int[FRAGMENT_COUNT][shares.length];
+    for (int j = 0; j < shares.length; j++) {
+      int server = servers.get(j);
+      checkServerNumber(server);
+      factors[0][j] = 1;
+      factors[1][j] = server;
+      factors[2][j] = multiply(server, server);
     }
-    for (; index < shares.length; index++) {
-      int point = servers.get(index);
-      int[] factors = {1, point, multiply(point, point)};
-      combine(fragments, new int[FRAGMENT_COUNT], factors, shares[index]);
-    }
+    MatrixKernel.multiply(factors, toRows(fragments), toRows(shares), length);
     return List.of(shares);
   }
 
   /** Returns the concatenated fragments of 3 {@code shares} of {@code length} bytes each. */
   public static byte[] decode(List<ShareSlice> shares, int length) {
-    return new Decoder(shares).decode(shares, length);
+    byte[] output = new byte[FRAGMENT_COUNT * length];
+    Row[] fragments = {new Row(output, 0), new Row(output, length), new Row(output, 2 * length)};
+    MatrixKernel.multiply(computeLagrangeBasis(shares), toRows(shares), fragments, length);
+    return output;
   }
 
   /** Computes the share of {@code server} from the same range of 3 {@code shares}. */
   public static byte[] rebuildShare(int server, List<ShareSlice> shares, int length) {
     checkServerNumber(server);
     int[][] basis = computeLagrangeBasis(shares);
-    byte[][] inputs = new byte[FRAGMENT_COUNT][];
-    int[] offsets = new int[FRAGMENT_COUNT];
-    int[] factors = new int[FRAGMENT_COUNT];
+    int[][] factors = new int[FRAGMENT_COUNT][1];
     for (int i = 0; i < FRAGMENT_COUNT; i++) {
-      inputs[i] = shares.get(i).bytes();
-      offsets[i] = shares.get(i).offset();
-      factors[i] = basis[i][0] ^ multiply(server, basis[i][1] ^ multiply(server, basis[i][2]));
+      factors[i][0] = basis[i][0] ^ multiply(server, basis[i][1] ^ multiply(server, basis[i][2]));
     }
     byte[] share = new byte[length];
-    combine(inputs, offsets, factors, share);
+    MatrixKernel.multiply(factors, toRows(shares), new Row[] {new Row(share, 0)}, length);
     return share;
   }
 
-  /** The decoding tables for one sequence of 3 servers. */
-  static final class Decoder {
-    private final int[] servers = new int[FRAGMENT_COUNT];
-    private final long[][] tables = new long[FRAGMENT_COUNT][];
-
-    Decoder(List<ShareSlice> shares) {
-      int[][] basis = computeLagrangeBasis(shares);
-      for (int i = 0; i < FRAGMENT_COUNT; i++) {
-        servers[i] = shares.get(i).serverNumber();
-        tables[i] = buildProductTable(basis[i]);
-      }
-    }
-
-    boolean canDecode(List<ShareSlice> shares) {
-      return shares.size() == FRAGMENT_COUNT
-          && shares.get(0).serverNumber() == servers[0]
-          && shares.get(1).serverNumber() == servers[1]
-          && shares.get(2).serverNumber() == servers[2];
-    }
-
-    byte[] decode(List<ShareSlice> shares, int length) {
-      byte[] output = new byte[FRAGMENT_COUNT * length];
-      for (int start = 0; start < length; start += BLOCK_BYTES) {
-        decodeBlock(shares, output, length, start, Math.min(length, start + BLOCK_BYTES));
-      }
-      return output;
-    }
-
-    private void decodeBlock(
-        List<ShareSlice> shares, byte[] output, int length, int start, int end) {
-      byte[] input0 = shares.get(0).bytes();
-      byte[] input1 = shares.get(1).bytes();
-      byte[] input2 = shares.get(2).bytes();
-      int offset0 = shares.get(0).offset();
-      int offset1 = shares.get(1).offset();
-      int offset2 = shares.get(2).offset();
-      long[] table0 = tables[0];
-      long[] table1 = tables[1];
-      long[] table2 = tables[2];
-      for (int i = start; i < end; i++) {
-        long values =
-            table0[input0[offset0 + i] & 0xff]
-                ^ table1[input1[offset1 + i] & 0xff]
-                ^ table2[input2[offset2 + i] & 0xff];
-        output[i] = (byte) values;
-        output[length + i] = (byte) (values >>> 8);
-        output[2 * length + i] = (byte) (values >>> 16);
-      }
-    }
+  private static Row[] toRows(byte[][] arrays) {
+    Row[] rows = new Row[arrays.length];
+    Arrays.setAll(rows, i -> new Row(arrays[i], 0));
+    return rows;
   }
 
-  private static void encodeBlock(
-      byte[][] fragments,
-      long[] linear,
-      long[] quadratic,
-      byte[][] shares,
-      int shareIndex,
-      int start,
-      int end) {
-    byte[] fragment0 = fragments[0];
-    byte[] fragment1 = fragments[1];
-    byte[] fragment2 = fragments[2];
-    byte[] share0 = shares[shareIndex];
-    byte[] share1 = shares[shareIndex + 1];
-    byte[] share2 = shares[shareIndex + 2];
-    byte[] share3 = shares[shareIndex + 3];
-    byte[] share4 = shares[shareIndex + 4];
-    for (int i = start; i < end; i++) {
-      long values =
-          ((fragment0[i] & 0xff) * 0x01_0101_0101L)
-              ^ linear[fragment1[i] & 0xff]
-              ^ quadratic[fragment2[i] & 0xff];
-      share0[i] = (byte) values;
-      share1[i] = (byte) (values >>> 8);
-      share2[i] = (byte) (values >>> 16);
-      share3[i] = (byte) (values >>> 24);
-      share4[i] = (byte) (values >>> 32);
-    }
-  }
-
-  /** Fills {@code output} with the linear combination of 3 {@code inputs}. */
-  private static void combine(byte[][] inputs, int[] offsets, int[] factors, byte[] output) {
-    long[] table0 = buildProductTable(factors[0]);
-    long[] table1 = buildProductTable(factors[1]);
-    long[] table2 = buildProductTable(factors[2]);
-    for (int i = 0; i < output.length; i++) {
-      output[i] =
-          (byte)
-              (table0[inputs[0][offsets[0] + i] & 0xff]
-                  ^ table1[inputs[1][offsets[1] + i] & 0xff]
-                  ^ table2[inputs[2][offsets[2] + i] & 0xff]);
-    }
+  private static Row[] toRows(List<ShareSlice> shares) {
+    Row[] rows = new Row[shares.size()];
+    Arrays.setAll(rows, i -> new Row(shares.get(i).bytes(), shares.get(i).offset()));
+    return rows;
   }
 
   /** Returns, per share, the coefficients of the polynomial that is 1 there and 0 at the others. */

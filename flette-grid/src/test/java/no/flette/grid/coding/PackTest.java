@@ -1,0 +1,175 @@
+package no.flette.grid.coding;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static no.flette.grid.coding.CodingFixtures.createKeys;
+import static no.flette.grid.coding.CodingFixtures.createRandomBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import javax.crypto.Cipher;
+import javax.crypto.Mac;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import no.flette.core.ChunkRef;
+import no.flette.core.Content;
+import no.flette.core.Hash;
+import no.flette.core.PackId;
+import no.flette.core.PackRange;
+import no.flette.grid.trust.FolderKeys;
+import org.junit.jupiter.api.Test;
+
+class PackTest {
+  private static final FolderKeys KEYS = createKeys(1);
+
+  private final PackBuilder builder;
+  private final ChunkDecoder decoder = new ChunkDecoder(KEYS);
+
+  PackTest() throws IOException {
+    builder = new PackBuilder(new SplittableRandom(1), KEYS);
+  }
+
+  @Test
+  void boundarySizesRoundTrip() throws IOException {
+    int max = Content.MAX_CHUNK_BYTES;
+    List<byte[]> inputs = new ArrayList<>();
+    for (int size : new int[] {1, 2, 3, 127, 128, 16_383, 16_384, 16_385, 32_768, max - 1, max}) {
+      inputs.add(createRandomBytes(size, size));
+      inputs.add(new byte[size]);
+    }
+    List<ChunkRef> chunks = inputs.stream().map(builder::append).toList();
+    Pack pack = builder.build();
+    int expectedOffset = 0;
+    for (int i = 0; i < chunks.size(); i++) {
+      ChunkRef chunk = chunks.get(i);
+      assertThat(chunk.range().offset()).isEqualTo(expectedOffset);
+      assertThat(decoder.decode(chunk, readShares(pack, chunk))).isEqualTo(inputs.get(i));
+      expectedOffset = chunk.range().getEnd();
+    }
+    assertThat(pack.getRange().length()).isEqualTo(expectedOffset);
+  }
+
+  @Test
+  void chunkHasTheDocumentedLayout() throws Exception {
+    builder.append(new byte[5]);
+    byte[] input = createRandomBytes(1, 16_384 + 2);
+    ChunkRef chunk = builder.append(input);
+    PackId packId = chunk.range().packId();
+    Mac mac = Mac.getInstance("HmacSHA256");
+    mac.init(new SecretKeySpec(KEYS.getKey(1), "HmacSHA256"));
+    mac.update("flette pack key 1".getBytes(UTF_8));
+    mac.update(ByteBuffer.allocate(16).putLong(packId.high()).putLong(packId.low()).array());
+    SecretKeySpec packKey = new SecretKeySpec(mac.doFinal(), "AES");
+    ByteBuffer expected = ByteBuffer.allocate(16_422).put((byte) 1).put((byte) 2);
+    for (int index = 0; index < 2; index++) {
+      Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+      byte[] nonce = ByteBuffer.allocate(12).putLong(8).putInt(index).array();
+      cipher.init(Cipher.ENCRYPT_MODE, packKey, new GCMParameterSpec(128, nonce));
+      expected.put(cipher.doFinal(input, index * 16_384, index == 0 ? 16_384 : 2));
+    }
+    assertThat(ReedSolomon.decode(readShares(builder.build(), chunk), chunk.range().length()))
+        .isEqualTo(expected.array());
+  }
+
+  @Test
+  void compressesOnlyCompressibleData() {
+    byte[] text = "blåbærsyltetøy på skiva\n".repeat(4000).getBytes(UTF_8);
+    byte[] random = createRandomBytes(1, text.length);
+    assertThat(builder.append(text).range().length()).isLessThan(100);
+    assertThat(builder.append(random).range().length()).isGreaterThan(text.length / 3);
+    assertThat(Compression.isProbablyIncompressible(random, 0, random.length)).isTrue();
+  }
+
+  @Test
+  void everyCorruptByteIsDetected() {
+    ChunkRef chunk = builder.append(createRandomBytes(1, 100));
+    List<ShareSlice> shares = readShares(builder.build(), chunk);
+    for (ShareSlice share : shares) {
+      for (int i = 0; i < share.bytes().length; i++) {
+        share.bytes()[i] ^= 1;
+        assertThatThrownBy(() -> decoder.decode(chunk, shares))
+            .isInstanceOf(CorruptChunkException.class);
+        share.bytes()[i] ^= 1;
+      }
+    }
+  }
+
+  @Test
+  void wrongReferencesAreRejected() {
+    ChunkRef chunk = builder.append(new byte[10_000]);
+    List<ShareSlice> shares = readShares(builder.build(), chunk);
+    PackRange range = chunk.range();
+    Hash hash = chunk.hash();
+    List<ChunkRef> wrongChunks =
+        new ArrayList<>(
+            List.of(
+                new ChunkRef(range, 0, 10_000, hash),
+                new ChunkRef(range, 1, 10_000, Content.EMPTY.hash()),
+                new ChunkRef(new PackRange(new PackId(1, 2), 0, range.length()), 1, 10_000, hash),
+                new ChunkRef(new PackRange(range.packId(), 1, range.length()), 1, 10_000, hash)));
+    for (int size : new int[] {-1, 0, 9_999, 10_001, Integer.MAX_VALUE}) {
+      wrongChunks.add(new ChunkRef(range, 1, size, hash));
+    }
+    for (int length : new int[] {-1, 0, 1, 6, range.length() + 1, Integer.MAX_VALUE}) {
+      wrongChunks.add(new ChunkRef(new PackRange(range.packId(), 0, length), 1, 10_000, hash));
+    }
+    for (ChunkRef wrongChunk : wrongChunks) {
+      assertThatThrownBy(() -> decoder.decode(wrongChunk, shares), "%s", wrongChunk)
+          .isInstanceOf(CorruptChunkException.class);
+    }
+  }
+
+  @Test
+  void missingKeyIsNotReportedAsCorruption() {
+    ChunkRef chunk = builder.append(new byte[1]);
+    List<ShareSlice> shares = readShares(builder.build(), chunk);
+    assertThatThrownBy(() -> new ChunkDecoder(createKeys(0)).decode(chunk, shares))
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessage("no key for epoch 1");
+  }
+
+  @Test
+  void builtPackIgnoresLaterAppends() {
+    builder.reserve(2, 2000);
+    builder.append(createRandomBytes(1, 1000));
+    Pack pack = builder.build();
+    byte[] expected = pack.encodeShare(7);
+    builder.append(createRandomBytes(2, 1000));
+    assertThat(pack.encodeShares(List.of(3, 7)).getLast()).isEqualTo(expected);
+  }
+
+  @Test
+  void appendSplitCoversLongInput() throws IOException {
+    byte[] input = createRandomBytes(1, Content.MAX_CHUNK_BYTES + 1);
+    List<ChunkRef> chunks = builder.appendSplit(input);
+    assertThat(chunks).extracting(ChunkRef::size).containsExactly(Content.MAX_CHUNK_BYTES, 1);
+    assertThat(decoder.decode(chunks.getLast(), readShares(builder.build(), chunks.getLast())))
+        .isEqualTo(Arrays.copyOfRange(input, Content.MAX_CHUNK_BYTES, input.length));
+  }
+
+  @Test
+  void rejectsEmptyAndOversizedChunks() {
+    assertThatIllegalArgumentException().isThrownBy(() -> builder.append(new byte[0]));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> builder.append(new byte[Content.MAX_CHUNK_BYTES + 1]));
+  }
+
+  @Test
+  void warmUpDecodesItsOwnPacks() {
+    assertThatCode(CodingWarmUp::warmUp).doesNotThrowAnyException();
+  }
+
+  private static List<ShareSlice> readShares(Pack pack, ChunkRef chunk) {
+    return Stream.of(200, 3, 29)
+        .map(server -> new ShareSlice(server, pack.encodeShare(server), chunk.range().offset()))
+        .toList();
+  }
+}
