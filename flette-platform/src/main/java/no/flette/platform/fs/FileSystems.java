@@ -23,7 +23,8 @@ public final class FileSystems {
     throw new IOException("unsupported platform: " + system + " on " + architecture);
   }
 
-  private static Path canonicalizePath(Path path) throws IOException {
+  /** Resolves the symbolic links in the part of the absolute {@code path} that exists. */
+  public static Path canonicalizePath(Path path) throws IOException {
     try {
       return path.toRealPath();
     } catch (NoSuchFileException missing) {

@@ -1,0 +1,27 @@
+package no.flette.cli.api;
+
+import java.util.List;
+import no.flette.device.DeviceApi.Conflict;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON bodies of the local API that are not records of the device itself. */
+public final class ApiMessages {
+  static final String PATH_PREFIX = "/api/v1/";
+
+  private ApiMessages() {}
+
+  /** The body of a response without data. */
+  public record Empty() {}
+
+  /** The body of a response with a status other than 200. */
+  public record Failure(String error) {}
+
+  public record ConflictList(List<Conflict> conflicts) {}
+
+  /**
+   * The outcome of a wait.
+   *
+   * @param isReached false after a timeout or an error
+   */
+  public record WaitResult(boolean isReached, @Nullable String error) {}
+}

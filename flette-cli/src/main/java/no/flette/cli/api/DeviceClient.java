@@ -1,0 +1,117 @@
+package no.flette.cli.api;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import no.flette.cli.api.ApiMessages.ConflictList;
+import no.flette.cli.api.ApiMessages.Empty;
+import no.flette.cli.api.ApiMessages.WaitResult;
+import no.flette.cli.api.LocalApiClient.UnavailableException;
+import no.flette.cli.home.DaemonInfo;
+import no.flette.cli.home.DaemonInfo.ApiEndpoint;
+import no.flette.cli.home.Home;
+import no.flette.cli.home.HomeLock;
+import no.flette.cli.home.NodeKind;
+import no.flette.device.DeviceApi.Conflict;
+import no.flette.device.DeviceApi.Status;
+
+/** Calls the device daemon of a home. Each call finds the daemon anew, so it may restart. */
+public final class DeviceClient {
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(1);
+
+  /** How long after the timeout of a wait the daemon's own answer may arrive. */
+  private static final Duration WAIT_RESPONSE_MARGIN = Duration.ofSeconds(2);
+
+  /** Lets a wait with a shorter timeout succeed on a device that has nothing to do. */
+  private static final Duration MIN_WAIT_TIMEOUT = Duration.ofMillis(250);
+
+  private final Home home;
+
+  public DeviceClient(Home home) {
+    this.home = home;
+  }
+
+  public Status getStatus() throws IOException {
+    return sendRequest("GET", "status", Map.of(), Status.class);
+  }
+
+  /** Returns the status of a daemon that is ready and answers within {@code timeout}. */
+  public Status getStatus(Duration timeout) throws IOException {
+    return findApi().sendRequest("GET", "status", Map.of(), timeout, Status.class);
+  }
+
+  public List<Conflict> listConflicts() throws IOException {
+    return sendRequest("GET", "conflicts", Map.of(), ConflictList.class).conflicts();
+  }
+
+  public void setPaused(boolean isPaused) throws IOException {
+    sendRequest("POST", isPaused ? "pause" : "resume", Map.of(), Empty.class);
+  }
+
+  /** Resolves a conflict. Both paths are relative to the folder root. */
+  public void resolveConflict(String folder, String path, String keepFile) throws IOException {
+    sendRequest(
+        "POST",
+        "resolve",
+        Map.of("folder", folder, "path", path, "keep_file", keepFile),
+        Empty.class);
+  }
+
+  /**
+   * Returns whether {@code condition} was reached within {@code timeout}. If the daemon is down,
+   * starting or restarted meanwhile, the request goes to the next daemon that becomes ready.
+   */
+  public boolean waitUntil(WaitCondition condition, Duration timeout) throws IOException {
+    Deadline deadline = new Deadline(timeout);
+    return deadline.pollUntil(() -> {
+      try {
+        return sendWaitRequest(condition, deadline);
+      } catch (UnavailableException _) {
+        return false;
+      }
+    });
+  }
+
+  /** Sends a request to any route. A daemon that is starting gets time to become ready. */
+  public <T> T sendRequest(
+      String method, String path, Map<String, String> parameters, Class<T> responseType)
+      throws IOException {
+    new Deadline(RESPONSE_TIMEOUT)
+        .pollUntil(() -> HomeLock.findDaemon(home).map(DaemonInfo::isReady).orElse(true));
+    return findApi().sendRequest(method, path, parameters, RESPONSE_TIMEOUT, responseType);
+  }
+
+  private boolean sendWaitRequest(WaitCondition condition, Deadline deadline) throws IOException {
+    long timeoutMillis = Math.max(deadline.getRemaining().toMillis(), MIN_WAIT_TIMEOUT.toMillis());
+    Duration readTimeout =
+        WAIT_RESPONSE_MARGIN.plusMillis(Math.min(timeoutMillis, RESPONSE_TIMEOUT.toMillis()));
+    WaitResult result =
+        findApi()
+            .sendRequest(
+                "GET",
+                "wait/" + condition,
+                Map.of("timeout_millis", Long.toString(timeoutMillis + 1)),
+                readTimeout,
+                WaitResult.class);
+    if (result.error() != null) {
+      throw new IOException(result.error());
+    }
+    return result.isReached();
+  }
+
+  private LocalApiClient findApi() throws IOException {
+    home.requireConfigFile(NodeKind.DEVICE);
+    Optional<DaemonInfo> daemon = HomeLock.findDaemon(home);
+    if (daemon.isEmpty()) {
+      throw new UnavailableException(
+          "no daemon is running in %s; start it with 'flette device run'".formatted(home));
+    }
+    ApiEndpoint endpoint = daemon.get().api();
+    if (endpoint == null) {
+      throw new UnavailableException("the daemon in %s is still starting".formatted(home));
+    }
+    return new LocalApiClient(endpoint);
+  }
+}

@@ -1,0 +1,85 @@
+package no.flette.cli.api;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import no.flette.cli.api.ApiMessages.ConflictList;
+import no.flette.cli.api.ApiMessages.Empty;
+import no.flette.cli.api.ApiMessages.WaitResult;
+import no.flette.device.DeviceApi;
+import no.flette.platform.Futures;
+
+/** Exposes {@link DeviceApi} as routes of the local API. */
+public final class DeviceRoutes {
+  /** A pending wait writes to its client this often, so that an abandoned one is cancelled. */
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+
+  private final DeviceApi device;
+  private final LoopBridge loop;
+
+  private DeviceRoutes(DeviceApi device, LoopBridge loop) {
+    this.device = device;
+    this.loop = loop;
+  }
+
+  public static Map<String, LocalApiServer.Handler> create(DeviceApi device, LoopBridge loop) {
+    DeviceRoutes routes = new DeviceRoutes(device, loop);
+    return Map.of(
+        "GET status", _ -> loop.runOperation(device::getStatus),
+        "GET conflicts", _ -> new ConflictList(loop.runOperation(device::listConflicts)),
+        "GET wait/acknowledged", request -> routes.waitUntil(request, device::awaitAcknowledged),
+        "GET wait/synced", request -> routes.waitUntil(request, device::awaitSynced),
+        "POST pause", _ -> routes.setPaused(true),
+        "POST resume", _ -> routes.setPaused(false),
+        "POST resolve", routes::resolveConflict);
+  }
+
+  private Empty setPaused(boolean isPaused) throws IOException {
+    loop.runAsyncOperation(() -> device.setPaused(isPaused));
+    return new Empty();
+  }
+
+  private Empty resolveConflict(ApiRequest request) throws IOException {
+    String folder = request.getParameter("folder");
+    String path = request.getParameter("path");
+    String keepFile = request.getParameter("keep_file");
+    loop.runAsyncOperation(() -> device.resolveConflict(folder, path, keepFile));
+    return new Empty();
+  }
+
+  private WaitResult waitUntil(ApiRequest request, Supplier<CompletableFuture<Void>> condition)
+      throws IOException {
+    String timeoutMillis = request.getParameter("timeout_millis");
+    if (!timeoutMillis.matches("[0-9]{1,18}")) {
+      throw new IOException("timeout_millis '%s' is not a number".formatted(timeoutMillis));
+    }
+    CompletableFuture<Void> future = loop.startOperation(condition::get);
+    try {
+      for (long remainingMillis = Long.parseLong(timeoutMillis);
+          remainingMillis > 0;
+          remainingMillis -= HEARTBEAT_INTERVAL.toMillis()) {
+        try {
+          future.get(
+              Math.min(remainingMillis, HEARTBEAT_INTERVAL.toMillis()), TimeUnit.MILLISECONDS);
+          return new WaitResult(true, null);
+        } catch (TimeoutException _) {
+          request.sendHeartbeat();
+        }
+      }
+      return new WaitResult(false, null);
+    } catch (ExecutionException error) {
+      Throwable cause = error.getCause() == null ? error : error.getCause();
+      return new WaitResult(false, Errors.describe(Futures.requireIoException(cause)));
+    } catch (InterruptedException _) {
+      throw new InterruptedIOException("the daemon is stopping");
+    } finally {
+      future.cancel(false);
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package no.flette.cli.api;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.util.Objects;
+
+/** Turns expected failures into messages for users. */
+public final class Errors {
+  private Errors() {}
+
+  /** Returns the message, with the cause added where the JDK puts only a path in it. */
+  public static String describe(IOException error) {
+    String message = Objects.requireNonNullElse(error.getMessage(), error.toString());
+    return switch (error) {
+      case NoSuchFileException _ -> "no such file or directory: " + message;
+      case AccessDeniedException _ -> "permission denied: " + message;
+      case FileAlreadyExistsException _ -> "the file already exists: " + message;
+      case NotDirectoryException _ -> "not a directory: " + message;
+      default -> message;
+    };
+  }
+}

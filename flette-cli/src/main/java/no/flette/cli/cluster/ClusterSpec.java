@@ -1,0 +1,110 @@
+package no.flette.cli.cluster;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import no.flette.grid.trust.Names;
+import no.flette.platform.net.Address;
+
+/** What {@code cluster init} creates. The constructor's messages name the command's options. */
+public record ClusterSpec(
+    int serverCount,
+    int deviceCount,
+    List<String> folderNames,
+    int foldersPerDevice,
+    int basePort,
+    List<String> serverHosts,
+    Duration retention,
+    Duration repairAfter) {
+  public static final int DEFAULT_SERVER_COUNT = 12;
+  public static final int DEFAULT_DEVICE_COUNT = 3;
+  public static final List<String> DEFAULT_FOLDER_NAMES = List.of("a");
+  public static final List<String> DEFAULT_SERVER_HOSTS = List.of("127.0.0.1");
+  public static final Duration DEFAULT_RETENTION = Duration.ofDays(30);
+  public static final Duration DEFAULT_REPAIR_AFTER = Duration.ofHours(1);
+  static final int MAX_SERVER_COUNT = 255;
+  private static final int MIN_SERVER_COUNT = 10;
+  private static final int MAX_DEVICE_COUNT = 10_000;
+  private static final int MAX_PORT = 65_535;
+
+  private static final Pattern HOST =
+      Pattern.compile("[\\w.-]{1,253}|(\\p{XDigit}*:){2,7}[\\p{XDigit}.]*");
+
+  public ClusterSpec {
+    folderNames = folderNames.stream().map(ClusterSpec::parseFolderName).toList();
+    serverHosts = serverHosts.stream().map(String::strip).toList();
+    checkRange("--servers", serverCount, MIN_SERVER_COUNT, MAX_SERVER_COUNT);
+    checkRange("--devices", deviceCount, 0, MAX_DEVICE_COUNT);
+    checkHosts(serverHosts);
+    checkRange("--folders-per-device", foldersPerDevice, 1, folderNames.size());
+    checkRange("--base-port", basePort, 1, MAX_PORT - serverCount + 1);
+    if (folderNames.stream().map(name -> name.toLowerCase(Locale.ROOT)).distinct().count()
+        < folderNames.size()) {
+      throw new IllegalArgumentException(
+          "--folders must differ in more than letter case, found " + folderNames);
+    }
+  }
+
+  /** Returns a cluster on free loopback ports in which every device has every folder. */
+  public static ClusterSpec createLocal(int serverCount, int deviceCount, List<String> folderNames)
+      throws IOException {
+    return new ClusterSpec(
+        serverCount,
+        deviceCount,
+        folderNames,
+        folderNames.size(),
+        FreePorts.findRange(serverCount),
+        DEFAULT_SERVER_HOSTS,
+        DEFAULT_RETENTION,
+        DEFAULT_REPAIR_AFTER);
+  }
+
+  public Address getServerAddress(int serverIndex) {
+    return new Address(serverHosts.get(serverIndex % serverHosts.size()), basePort + serverIndex);
+  }
+
+  /**
+   * Returns the address that a server binds. Unless it is loopback, that is every interface: on the
+   * host itself, its name may resolve to loopback or to an address that it does not own.
+   */
+  public Address getListenAddress(int serverIndex) {
+    Address address = getServerAddress(serverIndex);
+    boolean isLoopback = address.host().matches("localhost|127(\\.\\d+){3}|::1");
+    return isLoopback ? address : new Address("0.0.0.0", address.port());
+  }
+
+  public List<String> listFolderNames(int deviceIndex) {
+    return IntStream.range(deviceIndex, deviceIndex + foldersPerDevice)
+        .mapToObj(index -> folderNames.get(index % folderNames.size()))
+        .toList();
+  }
+
+  private static void checkRange(String option, int value, int minimum, int maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          "%s must be from %d to %d, found %d".formatted(option, minimum, maximum, value));
+    }
+  }
+
+  private static String parseFolderName(String text) {
+    if (text.contains("=")) {
+      // The name is part of a key in the configuration file.
+      throw new IllegalArgumentException("--folders: '%s' must not contain '='".formatted(text));
+    }
+    try {
+      return Names.normalizeFolderName(text.strip());
+    } catch (IOException error) {
+      throw new IllegalArgumentException("--folders: " + error.getMessage(), error);
+    }
+  }
+
+  private static void checkHosts(List<String> hosts) {
+    if (hosts.isEmpty() || !hosts.stream().allMatch(HOST.asMatchPredicate())) {
+      throw new IllegalArgumentException(
+          "--server-hosts must be host names or IP addresses without ports, found " + hosts);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package no.flette.cli.command;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import no.flette.cli.home.Json;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** A command whose output is escaped for the terminal. It fails by throwing an IOException. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+abstract class BaseCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  abstract void runCommand() throws IOException;
+
+  @Override
+  public final Integer call() throws IOException {
+    runCommand();
+    return ExitCode.OK;
+  }
+
+  final void printLine(String line) {
+    spec.commandLine().getOut().println(Terminal.escapeText(line));
+  }
+
+  final void printJson(Object value) {
+    PrintWriter output = spec.commandLine().getOut();
+    Json.format(value).lines().forEach(line -> output.print(Terminal.escapeText(line) + "\n"));
+    output.flush();
+  }
+
+  final ParameterException createUsageError(String message) {
+    return new ParameterException(spec.commandLine(), message);
+  }
+}

@@ -1,0 +1,85 @@
+package no.flette.cli.command;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import no.flette.cli.api.Errors;
+import no.flette.cli.home.Durations;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The root of the command tree, and the mapping of failures to messages and exit codes. */
+@Command(
+    name = "flette",
+    description = "Syncs shared folders through a grid of storage servers, with no coordinator.",
+    footer = {"", "Exit codes: 0 success, 1 failure or timeout, 2 usage error."},
+    subcommands = {
+      DemoCommand.class,
+      ClusterCommand.class,
+      StatusCommand.class,
+      WaitCommand.class,
+      PauseCommand.class,
+      ResumeCommand.class,
+      ConflictsCommand.class,
+      ResolveCommand.class,
+    })
+public final class FletteCommand {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean isHelpRequested;
+
+  private FletteCommand() {}
+
+  /** Runs one command and returns its exit code. */
+  public static int execute(PrintWriter output, PrintWriter errorOutput, String... arguments) {
+    return new CommandLine(new FletteCommand())
+        .setOut(output)
+        .setErr(errorOutput)
+        // A file name may start with '@'.
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(100)
+        .registerConverter(Duration.class, FletteCommand::parseDuration)
+        .setParameterExceptionHandler((error, _) -> reportUsageError(error))
+        .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command))
+        .execute(arguments);
+  }
+
+  private static Duration parseDuration(String text) {
+    try {
+      return Durations.parse(text);
+    } catch (IllegalArgumentException error) {
+      throw new TypeConversionException(error.getMessage());
+    }
+  }
+
+  private static int reportUsageError(ParameterException error) {
+    CommandLine command = error.getCommandLine();
+    PrintWriter output = command.getErr();
+    output.println("flette: " + Terminal.escapeText(String.valueOf(error.getMessage())));
+    if (!UnmatchedArgumentException.printSuggestions(error, output)) {
+      command.usage(output);
+    }
+    return ExitCode.USAGE;
+  }
+
+  /** Reports an expected failure in one line. A defect propagates and prints its stack trace. */
+  private static int reportFailure(Exception error, CommandLine command) throws Exception {
+    Throwable cause = error instanceof UncheckedIOException ? error.getCause() : error;
+    if (!(cause instanceof IOException failure)) {
+      throw error;
+    }
+    command.getErr().println("flette: " + Terminal.escapeText(Errors.describe(failure)));
+    return ExitCode.SOFTWARE;
+  }
+}

@@ -1,0 +1,51 @@
+package no.flette.cli.command;
+
+import java.util.ArrayList;
+import java.util.List;
+import no.flette.device.DeviceApi.BlockedPath;
+import no.flette.device.DeviceApi.FolderStatus;
+import no.flette.device.DeviceApi.Status;
+
+/** Renders a device's status as lines of text. */
+final class StatusText {
+  private StatusText() {}
+
+  static List<String> formatStatus(Status status) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "%d of %d servers reachable%s"
+            .formatted(
+                status.reachableServerCount(),
+                status.serverCount(),
+                status.isPaused() ? " (paused; 'flette resume' reconnects)" : ""));
+    status
+        .folders()
+        .forEach((name, folder) -> {
+          lines.add(
+              "%s: files %d, queued %d, downloads %d, conflicts %d, blocked %d"
+                  .formatted(
+                      name,
+                      folder.fileCount(),
+                      folder.queuedCount(),
+                      folder.downloadCount(),
+                      folder.conflictCount(),
+                      folder.blockedCount()));
+          formatProblems(name, folder).forEach(line -> lines.add("  " + line));
+        });
+    return lines;
+  }
+
+  /** Returns a line for each problem and each blocked path of a folder. */
+  static List<String> formatProblems(String name, FolderStatus folder) {
+    List<String> lines = new ArrayList<>();
+    folder.problems().forEach(problem -> lines.add("problem in " + name + ": " + problem));
+    for (BlockedPath blocked : folder.blocked()) {
+      lines.add("blocked %s/%s: %s".formatted(name, blocked.path(), blocked.reason()));
+    }
+    long unlistedCount = folder.blockedCount() - folder.blocked().size();
+    if (unlistedCount > 0) {
+      lines.add("%d more paths are blocked in %s".formatted(unlistedCount, name));
+    }
+    return lines;
+  }
+}

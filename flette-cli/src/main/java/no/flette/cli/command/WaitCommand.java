@@ -1,0 +1,78 @@
+package no.flette.cli.command;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import no.flette.cli.api.DeviceClient;
+import no.flette.cli.api.Errors;
+import no.flette.cli.api.WaitCondition;
+import no.flette.cli.home.HomeLock;
+import no.flette.cli.home.NodeKind;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "wait",
+    description = {
+      "Wait until local changes are saved, or until the device is up to date.",
+      "Open and blocked files are reported, not awaited. The daemon may start or restart meanwhile."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class WaitCommand extends HomeCommand {
+  /** About 31 years, and the meaning of an omitted timeout. */
+  private static final double MAX_TIMEOUT_SECONDS = 1e9;
+
+  /** Bounds the query that explains a timeout. */
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+
+  @Option(
+      names = "--until",
+      required = true,
+      paramLabel = "CONDITION",
+      description = {
+        "acknowledged: every change made before the call is saved on 10 servers.",
+        "synced: also, everything acknowledged anywhere before the call is in the working copy."
+      })
+  WaitCondition condition;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "Exit with code 1 after this time. Default: no limit.")
+  double timeoutSeconds = MAX_TIMEOUT_SECONDS;
+
+  @Override
+  void runCommand() throws IOException {
+    if (Double.isNaN(timeoutSeconds) || timeoutSeconds < 0) {
+      throw createUsageError("--timeout must be at least 0, found " + timeoutSeconds);
+    }
+    getHome().requireConfigFile(NodeKind.DEVICE);
+    if (HomeLock.findDaemon(getHome()).isEmpty()) {
+      printLine("waiting for a daemon to start in " + getHome());
+    }
+    DeviceClient client = createDeviceClient();
+    Duration timeout =
+        Duration.ofMillis(Math.round(Math.min(timeoutSeconds, MAX_TIMEOUT_SECONDS) * 1000));
+    if (!client.waitUntil(condition, timeout)) {
+      throw new IOException(
+          "not %s after %s seconds: %s"
+              .formatted(condition, timeoutSeconds, describeState(client)));
+    }
+    client
+        .getStatus()
+        .folders()
+        .forEach(
+            (name, folder) -> StatusText.formatProblems(name, folder).forEach(this::printLine));
+    printLine(condition.toString());
+  }
+
+  private static String describeState(DeviceClient client) {
+    try {
+      return StatusText.formatStatus(client.getStatus(STATUS_TIMEOUT)).stream()
+          .map(String::strip)
+          .collect(Collectors.joining("; "));
+    } catch (IOException error) {
+      return Errors.describe(error);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package no.flette.cli.daemon;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import no.flette.cli.api.LocalApiServer;
+import no.flette.cli.api.LoopBridge;
+import no.flette.cli.home.DaemonInfo.ApiEndpoint;
+import no.flette.cli.home.Home;
+import no.flette.cli.home.HomeLock;
+import no.flette.grid.trust.Identity;
+import no.flette.grid.trust.MembershipStore;
+import no.flette.platform.EventLoop;
+import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.FileSystems;
+import no.flette.platform.net.NettyNetwork;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The life cycle of a node's process: lock the home, start, announce readiness, stop. */
+public final class Daemon implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Daemon.class);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+  private static final int EXIT_FAILURE = 1;
+
+  /** Closed in the reverse order of their start. */
+  private final Deque<Closeable> resources = new ArrayDeque<>();
+
+  private String summary = "";
+
+  private Daemon() {}
+
+  /** Runs {@code node} until a signal or a defect ends the process. Returns only by throwing. */
+  public static void runNode(Home home, Node node, Consumer<String> output) throws IOException {
+    Thread.setDefaultUncaughtExceptionHandler((_, defect) -> haltAfterDefect(defect));
+    Daemon daemon = start(home, node);
+    Runtime.getRuntime().addShutdownHook(new Thread(daemon::stopProcess, "shutdown"));
+    output.accept("ready: " + daemon.summary);
+    new CompletableFuture<Void>().join();
+  }
+
+  /** Starts {@code node}. After a failure the process must exit, which releases its resources. */
+  public static Daemon start(Home home, Node node) throws IOException {
+    Daemon daemon = new Daemon();
+    HomeLock lock = daemon.addResource(HomeLock.acquire(home));
+    FileSystem homeFiles = FileSystems.open(home.directory());
+    Identity identity = Identity.load(homeFiles);
+    EventLoop eventLoop = daemon.addResource(new EventLoop("flette", Daemon::haltAfterDefect));
+    LoopBridge loop = new LoopBridge(eventLoop);
+    Node.Context context =
+        new Node.Context(
+            eventLoop.createEnvironment(),
+            daemon.addResource(new NettyNetwork(eventLoop, identity.toTlsCredentials())),
+            identity,
+            MembershipStore.open(eventLoop, homeFiles),
+            loop);
+    Node.Running running = loop.runOperation(() -> node.start(context));
+    daemon.resources.push(() ->
+        loop.runOperation(() -> {
+          running.service().close();
+          return running;
+        }));
+    daemon.summary = running.summary();
+    lock.publishReady(daemon.startApi(running));
+    return daemon;
+  }
+
+  @Override
+  public void close() throws IOException {
+    while (!resources.isEmpty()) {
+      resources.pop().close();
+    }
+  }
+
+  private @Nullable ApiEndpoint startApi(Node.Running running) throws IOException {
+    return running.routes().isEmpty()
+        ? null
+        : addResource(LocalApiServer.start(running.routes())).getEndpoint();
+  }
+
+  private <T extends Closeable> T addResource(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  /** Ends with halt, because the JVM would otherwise report a requested stop as 128 + signal. */
+  private void stopProcess() {
+    CompletableFuture.delayedExecutor(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(() -> {
+          LOGGER.error("the node did not stop within {} seconds", STOP_TIMEOUT.toSeconds());
+          Runtime.getRuntime().halt(EXIT_FAILURE);
+        });
+    try {
+      close();
+      Runtime.getRuntime().halt(0);
+    } catch (IOException error) {
+      LOGGER.error("the node did not stop cleanly", error);
+      Runtime.getRuntime().halt(EXIT_FAILURE);
+    }
+  }
+
+  /** Skips the orderly stop, so that state that may be wrong never reaches the disk. */
+  private static void haltAfterDefect(Throwable defect) {
+    try {
+      LOGGER.error("stopping after an unexpected failure", defect);
+    } finally {
+      Runtime.getRuntime().halt(EXIT_FAILURE);
+    }
+  }
+}

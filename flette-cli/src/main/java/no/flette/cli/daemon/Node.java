@@ -1,0 +1,34 @@
+package no.flette.cli.daemon;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Map;
+import no.flette.cli.api.LocalApiServer;
+import no.flette.cli.api.LoopBridge;
+import no.flette.grid.trust.Identity;
+import no.flette.grid.trust.MembershipStore;
+import no.flette.platform.Environment;
+import no.flette.platform.net.Network;
+
+/** The part of a daemon that differs between a server and a device. */
+public interface Node {
+  /** What every kind of node runs on. */
+  record Context(
+      Environment environment,
+      Network network,
+      Identity identity,
+      MembershipStore membership,
+      LoopBridge loop) {}
+
+  /**
+   * A node that is serving.
+   *
+   * @param service closed on the event loop
+   * @param routes the node's local API; empty if it has none
+   * @param summary what the node serves, for the line that announces readiness
+   */
+  record Running(Closeable service, Map<String, LocalApiServer.Handler> routes, String summary) {}
+
+  /** Starts the node. Called on its event loop. */
+  Running start(Context context) throws IOException;
+}

@@ -1,0 +1,83 @@
+package no.flette.cli.home;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import no.flette.platform.fs.FileSystems;
+
+/**
+ * The content of a device's configuration file.
+ *
+ * @param rootsByFolderName absolute paths of the working copies, with symbolic links resolved
+ */
+public record DeviceSettings(Map<String, Path> rootsByFolderName) {
+  /** Reads the settings and rejects folder roots that overlap each other or the home's files. */
+  public static DeviceSettings read(Home home) throws IOException {
+    Path file = home.requireConfigFile(NodeKind.DEVICE);
+    Map<String, Path> roots = new LinkedHashMap<>();
+    for (Map.Entry<String, Path> folder :
+        ConfigFile.read(file, List.of("folder.NAME"))
+            .getNamedValues("folder", value -> parseRoot(home, value))
+            .entrySet()) {
+      Path root = FileSystems.canonicalizePath(folder.getValue());
+      checkRoot(home, roots, folder.getKey(), root);
+      roots.put(folder.getKey(), root);
+    }
+    return new DeviceSettings(roots);
+  }
+
+  /** Writes a configuration file and creates an empty working copy for each folder in the home. */
+  public static void create(Home home, List<String> folderNames) throws IOException {
+    StringBuilder text =
+        new StringBuilder(
+            """
+            # Flette device. Restart the daemon after a change.
+            version = %d
+
+            # folder.NAME = the working copy's directory, absolute or relative to this file
+            """
+                .formatted(ConfigFile.VERSION));
+    for (String name : folderNames) {
+      Path root = home.getDefaultFolderRoot(name);
+      Files.createDirectories(root);
+      text.append("folder.%s = %s\n".formatted(name, home.directory().relativize(root)));
+    }
+    Files.writeString(home.getConfigFile(NodeKind.DEVICE), text);
+  }
+
+  private static Path parseRoot(Home home, String value) {
+    if (value.matches(".*\\s#.*") && !Files.isDirectory(home.directory().resolve(value))) {
+      throw new IllegalArgumentException(
+          "no directory '%s' exists; a comment must be on its own line".formatted(value));
+    }
+    return value.startsWith("~/")
+        ? Path.of(System.getProperty("user.home"), value.substring(2))
+        : home.directory().resolve(value);
+  }
+
+  private static void checkRoot(Home home, Map<String, Path> otherRoots, String name, Path root)
+      throws IOException {
+    Path file = home.getConfigFile(NodeKind.DEVICE);
+    for (Map.Entry<String, Path> other : otherRoots.entrySet()) {
+      if (areNested(root, other.getValue())) {
+        throw new IOException(
+            "%s: folder roots must not be equal or nested: '%s' is at %s and '%s' is at %s"
+                .formatted(file, other.getKey(), other.getValue(), name, root));
+      }
+    }
+    for (Path directory : List.of(home.getStateDirectory(), home.getRunDirectory())) {
+      if (areNested(root, FileSystems.canonicalizePath(directory))) {
+        throw new IOException(
+            "%s: the root %s of folder '%s' overlaps the device's private directory %s"
+                .formatted(file, root, name, directory));
+      }
+    }
+  }
+
+  private static boolean areNested(Path first, Path second) {
+    return first.startsWith(second) || second.startsWith(first);
+  }
+}

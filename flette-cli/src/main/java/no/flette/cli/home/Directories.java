@@ -1,0 +1,24 @@
+package no.flette.cli.home;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/** Operations on directory trees that Flette itself created. */
+public final class Directories {
+  private Directories() {}
+
+  /** Deletes {@code path} and everything below it, without following symbolic links. */
+  public static void deleteRecursively(Path path) throws IOException {
+    if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+      try (Stream<Path> entries = Files.list(path)) {
+        for (Path entry : entries.toList()) {
+          deleteRecursively(entry);
+        }
+      }
+    }
+    Files.deleteIfExists(path);
+  }
+}

@@ -1,0 +1,118 @@
+package no.flette.cli.home;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Optional;
+import no.flette.cli.home.DaemonInfo.ApiEndpoint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A daemon's exclusive use of a home, and the way other processes find that daemon.
+ *
+ * <p>The operating system releases file locks when a process ends, so neither a crash nor a copied
+ * home leaves a stale claim. Daemons compete for one byte of the lock file. The winner locks a
+ * second byte after it has written its {@link DaemonInfo}. Clients probe only that byte, so they
+ * never read an earlier daemon's information and never make a starting daemon fail.
+ */
+public final class HomeLock implements Closeable {
+  private static final long OWNER_OFFSET = 0;
+  private static final long PUBLISHED_OFFSET = 1;
+
+  private final Home home;
+  private final FileChannel channel;
+
+  private HomeLock(Home home, FileChannel channel) {
+    this.home = home;
+    this.channel = channel;
+  }
+
+  /** Locks {@code home} for this process, or fails if another daemon holds it. */
+  public static HomeLock acquire(Home home) throws IOException {
+    Files.createDirectories(home.getRunDirectory());
+    FileChannel channel = FileChannel.open(getLockFile(home), CREATE, READ, WRITE);
+    try {
+      if (channel.tryLock(OWNER_OFFSET, 1, false) == null) {
+        throw new IOException(
+            "another daemon is already running in "
+                + home
+                + findDaemon(home).map(info -> " (process " + info.processId() + ")").orElse(""));
+      }
+      HomeLock lock = new HomeLock(home, channel);
+      lock.writeInfo(false, null);
+      var _ = channel.lock(PUBLISHED_OFFSET, 1, false);
+      return lock;
+    } catch (IOException error) {
+      channel.close();
+      throw error;
+    }
+  }
+
+  /**
+   * Returns the daemon that runs in {@code home}. A daemon must not call this for its own home,
+   * because closing any descriptor of a file releases the process's POSIX locks on it.
+   */
+  public static synchronized Optional<DaemonInfo> findDaemon(Home home) throws IOException {
+    try (FileChannel channel = FileChannel.open(getLockFile(home), READ)) {
+      if (!isPublished(channel)) {
+        return Optional.empty();
+      }
+      DaemonInfo info = Json.parse(Files.readString(getInfoFile(home)), DaemonInfo.class);
+      if (info.version() != DaemonInfo.VERSION) {
+        throw new IOException(
+            "%s has version %d, expected %d; restart the daemon"
+                .formatted(getInfoFile(home), info.version(), DaemonInfo.VERSION));
+      }
+      return Optional.of(info);
+    } catch (NoSuchFileException error) {
+      return Optional.empty();
+    }
+  }
+
+  /** Announces that the daemon is serving. */
+  public void publishReady(@Nullable ApiEndpoint api) throws IOException {
+    writeInfo(true, api);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private static boolean isPublished(FileChannel channel) throws IOException {
+    try {
+      return channel.tryLock(PUBLISHED_OFFSET, 1, true) == null;
+    } catch (OverlappingFileLockException _) {
+      // The daemon runs in this JVM, as it does during the training of the AOT cache.
+      return true;
+    }
+  }
+
+  private void writeInfo(boolean isReady, @Nullable ApiEndpoint api) throws IOException {
+    ProcessHandle process = ProcessHandle.current();
+    DaemonInfo info =
+        new DaemonInfo(
+            DaemonInfo.VERSION, process.pid(), DaemonInfo.getStartMillis(process), isReady, api);
+    // A temporary file has mode 0600 from its creation, which protects the token.
+    Path temporaryFile = Files.createTempFile(home.getRunDirectory(), "daemon", ".tmp");
+    Files.writeString(temporaryFile, Json.format(info));
+    Files.move(temporaryFile, getInfoFile(home), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static Path getLockFile(Home home) {
+    return home.getRunDirectory().resolve("lock");
+  }
+
+  private static Path getInfoFile(Home home) {
+    return home.getRunDirectory().resolve("daemon.json");
+  }
+}

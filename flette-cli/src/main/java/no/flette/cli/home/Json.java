@@ -1,0 +1,35 @@
+package no.flette.cli.home;
+
+import com.google.gson.FieldNamingPolicy;
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import com.google.gson.JsonParseException;
+import java.io.IOException;
+
+/** Maps records to JSON objects with snake_case keys. */
+public final class Json {
+  private static final Gson GSON =
+      new GsonBuilder()
+          .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
+          .disableHtmlEscaping()
+          .setPrettyPrinting()
+          .create();
+
+  private Json() {}
+
+  public static String format(Object value) {
+    return GSON.toJson(value);
+  }
+
+  public static <T> T parse(String text, Class<T> type) throws IOException {
+    try {
+      T value = GSON.fromJson(text, type);
+      if (value == null) {
+        throw new IOException("empty JSON document, expected " + type.getSimpleName());
+      }
+      return value;
+    } catch (JsonParseException error) {
+      throw new IOException("invalid JSON, expected " + type.getSimpleName(), error);
+    }
+  }
+}

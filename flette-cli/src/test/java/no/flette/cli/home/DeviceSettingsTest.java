@@ -1,0 +1,96 @@
+package no.flette.cli.home;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeviceSettingsTest {
+  private Home home;
+
+  @BeforeEach
+  void createHome(@TempDir Path directory) throws IOException {
+    home = new Home(Files.createDirectory(directory.toRealPath().resolve("d000")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "version = 1\nfolder.Blåbær = mine filer/Ø\n",
+        "\uFEFFversion = 1\r\n\r\n# comment\r\nfolder.Blåbær = mine filer/Ø\r\n",
+        "  VERSION=1\r\tFolder.Bla\u030Abær\t=  \"mine filer/Ø\"  ",
+        "folder.Blåbær = ./mine filer/Ø/\nversion = 1",
+      })
+  void readsEquivalentSpellings(String text) throws IOException {
+    assertThat(readSettings(text).rootsByFolderName())
+        .isEqualTo(Map.of("Blåbær", home.directory().resolve("mine filer/Ø")));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          version = 1;fodler.a = x                | device.conf:2: unknown key 'fodler.a'
+          version = 1;folder = x                  | device.conf:2: unknown key 'folder'
+          verison = 1                             | device.conf:1: unknown key 'verison'
+          version = 2;future = x                  | version '2' is not supported, expected 1
+          folder.a = x                            | the key 'version' is missing
+          version = 1;folder.a x                  | device.conf:2: expected 'key = value'
+          version = 1;folder.a =                  | the key 'folder.a' has no value
+          version = 1;folder.a = x # note         | a comment must be on its own line
+          version = 1;folder.a = x;folder.a = y   | 'folder.a' is already set in line 2
+          version = 1;folder.a = x;folder.b = x/y | folder roots must not be equal or nested
+          version = 1;folder.a = x/y;folder.b = x | folder roots must not be equal or nested
+          version = 1;folder.a = ..               | overlaps the device's private directory
+          version = 1;folder.a = state/x          | overlaps the device's private directory
+          """)
+  void namesTheCauseOfAnError(String lines, String expectedMessage) {
+    assertThatIOException()
+        .isThrownBy(() -> readSettings(lines.replace(';', '\n')))
+        .withMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void rejectsRootsThatAreNestedThroughASymbolicLink() throws IOException {
+    Files.createSymbolicLink(
+        home.directory().resolve("link"), Files.createDirectory(home.directory().resolve("x")));
+    assertThatIOException()
+        .isThrownBy(() -> readSettings("version = 1\nfolder.a = x\nfolder.b = link/y"))
+        .withMessageContaining("nested");
+  }
+
+  @Test
+  void rejectsAnotherEncoding() throws IOException {
+    Files.writeString(
+        home.getConfigFile(NodeKind.DEVICE), "version = 1\nfolder.å = x\n", ISO_8859_1);
+    assertThatIOException()
+        .isThrownBy(() -> DeviceSettings.read(home))
+        .withMessageContaining("save it as UTF-8");
+  }
+
+  @Test
+  void followsAMovedHome() throws IOException {
+    DeviceSettings.create(home, List.of("a"));
+    Home moved = new Home(Files.move(home.directory(), home.directory().resolveSibling("moved")));
+    assertThat(DeviceSettings.read(moved).rootsByFolderName())
+        .isEqualTo(Map.of("a", moved.getDefaultFolderRoot("a")));
+  }
+
+  private DeviceSettings readSettings(String text) throws IOException {
+    Files.writeString(home.getConfigFile(NodeKind.DEVICE), text);
+    return DeviceSettings.read(home);
+  }
+}
