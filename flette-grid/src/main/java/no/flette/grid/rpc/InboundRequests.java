@@ -37,6 +37,7 @@ final class InboundRequests {
   // Bounded by the frames that the network had read before reading stopped.
   private final Queue<Entry> backlog = new ArrayDeque<>();
   private long activeBytes;
+  private long admittedCount;
   private int barrierCount;
   private boolean isReading = true;
   private boolean isPollScheduled;
@@ -58,9 +59,12 @@ final class InboundRequests {
     return activeBytes > 0 || barrierCount > 0 || !backlog.isEmpty();
   }
 
-  /** Returns whether reading is suspended until this node's handlers finish. */
-  boolean isBlockedOnHandler() {
-    return !isReading && activeBytes > 0;
+  boolean isReading() {
+    return isReading;
+  }
+
+  long getAdmittedCount() {
+    return admittedCount;
   }
 
   void close() {
@@ -101,6 +105,7 @@ final class InboundRequests {
     long requestId = entry.frame().getRequestId();
     int barrierCost = request.hasBarrier() ? 1 : 0;
     long cost = request.hasBarrier() ? 0 : estimateCost(request, entry.frameBytes());
+    admittedCount++;
     activeBytes += cost;
     barrierCount += barrierCost;
     Consumer<Response> finishRequest =

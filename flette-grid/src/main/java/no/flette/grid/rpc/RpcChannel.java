@@ -206,28 +206,24 @@ public final class RpcChannel {
   }
 
   private final class Monitor implements StallDetector.Target {
-    private long excusedTickCount;
-    private long lastUnsentBytes;
-
     @Override
     public long getProgress() {
-      // While reading is suspended, the peer's heartbeats cannot arrive.
-      long unsentBytes = getUnsentBytes();
-      if (inbound.isBlockedOnHandler() || (inbound.isActive() && unsentBytes < lastUnsentBytes)) {
-        excusedTickCount++;
+      return getReceivedBytes() + inbound.getAdmittedCount();
+    }
+
+    @Override
+    public Duration getTimeout() {
+      if (!inbound.isReading()) {
+        return StallDetector.SUSPENDED_TIMEOUT;
       }
-      lastUnsentBytes = unsentBytes;
-      return getReceivedBytes() + excusedTickCount;
+      return pendingRequests.isEmpty()
+          ? StallDetector.IDLE_TIMEOUT
+          : StallDetector.RESPONSE_TIMEOUT;
     }
 
     @Override
-    public boolean isAwaitingResponse() {
-      return !pendingRequests.isEmpty();
-    }
-
-    @Override
-    public boolean isServing() {
-      return isRequestAnnounced || inbound.isActive();
+    public boolean isBusy() {
+      return !pendingRequests.isEmpty() || isRequestAnnounced || inbound.isActive();
     }
 
     @Override

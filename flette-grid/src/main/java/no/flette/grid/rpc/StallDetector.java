@@ -15,15 +15,18 @@ final class StallDetector {
   static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(10);
   static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Applies while reading is suspended, when the peer's heartbeats cannot arrive. */
+  static final Duration SUSPENDED_TIMEOUT = Duration.ofMinutes(10);
+
   /** The monitored channel. */
   interface Target {
     /** Returns a value that changes whenever the peer shows progress. */
     long getProgress();
 
-    boolean isAwaitingResponse();
+    Duration getTimeout();
 
-    /** Returns whether the peer may be awaiting a response, and so expects frequent heartbeats. */
-    boolean isServing();
+    /** Returns whether a request is in progress in either direction. */
+    boolean isBusy();
 
     void sendHeartbeat();
 
@@ -71,12 +74,11 @@ final class StallDetector {
     long previous = progress;
     progress = target.getProgress();
     silence = progress == previous ? silence.plus(interval) : Duration.ZERO;
-    boolean isAwaitingResponse = target.isAwaitingResponse();
-    if (silence.compareTo(isAwaitingResponse ? RESPONSE_TIMEOUT : IDLE_TIMEOUT) >= 0) {
+    if (silence.compareTo(target.getTimeout()) >= 0) {
       target.reportStall(silence);
       return;
     }
-    scheduleTick(isAwaitingResponse || target.isServing() ? BUSY_INTERVAL : IDLE_INTERVAL);
+    scheduleTick(target.isBusy() ? BUSY_INTERVAL : IDLE_INTERVAL);
     target.sendHeartbeat();
   }
 }

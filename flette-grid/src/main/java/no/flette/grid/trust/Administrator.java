@@ -47,7 +47,9 @@ public final class Administrator {
   }
 
   public static Administrator parse(byte[] bytes) throws IOException {
-    return new Administrator(ENVELOPE.unwrap(bytes, AdministratorProto.parser()).getSecret());
+    ByteString secret = ENVELOPE.unwrap(bytes, AdministratorProto.parser()).getSecret();
+    Secrets.checkKeyLength("administrator's secret", secret);
+    return new Administrator(secret);
   }
 
   public static Administrator load(FileSystem home) throws IOException {

@@ -129,6 +129,6 @@ final class FactIndex {
   private static boolean isOverriding(GrantFact next, GrantFact previous) {
     return next.getGeneration() != previous.getGeneration()
         ? next.getGeneration() > previous.getGeneration()
-        : next.getAccessValue() < previous.getAccessValue();
+        : next.getAccess() != Access.NONE;
   }
 }

@@ -46,7 +46,10 @@ public final class Identity {
   }
 
   public static Identity parse(byte[] bytes) throws IOException {
-    return new Identity(ENVELOPE.unwrap(bytes, IdentityProto.parser()));
+    IdentityProto keys = ENVELOPE.unwrap(bytes, IdentityProto.parser());
+    Secrets.checkKeyLength("identity's signing secret", keys.getSigningSecret());
+    Secrets.checkKeyLength("identity's exchange secret", keys.getExchangeSecret());
+    return new Identity(keys);
   }
 
   public static Identity load(FileSystem home) throws IOException {

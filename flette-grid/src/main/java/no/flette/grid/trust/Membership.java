@@ -70,6 +70,8 @@ public final class Membership {
    */
   public static Membership parse(byte[] bytes, SignatureVerifier verifier) throws IOException {
     MembershipProto proto = ENVELOPE.unwrap(bytes, MembershipProto.parser());
+    Secrets.checkKeyLength("administrator's signing key", proto.getAdministratorSigningKey());
+    Secrets.checkKeyLength("administrator's exchange key", proto.getAdministratorExchangeKey());
     List<SignedStatement> entries = new ArrayList<>();
     for (Signed signed : proto.getStatementsList()) {
       entries.add(SignedStatement.parse(signed, computeDigest(signed)));

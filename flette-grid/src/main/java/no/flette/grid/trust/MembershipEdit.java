@@ -205,6 +205,8 @@ public final class MembershipEdit {
 
   private void addGrant(String device, long folderId, Access access) {
     GrantFact previous = index.ensureFolder(folderId).grants.get(device);
+    int generation =
+        (previous == null ? 0 : previous.getGeneration()) + (access == Access.NONE ? 1 : 0);
     addFact(
         Fact.newBuilder()
             .setGrant(
@@ -212,7 +214,7 @@ public final class MembershipEdit {
                     .setFolderId(folderId)
                     .setDevice(device)
                     .setAccess(access)
-                    .setGeneration(previous == null ? 0 : previous.getGeneration() + 1)));
+                    .setGeneration(generation)));
   }
 
   private void addEpoch(long folderId) {

@@ -23,9 +23,10 @@ import org.jspecify.annotations.Nullable;
 public final class MembershipStore {
   public static final String FILE_NAME = "membership";
 
-  private static final int MAX_QUEUED_MERGE_COUNT = 4096;
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
+  private static final long MIN_MERGE_BYTES = 16 << 10;
 
-  private record Merge(List<Signed> statements, CompletableFuture<Void> result) {}
+  private record Merge(List<Signed> statements, long sizeBytes, CompletableFuture<Void> result) {}
 
   private final Scheduler scheduler;
   private final FileSystem home;
@@ -33,6 +34,7 @@ public final class MembershipStore {
   private final Queue<Merge> merges = new ArrayDeque<>();
   private volatile Membership current;
   private Hash savedDigest;
+  private long queuedBytes;
 
   private MembershipStore(Scheduler scheduler, FileSystem home, Membership membership) {
     this.scheduler = scheduler;
@@ -85,11 +87,14 @@ public final class MembershipStore {
     if (statements.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    if (merges.size() >= MAX_QUEUED_MERGE_COUNT) {
+    if (queuedBytes >= MAX_QUEUED_BYTES) {
       return CompletableFuture.failedFuture(
-          new IOException(merges.size() + " membership merges are already queued"));
+          new IOException(queuedBytes + " bytes of membership statements are already queued"));
     }
-    Merge merge = new Merge(statements, new CompletableFuture<>());
+    long sizeBytes = statements.stream().mapToLong(Signed::getSerializedSize).sum();
+    Merge merge =
+        new Merge(statements, Math.max(sizeBytes, MIN_MERGE_BYTES), new CompletableFuture<>());
+    queuedBytes += merge.sizeBytes();
     merges.add(merge);
     if (merges.size() == 1) {
       startMerge();
@@ -142,6 +147,7 @@ public final class MembershipStore {
   }
 
   private void finishMerge(@Nullable IOException error) {
+    queuedBytes -= merges.element().sizeBytes();
     CompletableFuture<Void> result = merges.remove().result();
     if (!merges.isEmpty()) {
       startMerge();

@@ -3,7 +3,6 @@ package no.flette.grid.trust;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.HexFormat;
-import no.flette.core.Hash;
 import no.flette.grid.format.Envelope;
 import no.flette.grid.proto.PublicIdentityProto;
 import no.flette.platform.net.Fingerprint;
@@ -15,11 +14,9 @@ public record PublicIdentity(
 
   public static PublicIdentity parse(byte[] bytes) throws IOException {
     PublicIdentityProto proto = ENVELOPE.unwrap(bytes, PublicIdentityProto.parser());
-    if (proto.getFingerprint().size() != Hash.BYTES
-        || proto.getSigningKey().size() != Secrets.KEY_BYTES
-        || proto.getExchangeKey().size() != Secrets.KEY_BYTES) {
-      throw new IOException("the public identity has a key that is not 32 bytes long");
-    }
+    Secrets.checkKeyLength("public identity's fingerprint", proto.getFingerprint());
+    Secrets.checkKeyLength("public identity's signing key", proto.getSigningKey());
+    Secrets.checkKeyLength("public identity's exchange key", proto.getExchangeKey());
     return fromProto(proto);
   }
 

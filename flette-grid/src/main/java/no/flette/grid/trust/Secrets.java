@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.random.RandomGenerator;
 import no.flette.grid.FolderId;
+import no.flette.grid.format.FormatException;
 import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.bouncycastle.crypto.generators.HKDFBytesGenerator;
 import org.bouncycastle.crypto.params.HKDFParameters;
@@ -22,6 +23,10 @@ final class Secrets {
   }
 
   private Secrets() {}
+
+  static void checkKeyLength(String name, ByteString key) throws FormatException {
+    FormatException.checkRange("length of the " + name, key.size(), KEY_BYTES, KEY_BYTES);
+  }
 
   static ByteString generateSecret(RandomGenerator random) {
     byte[] secret = new byte[KEY_BYTES];
