@@ -1,0 +1,100 @@
+package no.flette.server;
+
+import java.io.Closeable;
+import java.io.IOException;
+import no.flette.grid.rpc.RpcServer;
+import no.flette.grid.trust.Identity;
+import no.flette.grid.trust.MembershipStore;
+import no.flette.grid.trust.ServerInfo;
+import no.flette.platform.Environment;
+import no.flette.platform.fs.FileSystem;
+import no.flette.platform.net.Network;
+import no.flette.platform.store.KeyValueStore;
+import no.flette.server.feed.CommitLog;
+import no.flette.server.repair.Peers;
+import no.flette.server.repair.SelfHealing;
+import no.flette.server.service.ServerContext;
+import no.flette.server.service.Session;
+import no.flette.server.store.ShareStore;
+
+/** A storage server. Confined to the event loop. */
+public final class StorageServer implements Closeable {
+  private final ClosableScheduler scheduler;
+  private final ShareStore store;
+  private final Peers peers;
+  private final SelfHealing healing;
+  private final RpcServer rpcServer;
+
+  /**
+   * Opens the store and listens on the address that the membership gives {@code identity}. Blocks
+   * while it indexes the end of the volumes, or all of them if the index is lost.
+   *
+   * @param data holds everything the server stores, including the stores of {@code stores}
+   */
+  public static StorageServer start(
+      Environment environment,
+      Network network,
+      Identity identity,
+      MembershipStore membership,
+      FileSystem data,
+      KeyValueStore.Factory stores,
+      ServerConfig config)
+      throws IOException {
+    ServerInfo self =
+        membership
+            .get()
+            .findServer(identity.getFingerprint())
+            .orElseThrow(() ->
+                new IOException(
+                    "key " + identity.getFingerprint().hex() + " is not a server of this grid"));
+    ShareStore store =
+        ShareStore.open(environment, data, stores, self.number(), config.reservedBytes());
+    try {
+      return new StorageServer(environment, network, self, membership, store, config);
+    } catch (IOException failure) {
+      try (store) {
+        throw failure;
+      }
+    }
+  }
+
+  private StorageServer(
+      Environment environment,
+      Network network,
+      ServerInfo self,
+      MembershipStore membership,
+      ShareStore store,
+      ServerConfig config)
+      throws IOException {
+    this.scheduler = new ClosableScheduler(environment.scheduler());
+    this.store = store;
+    this.peers = new Peers(environment, scheduler, network, self, membership, config.repairAfter());
+    CommitLog commitLog = new CommitLog(scheduler, store);
+    this.healing = new SelfHealing(scheduler, environment.clock(), peers, store, commitLog, config);
+    ServerContext context =
+        new ServerContext(scheduler, membership, config, store, commitLog, healing);
+    this.rpcServer =
+        new RpcServer(
+            environment.scheduler(),
+            network,
+            self.address(),
+            membership,
+            (peer, channel) -> new Session(context, peer, channel));
+    healing.start();
+  }
+
+  /** Returns whether the server is still catching up with its peers, and so delays barriers. */
+  public boolean isRecovering() {
+    return healing.getRecovery().isRecovering();
+  }
+
+  /** Stops serving. Every write that was confirmed is already durable. */
+  @Override
+  public void close() throws IOException {
+    scheduler.close();
+    peers.close();
+    try (store) {
+      rpcServer.close();
+    }
+  }
+}

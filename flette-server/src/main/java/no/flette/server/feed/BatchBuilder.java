@@ -1,0 +1,31 @@
+package no.flette.server.feed;
+
+import no.flette.grid.proto.Announcement;
+import no.flette.grid.proto.FeedBatch;
+import no.flette.grid.trust.SignedCommit;
+
+/** Collects announcements up to the limits of one {@link FeedBatch}. */
+public final class BatchBuilder {
+  static final int MAX_ANNOUNCEMENT_COUNT = 256;
+  private static final int TARGET_BYTES = 256 << 10;
+
+  private final FeedBatch.Builder batch = FeedBatch.newBuilder();
+  private int size;
+
+  public FeedBatch build() {
+    return batch.build();
+  }
+
+  boolean isFull() {
+    return batch.getAnnouncementsCount() >= MAX_ANNOUNCEMENT_COUNT || size >= TARGET_BYTES;
+  }
+
+  void addCommit(SignedCommit commit) {
+    addAnnouncement(Announcement.newBuilder().setCommit(commit.signed()).build());
+  }
+
+  void addAnnouncement(Announcement announcement) {
+    batch.addAnnouncements(announcement);
+    size += announcement.getSerializedSize();
+  }
+}

@@ -1,0 +1,182 @@
+package no.flette.server.feed;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.DotSet;
+import no.flette.grid.FolderId;
+import no.flette.grid.proto.FeedBatch;
+import no.flette.grid.proto.Notification;
+import no.flette.grid.rpc.RpcChannel;
+import no.flette.grid.trust.SignedCommit;
+import no.flette.platform.Scheduler;
+import no.flette.server.feed.CommitLog.Admission;
+import no.flette.server.proto.LogRow;
+import no.flette.server.store.CommitIndex;
+import no.flette.server.store.CommitKey;
+
+/**
+ * The feed of one folder on one connection. It sends the backlog, then the log from the time of
+ * subscription, and then is live: it sends commits from memory as they are admitted. A subscriber
+ * that falls behind returns to the log, so its memory is bounded. A commit may be sent twice.
+ */
+public final class Subscription {
+  private static final int MAX_QUEUED_COUNT = 256;
+  private static final long MAX_UNSENT_BYTES = 1 << 20;
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(20);
+
+  private record Barrier(long sequence, CompletableFuture<Void> result) {}
+
+  private final Scheduler scheduler;
+  private final CommitLog log;
+  private final CommitIndex commits;
+  private final RpcChannel channel;
+  private final FolderId folderId;
+  private final DotSet known;
+  private final Backlog backlog;
+  private final Queue<Admission> queue = new ArrayDeque<>();
+  private final Queue<Barrier> barriers = new ArrayDeque<>();
+
+  // While the feed is not live, the backlog and the log after this sequence number are unsent.
+  private long logSequence;
+  private long credit;
+  private boolean isLive;
+  private boolean isSendScheduled;
+  private boolean isClosed;
+
+  public Subscription(
+      Scheduler scheduler,
+      CommitLog log,
+      CommitIndex commits,
+      RpcChannel channel,
+      FolderId folderId,
+      DotSet known) {
+    this.scheduler = scheduler;
+    this.log = log;
+    this.commits = commits;
+    this.channel = channel;
+    this.folderId = folderId;
+    this.known = known;
+    this.backlog = Backlog.findUnknown(commits, folderId, known);
+    this.logSequence = commits.getHead().getSequence();
+    log.addSubscription(folderId, this);
+  }
+
+  /** Adds {@code batchCount}, which is unsigned, to the credit. */
+  public void addCredit(int batchCount) {
+    credit = Math.min(credit + Integer.toUnsignedLong(batchCount), Integer.MAX_VALUE);
+    scheduleSend();
+  }
+
+  /** Completes when every commit that is durable now has been sent. */
+  public CompletableFuture<Void> awaitBarrier() {
+    Barrier barrier = new Barrier(commits.getHead().getSequence(), new CompletableFuture<>());
+    barriers.add(barrier);
+    scheduleSend();
+    return barrier.result();
+  }
+
+  public void close(IOException cause) {
+    isClosed = true;
+    log.removeSubscription(folderId, this);
+    barriers.forEach(barrier -> barrier.result().completeExceptionally(cause));
+  }
+
+  void offerCommit(Admission admission) {
+    if (isLive && queue.size() >= MAX_QUEUED_COUNT) {
+      logSequence = getSentSequence();
+      isLive = false;
+      queue.clear();
+    } else if (isLive) {
+      enqueueCommit(admission);
+    }
+  }
+
+  private void enqueueCommit(Admission admission) {
+    if (!known.containsAll(admission.commit().getDots())) {
+      queue.add(admission);
+      scheduleSend();
+    }
+  }
+
+  private void scheduleSend() {
+    if (!isSendScheduled) {
+      isSendScheduled = true;
+      scheduler.execute(this::sendBatch);
+    }
+  }
+
+  /** Sends at most one batch per loop task, so that a long backlog delays no other work. */
+  private void sendBatch() {
+    if (isClosed) {
+      return;
+    }
+    if (channel.getUnsentBytes() > MAX_UNSENT_BYTES) {
+      scheduler.schedule(DRAIN_POLL_INTERVAL, this::sendBatch);
+      return;
+    }
+    if (!isLive
+        && backlog.isEmpty()
+        && commits.listFolderLog(folderId, logSequence + 1, 1).isEmpty()) {
+      enterLiveState();
+    }
+    FeedBatch batch = credit > 0 ? collectBatch() : FeedBatch.getDefaultInstance();
+    if (batch.getAnnouncementsCount() > 0) {
+      credit--;
+      channel.sendNotification(
+          Notification.newBuilder().setFolderId(folderId.value()).setFeedBatch(batch).build());
+    }
+    while (!barriers.isEmpty() && barriers.element().sequence() <= getSentSequence()) {
+      barriers.remove().result().complete(null);
+    }
+    isSendScheduled = false;
+    if (isLive ? credit > 0 && !queue.isEmpty() : credit > 0 || batch.getAnnouncementsCount() > 0) {
+      scheduleSend();
+    }
+  }
+
+  private void enterLiveState() {
+    logSequence = commits.getHead().getSequence();
+    isLive = true;
+    for (Admission admission : log.listAdmissions(folderId)) {
+      enqueueCommit(new Admission(admission.commit(), admission.announcement(), logSequence));
+    }
+  }
+
+  private FeedBatch collectBatch() {
+    BatchBuilder batch = new BatchBuilder();
+    if (isLive) {
+      while (!queue.isEmpty() && !batch.isFull()) {
+        batch.addAnnouncement(queue.remove().announcement());
+      }
+    } else if (backlog.isEmpty()) {
+      collectFromLog(batch);
+    } else {
+      backlog.fillBatch(batch);
+    }
+    return batch.build();
+  }
+
+  private void collectFromLog(BatchBuilder batch) {
+    List<LogRow> rows =
+        commits.listFolderLog(folderId, logSequence + 1, BatchBuilder.MAX_ANNOUNCEMENT_COUNT);
+    for (int index = 0; index < rows.size() && !batch.isFull(); index++) {
+      SignedCommit commit = commits.getCommit(CommitKey.of(rows.get(index))).commit();
+      if (!known.containsAll(commit.getDots())) {
+        batch.addCommit(commit);
+      }
+      logSequence = rows.get(index).getSequence();
+    }
+  }
+
+  /** Returns the sequence number up to which every commit of the folder is sent or known. */
+  private long getSentSequence() {
+    if (!isLive) {
+      return backlog.isEmpty() ? logSequence : 0;
+    }
+    return queue.isEmpty() ? commits.getHead().getSequence() : queue.element().priorSequence();
+  }
+}

@@ -1,0 +1,125 @@
+package no.flette.server.repair;
+
+import static no.flette.grid.format.FormatException.checkRange;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.ServerSet;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.ParsedHeader;
+import no.flette.grid.proto.Failure;
+import no.flette.grid.proto.GetSegments;
+import no.flette.grid.proto.LogPage;
+import no.flette.grid.proto.Request;
+import no.flette.grid.proto.Segments;
+import no.flette.grid.rpc.RemoteException;
+import no.flette.grid.trust.Commits;
+import no.flette.grid.trust.Membership;
+import no.flette.grid.trust.SignedCommit;
+import no.flette.platform.Futures;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import no.flette.server.feed.CommitLog;
+import no.flette.server.store.CommitIndex;
+import no.flette.server.store.CommitKey;
+import no.flette.server.store.StoredCommit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies commits and their headers from a peer. Their shares follow through the repair queue. */
+final class CommitImporter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CommitImporter.class);
+
+  private record VerifiedSegment(SignedCommit commit, ParsedHeader header) {}
+
+  private final Scheduler scheduler;
+  private final Peers peers;
+  private final CommitIndex commits;
+  private final CommitLog commitLog;
+
+  CommitImporter(Scheduler scheduler, Peers peers, CommitIndex commits, CommitLog commitLog) {
+    this.scheduler = scheduler;
+    this.peers = peers;
+    this.commits = commits;
+    this.commitLog = commitLog;
+  }
+
+  /** Completes when each commit of {@code page} is durable, and pinned if it should be. */
+  CompletableFuture<Void> importPage(int peer, LogPage page, ServerSet available) {
+    List<CommitKey> keys = new ArrayList<>();
+    for (LogPage.Entry entry : page.getEntriesList()) {
+      CommitKey key = CommitKey.of(entry.getKey());
+      StoredCommit stored = commits.findCommit(key);
+      if (stored == null
+          || (!commits.isPinned(stored.commit()) && shouldHold(stored.commit(), available))) {
+        keys.add(key);
+      }
+    }
+    return importCommits(peer, keys, available);
+  }
+
+  private CompletableFuture<Void> importCommits(
+      int peer, List<CommitKey> keys, ServerSet available) {
+    if (keys.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    GetSegments.Builder request = GetSegments.newBuilder();
+    keys.forEach(key -> request.addKeys(key.toProto()));
+    return peers
+        .sendRequest(peer, Request.newBuilder().setGetSegments(request))
+        .thenCompose(response -> {
+          Membership membership = peers.getMembership();
+          return scheduler.offload(
+              Lane.BULK, () -> verifySegments(response.getSegments(), keys, membership));
+        })
+        .thenCompose(segments ->
+            CompletableFuture.allOf(
+                    segments.stream()
+                        .map(segment -> admitSegment(peer, segment, available))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenCompose(_ ->
+                    importCommits(peer, keys.subList(segments.size(), keys.size()), available)));
+  }
+
+  private static List<VerifiedSegment> verifySegments(
+      Segments segments, List<CommitKey> keys, Membership membership) throws IOException {
+    checkRange("segment count", segments.getEntriesCount(), 1, keys.size());
+    List<VerifiedSegment> result = new ArrayList<>();
+    for (Segments.Entry entry : segments.getEntriesList()) {
+      SignedCommit commit = Commits.parseAndVerify(entry.getCommit(), membership);
+      CommitKey expectedKey = keys.get(result.size());
+      if (!CommitKey.of(commit).equals(expectedKey)) {
+        throw new FormatException("received " + CommitKey.of(commit) + "; expected " + expectedKey);
+      }
+      ParsedHeader header = ParsedHeader.parse(entry.getHeader());
+      header.checkCommit(commit);
+      result.add(new VerifiedSegment(commit, header));
+    }
+    return result;
+  }
+
+  private CompletableFuture<Void> admitSegment(
+      int peer, VerifiedSegment segment, ServerSet available) {
+    SignedCommit commit = segment.commit();
+    return commitLog
+        .admitCommit(commit, segment.header(), shouldHold(commit, available), null)
+        .exceptionallyCompose(error -> {
+          IOException failure = Futures.requireIoException(error);
+          if (!RemoteException.hasCode(failure, Failure.Code.DOTS_TAKEN)) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          LOGGER.error(
+              "Server {} has a fork of the log of device '{}': {}",
+              peer,
+              commit.device(),
+              failure.getMessage());
+          return CompletableFuture.completedFuture(null);
+        });
+  }
+
+  private boolean shouldHold(SignedCommit commit, ServerSet available) {
+    return Holders.shouldHold(peers.getSelfNumber(), commit.folder(), commit.holders(), available);
+  }
+}

@@ -1,0 +1,162 @@
+package no.flette.server.repair;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import no.flette.core.ServerSet;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.LogCursor;
+import no.flette.grid.proto.LogPage;
+import no.flette.grid.proto.ReadLog;
+import no.flette.grid.proto.Request;
+import no.flette.platform.Scheduler;
+import no.flette.server.proto.PeerCursorRow;
+import no.flette.server.store.Index;
+import no.flette.server.store.Table;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads one peer's log and imports the commits that this server should hold.
+ *
+ * <p>The cursor is stored on this server's disk and advances only past durable commits, so a wipe
+ * or a rollback rewinds it exactly as far as needed. When a server stops being available, older
+ * entries are read again with a second cursor, behind any new entries.
+ */
+final class LogFollower {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogFollower.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+  private static final Duration RESCAN_PAGE_DELAY = Duration.ofMillis(50);
+
+  private final Scheduler scheduler;
+  private final Peers peers;
+  private final Index index;
+  private final CommitImporter importer;
+  private final Recovery recovery;
+  private final int peer;
+  private PeerCursorRow state;
+  private boolean isBehind;
+  private boolean isRunning;
+
+  LogFollower(
+      Scheduler scheduler,
+      Peers peers,
+      Index index,
+      CommitImporter importer,
+      Recovery recovery,
+      int peer) {
+    this.scheduler = scheduler;
+    this.peers = peers;
+    this.index = index;
+    this.importer = importer;
+    this.recovery = recovery;
+    this.peer = peer;
+    PeerCursorRow stored =
+        index.getMessage(Table.PEER_CURSOR.encodeKey(peer), PeerCursorRow.parser());
+    this.state = stored == null ? PeerCursorRow.getDefaultInstance() : stored;
+  }
+
+  void markBehind() {
+    isBehind = true;
+    resume();
+  }
+
+  /** Returns whether some entries were not yet filtered with the servers that are available now. */
+  boolean isRescanning() {
+    return state.hasRescanCursor()
+        || !state.getAvailableServers().equals(WireTypes.toProto(peers.getAvailableServers()));
+  }
+
+  /** Starts the next step, if there is one and none is running. */
+  void resume() {
+    if (isRunning || !peers.isReachable(peer)) {
+      return;
+    }
+    ServerSet available = peers.getAvailableServers();
+    applyAvailableServers(WireTypes.toProto(available));
+    if (isBehind || state.hasRescanCursor()) {
+      isRunning = true;
+      boolean isRescan = !isBehind;
+      isBehind = false;
+      readPage(isRescan, available);
+    }
+  }
+
+  /** This server becomes a substitute only when another one leaves the set, or it joins the set. */
+  private void applyAvailableServers(ByteString available) {
+    ByteString previous = state.getAvailableServers();
+    boolean needsRescan =
+        !containsServer(previous, (byte) peers.getSelfNumber())
+            && containsServer(available, (byte) peers.getSelfNumber());
+    for (byte number : previous) {
+      needsRescan |= !containsServer(available, number);
+    }
+    PeerCursorRow.Builder next = state.toBuilder().setAvailableServers(available);
+    if (needsRescan && state.getCursor().getSequence() > 0) {
+      next.setRescanCursor(LogCursor.getDefaultInstance());
+    }
+    state = next.build();
+  }
+
+  private void readPage(boolean isRescan, ServerSet available) {
+    ReadLog.Builder request =
+        ReadLog.newBuilder()
+            .setAfter(isRescan ? state.getRescanCursor() : state.getCursor())
+            // A lost disk may have held a commit as a substitute, which no peer can know.
+            .setIsUnfiltered(!isRescan && recovery.needsUnfilteredLog(peer))
+            .setAvailableServers(state.getAvailableServers());
+    scheduler.observe(
+        peers
+            .sendRequest(peer, Request.newBuilder().setReadLog(request))
+            .thenCompose(response ->
+                importer
+                    .importPage(peer, response.getLogPage(), available)
+                    .thenApply(_ -> response.getLogPage())),
+        page -> finishPage(isRescan, page),
+        this::retryLater);
+  }
+
+  private void finishPage(boolean isRescan, LogPage page) {
+    PeerCursorRow.Builder next = state.toBuilder();
+    if (!isRescan) {
+      next.setCursor(page.getCursor());
+    } else if (page.getIsComplete()) {
+      next.clearRescanCursor();
+    } else {
+      next.setRescanCursor(page.getCursor());
+    }
+    if (!state.equals(next.build())) {
+      state = next.build();
+      index.putMessage(Table.PEER_CURSOR.encodeKey(peer), state);
+      index.commit();
+    }
+    if (isRescan) {
+      scheduler.schedule(RESCAN_PAGE_DELAY, this::finishStep);
+      return;
+    }
+    if (page.getIsComplete()) {
+      recovery.addEvidence(peer, page);
+    } else {
+      isBehind = true;
+    }
+    finishStep();
+  }
+
+  private void retryLater(IOException failure) {
+    if (peers.isReachable(peer)) {
+      LOGGER.warn("Importing commits from server {} failed: {}", peer, failure.toString());
+    }
+    isBehind = true;
+    scheduler.schedule(RETRY_DELAY, this::finishStep);
+  }
+
+  private void finishStep() {
+    isRunning = false;
+    resume();
+  }
+
+  private static boolean containsServer(ByteString servers, byte number) {
+    return IntStream.range(0, servers.size()).anyMatch(index -> servers.byteAt(index) == number);
+  }
+}

@@ -1,0 +1,211 @@
+package no.flette.server.repair;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.ServerSet;
+import no.flette.grid.proto.Notification;
+import no.flette.grid.proto.Request;
+import no.flette.grid.proto.Response;
+import no.flette.grid.rpc.RpcChannel;
+import no.flette.grid.rpc.ServerLink;
+import no.flette.grid.trust.Membership;
+import no.flette.grid.trust.MembershipStore;
+import no.flette.grid.trust.ServerInfo;
+import no.flette.platform.Environment;
+import no.flette.platform.Scheduler;
+import no.flette.platform.net.Network;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A link to every other server. A peer is <em>missing</em> once it has been unreachable for the
+ * repair delay while a majority was reachable; a server that is itself cut off misses nobody.
+ */
+public final class Peers {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Peers.class);
+
+  /** Receives events on the event loop. */
+  interface Listener {
+    /** Reports a new connection to {@code number}, or a change of its log. */
+    void onLogChange(int number);
+
+    /** Reports a change of the membership, or of the reachable or missing peers. */
+    void onPeersChange();
+  }
+
+  private final Environment linkEnvironment;
+  private final Scheduler scheduler;
+  private final Network network;
+  private final ServerInfo self;
+  private final MembershipStore membership;
+  private final Duration repairAfter;
+  private final NavigableMap<Integer, Peer> peers = new TreeMap<>();
+  private final Runnable membershipListener = this::applyMembership;
+  private @Nullable Listener listener;
+
+  /**
+   * Creates no link before {@link #start}.
+   *
+   * @param linkEnvironment must outlive {@code scheduler}, so that the links can close
+   */
+  public Peers(
+      Environment linkEnvironment,
+      Scheduler scheduler,
+      Network network,
+      ServerInfo self,
+      MembershipStore membership,
+      Duration repairAfter) {
+    this.linkEnvironment = linkEnvironment;
+    this.scheduler = scheduler;
+    this.network = network;
+    this.self = self;
+    this.membership = membership;
+    this.repairAfter = repairAfter;
+  }
+
+  public void close() {
+    listener = null;
+    membership.removeListener(membershipListener);
+    peers.values().forEach(peer -> peer.link.setEnabled(false));
+  }
+
+  void start(Listener newListener) {
+    listener = newListener;
+    membership.addListener(membershipListener);
+    applyMembership();
+  }
+
+  int getSelfNumber() {
+    return self.number();
+  }
+
+  Membership getMembership() {
+    return membership.get();
+  }
+
+  List<Integer> listNumbers() {
+    return List.copyOf(peers.keySet());
+  }
+
+  List<Integer> listReachable() {
+    return peers.keySet().stream().filter(this::isReachable).toList();
+  }
+
+  boolean isReachable(int number) {
+    Peer peer = peers.get(number);
+    return peer != null && peer.link.isUp();
+  }
+
+  /** Returns the servers, this one included, that are neither missing nor draining. */
+  ServerSet getAvailableServers() {
+    return new ServerSet(
+        membership.get().listServers().stream()
+            .filter(server -> !server.isDraining())
+            .map(ServerInfo::number)
+            .filter(number -> !peers.containsKey(number) || !peers.get(number).isMissing)
+            .toList());
+  }
+
+  CompletableFuture<Response> sendRequest(int number, Request.Builder request) {
+    Peer peer = peers.get(number);
+    if (peer == null) {
+      return CompletableFuture.failedFuture(new IOException("no server has number " + number));
+    }
+    CompletableFuture<Response> result = new CompletableFuture<>();
+    scheduler.observe(
+        peer.link.sendRequest(request.build()), result::complete, result::completeExceptionally);
+    return result;
+  }
+
+  private void applyMembership() {
+    for (int number : listNumbers()) {
+      if (membership.get().findServer(number).isEmpty()) {
+        Peer removed = Objects.requireNonNull(peers.remove(number));
+        removed.link.setEnabled(false);
+        removed.cancelTimer();
+      }
+    }
+    for (ServerInfo server : membership.get().listServers()) {
+      if (server.number() != self.number() && !peers.containsKey(server.number())) {
+        Peer peer = new Peer(server.number());
+        peers.put(server.number(), peer);
+        peer.link.setEnabled(true);
+      }
+    }
+    applyReachability();
+  }
+
+  private void applyReachability() {
+    if (listener == null) {
+      return;
+    }
+    boolean hasMajority = 2 * (listReachable().size() + 1) > peers.size() + 1;
+    for (Peer peer : peers.values()) {
+      if (!hasMajority || peer.link.isUp()) {
+        peer.cancelTimer();
+      } else if (peer.timer == null && !peer.isMissing) {
+        peer.timer = scheduler.schedule(repairAfter, peer::markMissing);
+      }
+    }
+    listener.onPeersChange();
+  }
+
+  private final class Peer implements ServerLink.Listener {
+    private final int number;
+    private final ServerLink link;
+    private Scheduler.@Nullable Timer timer;
+    private boolean isMissing;
+
+    Peer(int number) {
+      this.number = number;
+      this.link =
+          new ServerLink(linkEnvironment, network, self.fingerprint(), membership, number, this);
+    }
+
+    @Override
+    public void onUp(RpcChannel channel) {
+      isMissing = false;
+      applyReachability();
+      reportLogChange();
+    }
+
+    @Override
+    public void onDown(IOException cause) {
+      applyReachability();
+    }
+
+    @Override
+    public void onNotification(Notification notification) {
+      if (notification.hasLogChanged()) {
+        reportLogChange();
+      }
+    }
+
+    void markMissing() {
+      LOGGER.warn(
+          "Server {} has been unreachable for {}; replacing its shares", number, repairAfter);
+      timer = null;
+      isMissing = true;
+      applyReachability();
+    }
+
+    void cancelTimer() {
+      if (timer != null) {
+        timer.cancel();
+        timer = null;
+      }
+    }
+
+    private void reportLogChange() {
+      if (listener != null) {
+        listener.onLogChange(number);
+      }
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package no.flette.server.repair;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import no.flette.grid.proto.LogPage;
+import no.flette.platform.Scheduler;
+import no.flette.server.repair.RecoveryRule.Evidence;
+import no.flette.server.store.ShareStore;
+import no.flette.server.store.Table;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The recovering state. Every run starts in it, because a rollback of the disk leaves no trace. */
+public final class Recovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
+
+  /** How long after the start a peer without a connection is not yet counted as unreachable. */
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Scheduler scheduler;
+  private final Peers peers;
+  private final ShareStore store;
+  private final Map<Integer, Evidence> evidence = new TreeMap<>();
+  private final Set<Runnable> listeners = new LinkedHashSet<>();
+  private boolean isRecovering = true;
+  private boolean isConnecting = true;
+
+  Recovery(Scheduler scheduler, Peers peers, ShareStore store) {
+    this.scheduler = scheduler;
+    this.peers = peers;
+    this.store = store;
+  }
+
+  public boolean isRecovering() {
+    return isRecovering;
+  }
+
+  /** Returns whether this disk has completed a recovery, in this run or an earlier one. */
+  public boolean isIntact() {
+    return !isRecovering || store.getIndex().containsKey(Table.INTACT.encodeKey());
+  }
+
+  /** Runs {@code listener} when recovery ends, or now if it has ended. */
+  public void addListener(Runnable listener) {
+    if (isRecovering) {
+      listeners.add(listener);
+    } else {
+      listener.run();
+    }
+  }
+
+  public void removeListener(Runnable listener) {
+    listeners.remove(listener);
+  }
+
+  void start() {
+    scheduler.schedule(
+        CONNECT_TIMEOUT,
+        () -> {
+          isConnecting = false;
+          checkCompletion();
+        });
+  }
+
+  /** Returns whether this server still needs every commit of {@code peer}, not only its own. */
+  boolean needsUnfilteredLog(int peer) {
+    return isRecovering && !evidence.containsKey(peer);
+  }
+
+  /** Records that every commit up to the end of {@code page} is durable on this server. */
+  void addEvidence(int peer, LogPage page) {
+    Evidence previous = evidence.get(peer);
+    boolean wasNew =
+        previous != null
+            ? previous.wasNew()
+            : !page.getIsIntact() || page.getCursor().getSequence() == 0;
+    evidence.put(peer, new Evidence(page.getIsRecovering(), page.getIsIntact(), wasNew));
+    checkCompletion();
+  }
+
+  void checkCompletion() {
+    if (!isRecovering) {
+      return;
+    }
+    List<Integer> numbers = peers.listNumbers();
+    evidence.keySet().retainAll(numbers);
+    boolean isExhaustive = !isConnecting && evidence.keySet().containsAll(peers.listReachable());
+    if (!RecoveryRule.isCaughtUp(numbers.size() + 1, evidence.values(), isExhaustive)) {
+      return;
+    }
+    LOGGER.info("Caught up with {} of {} peers", evidence.size(), numbers.size());
+    if (!isIntact()) {
+      store.getIndex().putKey(Table.INTACT.encodeKey());
+      store.getIndex().commit();
+      store.syncIndex();
+    }
+    isRecovering = false;
+    List.copyOf(listeners).forEach(Runnable::run);
+    listeners.clear();
+  }
+}

@@ -1,0 +1,54 @@
+package no.flette.server.repair;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.ServerSet;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.CheckSegments;
+import no.flette.grid.proto.Request;
+import no.flette.grid.proto.SegmentChecks;
+import no.flette.grid.trust.SignedCommit;
+import no.flette.platform.Futures;
+import no.flette.server.store.CommitKey;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Asks the reachable peers which segments they hold completely. */
+final class SegmentCensus {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentCensus.class);
+
+  private SegmentCensus() {}
+
+  /** Returns, for each of {@code commits}, the peers that confirm it with all its references. */
+  static CompletableFuture<List<ServerSet>> findHolders(Peers peers, List<SignedCommit> commits) {
+    CheckSegments.Builder check = CheckSegments.newBuilder();
+    commits.forEach(commit -> check.addKeys(CommitKey.of(commit).toProto()));
+    Request.Builder request = Request.newBuilder().setCheckSegments(check);
+    List<List<Integer>> holders = new ArrayList<>();
+    commits.forEach(_ -> holders.add(new ArrayList<>()));
+    return CompletableFuture.allOf(
+            peers.listReachable().stream()
+                .map(peer ->
+                    peers
+                        .sendRequest(peer, request)
+                        .thenAccept(response ->
+                            addHolder(peer, response.getSegmentChecks(), commits, holders))
+                        .exceptionally(error -> {
+                          LOGGER.debug(
+                              "Server {} did not answer", peer, Futures.requireIoException(error));
+                          return null;
+                        }))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> holders.stream().map(ServerSet::new).toList());
+  }
+
+  private static void addHolder(
+      int peer, SegmentChecks checks, List<SignedCommit> commits, List<List<Integer>> holders) {
+    for (int index = 0; index < Math.min(commits.size(), checks.getSegmentIdsCount()); index++) {
+      if (checks.getSegmentIds(index).equals(WireTypes.toProto(commits.get(index).segmentId()))) {
+        holders.get(index).add(peer);
+      }
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package no.flette.server.repair;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import no.flette.core.ServerSet;
+import no.flette.platform.Clock;
+import no.flette.platform.Scheduler;
+import no.flette.server.ServerConfig;
+import no.flette.server.feed.CommitLog;
+import no.flette.server.store.RepairQueue;
+import no.flette.server.store.ShareStore;
+import no.flette.server.store.Table;
+
+/**
+ * Connects recovery, anti-entropy, repair, trimming and scrubbing to the events that drive them.
+ */
+public final class SelfHealing {
+  private static final int MAX_REPORTED_REPAIR_COUNT = 1000;
+
+  private final Scheduler scheduler;
+  private final Peers peers;
+  private final ShareStore store;
+  private final Recovery recovery;
+  private final LogNotifier notifier;
+  private final CommitImporter importer;
+  private final Rebuilder rebuilder;
+  private final SegmentRepairer segmentRepairer;
+  private final TableSweep damageSweep;
+  private final TableSweep trimSweep;
+  private final Scrubber scrubber;
+  private final Map<Integer, LogFollower> followers = new TreeMap<>();
+
+  public SelfHealing(
+      Scheduler scheduler,
+      Clock clock,
+      Peers peers,
+      ShareStore store,
+      CommitLog commitLog,
+      ServerConfig config) {
+    this.scheduler = scheduler;
+    this.peers = peers;
+    this.store = store;
+    recovery = new Recovery(scheduler, peers, store);
+    notifier = new LogNotifier(scheduler);
+    importer = new CommitImporter(scheduler, peers, store.getCommits(), commitLog);
+    rebuilder = new Rebuilder(scheduler, peers, store);
+    RateLimiter repairLimiter =
+        new RateLimiter(scheduler, clock, config.backgroundBytesPerSecond());
+    RateLimiter scrubLimiter = new RateLimiter(scheduler, clock, config.backgroundBytesPerSecond());
+    segmentRepairer = new SegmentRepairer(scheduler, peers, store, rebuilder, repairLimiter);
+    DamageRepairer damageRepairer = new DamageRepairer(store, rebuilder, repairLimiter);
+    damageSweep =
+        new TableSweep(
+            scheduler, store.getIndex(), Table.DAMAGED_EXTENT, damageRepairer::repairExtents);
+    Trimmer trimmer = new Trimmer(peers, store.getCommits());
+    trimSweep =
+        new TableSweep(scheduler, store.getIndex(), Table.SUBSTITUTE, trimmer::trimSegments);
+    scrubber = new Scrubber(scheduler, clock, store, scrubLimiter, config.scrubInterval());
+    commitLog.addListener(this::handleCommit);
+  }
+
+  public void start() {
+    store.setDamageListener(() -> scheduler.execute(damageSweep::expedite));
+    recovery.addListener(notifier::reportChange);
+    recovery.start();
+    scrubber.start();
+    peers.start(
+        new Peers.Listener() {
+          @Override
+          public void onLogChange(int number) {
+            getFollower(number).markBehind();
+          }
+
+          @Override
+          public void onPeersChange() {
+            handlePeersChange();
+          }
+        });
+  }
+
+  public Recovery getRecovery() {
+    return recovery;
+  }
+
+  public LogNotifier getNotifier() {
+    return notifier;
+  }
+
+  public Rebuilder getRebuilder() {
+    return rebuilder;
+  }
+
+  /** Returns the number of incomplete segments and damaged extents, up to a limit. */
+  public int countPendingRepairs() {
+    int segmentCount =
+        store.getRepairQueue().listTasks(RepairQueue.UNRANKED, MAX_REPORTED_REPAIR_COUNT).size();
+    byte[] prefix = Table.DAMAGED_EXTENT.encodeKey();
+    int extentCount = store.getIndex().scanPrefix(prefix, prefix, MAX_REPORTED_REPAIR_COUNT).size();
+    return Math.min(MAX_REPORTED_REPAIR_COUNT, segmentCount + extentCount);
+  }
+
+  /** Returns the unavailable peers, once this server has queued its part of their segments. */
+  public ServerSet getReplacedServers() {
+    if (peers.listReachable().stream().anyMatch(peer -> getFollower(peer).isRescanning())) {
+      return ServerSet.EMPTY;
+    }
+    List<Integer> replaced = new ArrayList<>(peers.listNumbers());
+    replaced.removeAll(peers.getAvailableServers().numbers());
+    return new ServerSet(replaced);
+  }
+
+  private void handleCommit() {
+    notifier.reportChange();
+    segmentRepairer.resume();
+    trimSweep.resume();
+  }
+
+  private void handlePeersChange() {
+    recovery.checkCompletion();
+    followers.values().forEach(LogFollower::resume);
+    segmentRepairer.expediteRetry();
+    segmentRepairer.resume();
+    damageSweep.expedite();
+    trimSweep.expedite();
+  }
+
+  private LogFollower getFollower(int peer) {
+    return followers.computeIfAbsent(
+        peer, _ -> new LogFollower(scheduler, peers, store.getIndex(), importer, recovery, peer));
+  }
+}

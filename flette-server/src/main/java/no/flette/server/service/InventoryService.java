@@ -1,0 +1,153 @@
+package no.flette.server.service;
+
+import static no.flette.grid.format.FormatException.checkRange;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.ServerSet;
+import no.flette.grid.FolderId;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.CheckSegments;
+import no.flette.grid.proto.GetSegments;
+import no.flette.grid.proto.ListSegments;
+import no.flette.grid.proto.LogCursor;
+import no.flette.grid.proto.LogPage;
+import no.flette.grid.proto.ReadLog;
+import no.flette.grid.proto.Response;
+import no.flette.grid.proto.SegmentChecks;
+import no.flette.grid.proto.SegmentKey;
+import no.flette.grid.proto.Segments;
+import no.flette.grid.proto.ServerStatus;
+import no.flette.server.proto.LogRow;
+import no.flette.server.repair.Holders;
+import no.flette.server.repair.SelfHealing;
+import no.flette.server.store.CommitIndex;
+import no.flette.server.store.CommitKey;
+import no.flette.server.store.Index;
+import no.flette.server.store.StoredCommit;
+import no.flette.server.store.Table;
+
+/** Answers authorized requests about what this server holds. */
+final class InventoryService {
+  private static final int MAX_KEY_COUNT = 256;
+  private static final int TARGET_RESPONSE_BYTES = 1 << 20;
+
+  private final ServerContext context;
+  private final CommitIndex commits;
+
+  InventoryService(ServerContext context) {
+    this.context = context;
+    this.commits = context.store().getCommits();
+  }
+
+  LogPage readLog(int peerNumber, ReadLog request) throws FormatException {
+    ServerSet available = WireTypes.toServerSet(request.getAvailableServers());
+    LogCursor cursor =
+        isInLog(request.getAfter()) ? request.getAfter() : LogCursor.getDefaultInstance();
+    LogPage.Builder page = LogPage.newBuilder();
+    List<LogRow> rows = commits.listLog(cursor.getSequence() + 1, MAX_KEY_COUNT);
+    for (LogRow row : rows) {
+      CommitKey key = CommitKey.of(row);
+      ServerSet listed = WireTypes.toServerSet(row.getHolders());
+      if (request.getIsUnfiltered()
+          || Holders.shouldHold(peerNumber, key.folderId(), listed, available)) {
+        page.addEntries(
+            LogPage.Entry.newBuilder().setKey(key.toProto()).setHolders(row.getHolders()));
+      }
+    }
+    return page.setCursor(rows.isEmpty() ? cursor : createCursor(rows.getLast()))
+        .setIsComplete(rows.size() < MAX_KEY_COUNT)
+        .setIsRecovering(context.healing().getRecovery().isRecovering())
+        .setIsIntact(context.healing().getRecovery().isIntact())
+        .build();
+  }
+
+  Response getSegments(GetSegments request) throws FormatException {
+    List<CommitKey> keys = parseKeys(request.getKeysList());
+    for (CommitKey key : keys) {
+      if (!context.store().getIndex().containsKey(key.encodeKey(Table.COMMIT))) {
+        throw new FormatException("no stored commit ends at " + key);
+      }
+    }
+    return createSegmentsResponse(keys);
+  }
+
+  Response listSegments(FolderId folderId, ListSegments request) {
+    SegmentKey after = request.getAfter();
+    CommitKey afterKey = new CommitKey(folderId, after.getReplicaId(), after.getLastCounter());
+    return createSegmentsResponse(
+        commits.listKeys(
+            Table.COMMIT.encodeKey(folderId.value()),
+            Index.getSuccessor(afterKey.encodeKey(Table.COMMIT)),
+            MAX_KEY_COUNT));
+  }
+
+  Response checkSegments(CheckSegments request) throws FormatException {
+    SegmentChecks.Builder checks = SegmentChecks.newBuilder();
+    for (CommitKey key : parseKeys(request.getKeysList())) {
+      StoredCommit stored = commits.findCommit(key);
+      checks.addSegmentIds(
+          stored != null
+                  && commits.isPinned(stored.commit())
+                  && context.store().findMissingReferences(stored.getKey()).isEmpty()
+              ? WireTypes.toProto(stored.commit().segmentId())
+              : ByteString.EMPTY);
+    }
+    return Response.newBuilder().setSegmentChecks(checks).build();
+  }
+
+  CompletableFuture<Response> getStatus() {
+    SelfHealing healing = context.healing();
+    ServerStatus.Builder status =
+        ServerStatus.newBuilder()
+            .setIsRecovering(healing.getRecovery().isRecovering())
+            .setShareBytes(context.store().getExtents().getShareBytes())
+            .setCommitCount(commits.getHead().getSequence())
+            .setPendingRepairCount(healing.countPendingRepairs())
+            .setReplacedServers(WireTypes.toProto(healing.getReplacedServers()));
+    return context
+        .store()
+        .readUsableBytes()
+        .thenApply(usableBytes ->
+            Response.newBuilder()
+                .setStatus(
+                    status
+                        .setUsableBytes(usableBytes)
+                        .setIsFull(usableBytes <= context.config().reservedBytes()))
+                .build());
+  }
+
+  /** A cursor from before a wipe or a rollback of this server fails this check. */
+  private boolean isInLog(LogCursor cursor) {
+    List<LogRow> rows = commits.listLog(cursor.getSequence(), 1);
+    return !rows.isEmpty() && createCursor(rows.getFirst()).equals(cursor);
+  }
+
+  private Response createSegmentsResponse(List<CommitKey> keys) {
+    Segments.Builder segments = Segments.newBuilder();
+    int size = 0;
+    for (int index = 0; index < keys.size() && size < TARGET_RESPONSE_BYTES; index++) {
+      StoredCommit stored = commits.getCommit(keys.get(index));
+      Segments.Entry entry =
+          Segments.Entry.newBuilder()
+              .setCommit(stored.commit().signed())
+              .setHeader(commits.getHeader(stored.getKey()))
+              .setIsPinned(commits.isPinned(stored.commit()))
+              .build();
+      segments.addEntries(entry);
+      size += entry.getSerializedSize();
+    }
+    return Response.newBuilder().setSegments(segments).build();
+  }
+
+  private static LogCursor createCursor(LogRow row) {
+    return LogCursor.newBuilder().setSequence(row.getSequence()).setDigest(row.getDigest()).build();
+  }
+
+  private static List<CommitKey> parseKeys(List<SegmentKey> keys) throws FormatException {
+    checkRange("key count", keys.size(), 1, MAX_KEY_COUNT);
+    return keys.stream().map(CommitKey::of).toList();
+  }
+}

@@ -1,0 +1,196 @@
+package no.flette.server.service;
+
+import static no.flette.grid.format.FormatException.checkRange;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.Hash;
+import no.flette.core.PackRange;
+import no.flette.grid.FolderId;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.PackRanges;
+import no.flette.grid.format.ParsedHeader;
+import no.flette.grid.format.ShareMessages;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.Abort;
+import no.flette.grid.proto.Failure;
+import no.flette.grid.proto.GetCommits;
+import no.flette.grid.proto.Prepare;
+import no.flette.grid.proto.PutCommit;
+import no.flette.grid.proto.Response;
+import no.flette.grid.rpc.RemoteException;
+import no.flette.grid.rpc.RpcChannel;
+import no.flette.grid.trust.Commits;
+import no.flette.grid.trust.DeviceInfo;
+import no.flette.grid.trust.Member;
+import no.flette.grid.trust.Membership;
+import no.flette.grid.trust.SignedCommit;
+import no.flette.platform.Lane;
+import no.flette.server.feed.Backlog;
+import no.flette.server.feed.BatchBuilder;
+import no.flette.server.proto.PrepareRecord;
+import no.flette.server.store.ShareData;
+import no.flette.server.store.ShareStore;
+import no.flette.server.store.StoredCommit;
+
+/** Answers authorized requests that prepare, commit, abort and look up segments. */
+final class SegmentService {
+  private static final int MAX_BODY_SHARE_BYTES = 8 << 10;
+  private static final int MAX_LOOKUP_INTERVAL_COUNT = 65_536;
+
+  private final ServerContext context;
+  private final ShareStore store;
+  private final Member peer;
+
+  SegmentService(ServerContext context, Member peer) {
+    this.context = context;
+    this.store = context.store();
+    this.peer = peer;
+  }
+
+  CompletableFuture<Response> prepareSegment(FolderId folderId, Prepare request)
+      throws IOException {
+    ParsedHeader header = ParsedHeader.parse(request.getHeader());
+    List<ShareData> shares = ShareService.parseShares(request.getSharesList());
+    Dot first = header.firstDot();
+    StoredCommit stored =
+        store
+            .getCommits()
+            .findFirstCommit(
+                folderId,
+                first.replicaId(),
+                first.counter(),
+                first.counter() + header.recordCount() - 1);
+    if (stored != null && !stored.commit().segmentId().equals(header.segmentId())) {
+      throw new RemoteException(
+          Failure.Code.DOTS_TAKEN,
+          "segment %s overlaps the stored commit %s".formatted(first, stored.commit().getDots()));
+    }
+    List<PackRange> supplied = shares.stream().map(ShareData::range).toList();
+    List<PackRange> missing =
+        store
+            .getExtents()
+            .findMissingRanges(folderId, PackRanges.subtract(header.references(), supplied));
+    boolean isPinned =
+        stored != null
+            ? store.getCommits().isPinned(stored.commit())
+            : store.getCommits().findPrepared(folderId, header.segmentId()) != null;
+    Lane lane = ShareStore.chooseLane(PackRanges.sumLengths(supplied));
+    PrepareRecord record =
+        PrepareRecord.newBuilder()
+            .setHeader(header.bytes())
+            .setOwner(peer.fingerprint().hex())
+            .build();
+    CompletableFuture<Void> write =
+        isPinned || !missing.isEmpty()
+            ? store.putShares(lane, folderId, shares)
+            : store.putPrepared(lane, folderId, shares, record);
+    return write.thenApply(_ -> ShareService.createMissingResponse(missing));
+  }
+
+  CompletableFuture<Response> putCommit(FolderId folderId, PutCommit request) throws IOException {
+    SignedCommit commit = Commits.parse(request.getCommit());
+    if (!commit.folder().equals(folderId)) {
+      throw new FormatException(
+          "the commit belongs to folder " + commit.folder() + "; expected " + folderId);
+    }
+    StoredCommit stored = store.getCommits().findOverlap(commit);
+    boolean isStored = stored != null && stored.commit().hash().equals(commit.hash());
+    if (!isStored) {
+      authorizeCommit(commit);
+    }
+    if (stored != null && !isStored) {
+      throw new RemoteException(
+          Failure.Code.DOTS_TAKEN,
+          "commit %s overlaps the stored commit %s"
+              .formatted(commit.getDots(), stored.commit().getDots()));
+    }
+    ParsedHeader header =
+        ParsedHeader.parse(
+            stored != null
+                ? store.getCommits().getHeader(stored.getKey())
+                : getPreparedHeader(commit));
+    header.checkCommit(commit);
+    requireReferences(commit, header);
+    return admitCommit(commit, header).thenApply(_ -> Response.getDefaultInstance());
+  }
+
+  CompletableFuture<Response> abortSegment(FolderId folderId, Abort request) throws IOException {
+    Hash segmentId = WireTypes.toHash(request.getSegmentId());
+    PrepareRecord prepared = store.getCommits().findPrepared(folderId, segmentId);
+    if (prepared == null) {
+      return CompletableFuture.completedFuture(Response.getDefaultInstance());
+    }
+    if (!prepared.getOwner().equals(peer.fingerprint().hex())) {
+      throw new RemoteException(
+          Failure.Code.FORBIDDEN, "segment " + segmentId + " was prepared by another node");
+    }
+    return store.abortPrepared(folderId, segmentId).thenApply(_ -> Response.getDefaultInstance());
+  }
+
+  Response getCommits(FolderId folderId, GetCommits request) throws FormatException {
+    checkRange(
+        "interval count", request.getDots().getReplicaIdsCount(), 0, MAX_LOOKUP_INTERVAL_COUNT);
+    DotSet dots = WireTypes.fromProto(request.getDots());
+    BatchBuilder batch = new BatchBuilder();
+    Backlog.findContaining(store.getCommits(), folderId, dots).fillBatch(batch);
+    return Response.newBuilder().setCommits(batch.build()).build();
+  }
+
+  /** A commit that one server accepted stays valid, so servers may pass on a former writer's. */
+  private void authorizeCommit(SignedCommit commit) throws RemoteException {
+    Membership membership = context.membership().get();
+    try {
+      Commits.verify(commit, membership);
+    } catch (IOException e) {
+      throw new RemoteException(Failure.Code.FORBIDDEN, String.valueOf(e.getMessage()));
+    }
+    if (peer instanceof DeviceInfo && !membership.canWrite(commit.device(), commit.folder())) {
+      throw new RemoteException(
+          Failure.Code.FORBIDDEN,
+          "device '%s' may no longer write folder %s".formatted(commit.device(), commit.folder()));
+    }
+  }
+
+  private ByteString getPreparedHeader(SignedCommit commit) throws RemoteException {
+    PrepareRecord prepared = store.getCommits().findPrepared(commit.folder(), commit.segmentId());
+    if (prepared == null) {
+      throw new RemoteException(
+          Failure.Code.NOT_PREPARED, "segment " + commit.segmentId() + " is not prepared");
+    }
+    return prepared.getHeader();
+  }
+
+  private void requireReferences(SignedCommit commit, ParsedHeader header) throws RemoteException {
+    List<PackRange> missing =
+        store.getExtents().findMissingRanges(commit.folder(), header.references());
+    if (!missing.isEmpty()) {
+      throw new RemoteException(
+          Failure.Code.NOT_PREPARED,
+          "segment %s lacks %d ranges, first %s"
+              .formatted(commit.segmentId(), missing.size(), missing.getFirst()));
+    }
+  }
+
+  /** Attaches a small body's share, which saves every subscriber a round trip. */
+  private CompletableFuture<Void> admitCommit(SignedCommit commit, ParsedHeader header) {
+    PackRange body = commit.body().getFirst().range();
+    if (commit.body().size() > 1 || body.length() > MAX_BODY_SHARE_BYTES) {
+      return context.commitLog().admitCommit(commit, header, true, null);
+    }
+    return store
+        .readShares(Lane.INTERACTIVE, commit.folder(), List.of(body))
+        .thenCompose(data ->
+            data.getFirst().isEmpty()
+                ? RpcChannel.refuseRequest(
+                    Failure.Code.NOT_PREPARED, "the share of the body " + body + " is damaged")
+                : context
+                    .commitLog()
+                    .admitCommit(
+                        commit, header, true, ShareMessages.createShare(body, data.getFirst())));
+  }
+}

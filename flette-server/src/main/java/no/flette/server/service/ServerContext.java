@@ -1,0 +1,17 @@
+package no.flette.server.service;
+
+import no.flette.grid.trust.MembershipStore;
+import no.flette.platform.Scheduler;
+import no.flette.server.ServerConfig;
+import no.flette.server.feed.CommitLog;
+import no.flette.server.repair.SelfHealing;
+import no.flette.server.store.ShareStore;
+
+/** The components of one server that its sessions share. */
+public record ServerContext(
+    Scheduler scheduler,
+    MembershipStore membership,
+    ServerConfig config,
+    ShareStore store,
+    CommitLog commitLog,
+    SelfHealing healing) {}

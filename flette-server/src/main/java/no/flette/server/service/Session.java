@@ -1,0 +1,203 @@
+package no.flette.server.service;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.DotSet;
+import no.flette.grid.FolderId;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.Failure;
+import no.flette.grid.proto.LogPage;
+import no.flette.grid.proto.Notification;
+import no.flette.grid.proto.ReadLog;
+import no.flette.grid.proto.Request;
+import no.flette.grid.proto.Response;
+import no.flette.grid.proto.Subscribe;
+import no.flette.grid.rpc.RemoteException;
+import no.flette.grid.rpc.RpcChannel;
+import no.flette.grid.trust.DeviceInfo;
+import no.flette.grid.trust.Member;
+import no.flette.grid.trust.Membership;
+import no.flette.grid.trust.ServerInfo;
+import no.flette.platform.Futures;
+import no.flette.server.feed.Subscription;
+import no.flette.server.store.DiskFullException;
+
+/** Authorizes and dispatches the requests of one connection, and owns its feeds. */
+public final class Session implements RpcChannel.Handler {
+  private final ServerContext context;
+  private final Member peer;
+  private final RpcChannel channel;
+  private final ShareService shares;
+  private final SegmentService segments;
+  private final InventoryService inventory;
+  private final Map<FolderId, Subscription> subscriptions = new LinkedHashMap<>();
+  private final Runnable membershipListener = this::closeForbiddenFeeds;
+
+  // Completed by the end of recovery or of this session, so that no barrier outlives either.
+  private final CompletableFuture<Void> recovered = new CompletableFuture<>();
+  private final Runnable recoveryListener = this::releaseBarriers;
+
+  public Session(ServerContext context, Member peer, RpcChannel channel) {
+    this.context = context;
+    this.peer = peer;
+    this.channel = channel;
+    this.shares = new ShareService(context);
+    this.segments = new SegmentService(context, peer);
+    this.inventory = new InventoryService(context);
+    context.membership().addListener(membershipListener);
+    context.healing().getRecovery().addListener(recoveryListener);
+  }
+
+  @Override
+  public CompletableFuture<Response> onRequest(Request request) {
+    try {
+      authorizeRequest(request);
+      return dispatchRequest(new FolderId(request.getFolderId()), request)
+          .exceptionallyCompose(error -> refuseRequest(Futures.requireIoException(error)));
+    } catch (IOException failure) {
+      return refuseRequest(failure);
+    }
+  }
+
+  @Override
+  public void onNotification(Notification notification) {
+    Subscription subscription = subscriptions.get(new FolderId(notification.getFolderId()));
+    if (subscription != null && notification.hasFeedCredit()) {
+      subscription.addCredit(notification.getFeedCredit().getCredit());
+    }
+  }
+
+  @Override
+  public void onClose(IOException cause) {
+    context.membership().removeListener(membershipListener);
+    context.healing().getRecovery().removeListener(recoveryListener);
+    context.healing().getNotifier().removeChannel(channel);
+    recovered.completeExceptionally(cause);
+    subscriptions.values().forEach(subscription -> subscription.close(cause));
+    subscriptions.clear();
+  }
+
+  /** Servers hold every folder's shares. A device needs a grant for the request's folder. */
+  private void authorizeRequest(Request request) throws RemoteException {
+    if (!(peer instanceof DeviceInfo device)) {
+      return;
+    }
+    Membership membership = context.membership().get();
+    FolderId folderId = new FolderId(request.getFolderId());
+    boolean isAllowed =
+        switch (request.getBodyCase()) {
+          case GET_STATUS -> true;
+          case PUT_SHARES, PREPARE, REPLICATE, ABORT ->
+              membership.canWrite(device.name(), folderId);
+          case GET_SHARES,
+              CHECK_RANGES,
+              PUT_COMMIT,
+              SUBSCRIBE,
+              BARRIER,
+              GET_COMMITS,
+              LIST_SEGMENTS ->
+              membership.canRead(device.name(), folderId);
+          default -> false;
+        };
+    if (!isAllowed) {
+      throw new RemoteException(
+          Failure.Code.FORBIDDEN,
+          "device '%s' may not send %s for folder %s"
+              .formatted(device.name(), request.getBodyCase(), folderId));
+    }
+  }
+
+  private CompletableFuture<Response> dispatchRequest(FolderId folderId, Request request)
+      throws IOException {
+    return switch (request.getBodyCase()) {
+      case PUT_SHARES -> shares.putShares(folderId, request.getPutShares());
+      case GET_SHARES -> shares.getShares(folderId, request.getGetShares());
+      case REPLICATE -> shares.replicateRanges(folderId, request.getReplicate());
+      case PREPARE -> segments.prepareSegment(folderId, request.getPrepare());
+      case PUT_COMMIT -> segments.putCommit(folderId, request.getPutCommit());
+      case ABORT -> segments.abortSegment(folderId, request.getAbort());
+      case BARRIER -> awaitBarrier(folderId);
+      case GET_STATUS -> inventory.getStatus();
+      default -> CompletableFuture.completedFuture(answerFromIndex(folderId, request));
+    };
+  }
+
+  private Response answerFromIndex(FolderId folderId, Request request) throws IOException {
+    return switch (request.getBodyCase()) {
+      case CHECK_RANGES -> shares.checkRanges(folderId, request.getCheckRanges());
+      case SUBSCRIBE -> openFeed(folderId, request.getSubscribe());
+      case GET_COMMITS -> segments.getCommits(folderId, request.getGetCommits());
+      case READ_LOG -> readLog(request.getReadLog());
+      case GET_SEGMENTS -> inventory.getSegments(request.getGetSegments());
+      case LIST_SEGMENTS -> inventory.listSegments(folderId, request.getListSegments());
+      case CHECK_SEGMENTS -> inventory.checkSegments(request.getCheckSegments());
+      default -> throw new FormatException("request type " + request.getBodyCase() + " is unknown");
+    };
+  }
+
+  private Response openFeed(FolderId folderId, Subscribe request) throws FormatException {
+    DotSet known = WireTypes.fromProto(request.getKnown());
+    Subscription subscription =
+        new Subscription(
+            context.scheduler(),
+            context.commitLog(),
+            context.store().getCommits(),
+            channel,
+            folderId,
+            known);
+    Subscription replaced = subscriptions.put(folderId, subscription);
+    if (replaced != null) {
+      replaced.close(new RemoteException(Failure.Code.UNAVAILABLE, "the feed was opened again"));
+    }
+    subscription.addCredit(request.getCredit());
+    return Response.getDefaultInstance();
+  }
+
+  private CompletableFuture<Response> awaitBarrier(FolderId folderId) {
+    return recovered.thenCompose(_ -> {
+      Subscription subscription = subscriptions.get(folderId);
+      return subscription == null
+          ? RpcChannel.refuseRequest(
+              Failure.Code.MALFORMED, "Barrier needs a subscription to folder " + folderId)
+          : subscription.awaitBarrier().thenApply(_ -> Response.getDefaultInstance());
+    });
+  }
+
+  private Response readLog(ReadLog request) throws FormatException {
+    LogPage page = inventory.readLog(((ServerInfo) peer).number(), request);
+    if (page.getIsComplete()) {
+      context.healing().getNotifier().addChannel(channel);
+    }
+    return Response.newBuilder().setLogPage(page).build();
+  }
+
+  private void releaseBarriers() {
+    recovered.complete(null);
+  }
+
+  private void closeForbiddenFeeds() {
+    for (FolderId folderId : List.copyOf(subscriptions.keySet())) {
+      if (peer instanceof DeviceInfo device
+          && !context.membership().get().canRead(device.name(), folderId)) {
+        Objects.requireNonNull(subscriptions.remove(folderId))
+            .close(
+                new RemoteException(
+                    Failure.Code.FORBIDDEN, "access to folder " + folderId + " was revoked"));
+      }
+    }
+  }
+
+  private static CompletableFuture<Response> refuseRequest(IOException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return switch (failure) {
+      case FormatException _ -> RpcChannel.refuseRequest(Failure.Code.MALFORMED, message);
+      case DiskFullException _ -> RpcChannel.refuseRequest(Failure.Code.DISK_FULL, message);
+      default -> CompletableFuture.failedFuture(failure);
+    };
+  }
+}

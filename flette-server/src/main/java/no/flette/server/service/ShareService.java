@@ -1,0 +1,122 @@
+package no.flette.server.service;
+
+import static no.flette.grid.format.FormatException.checkRange;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.PackRange;
+import no.flette.grid.FolderId;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.PackRanges;
+import no.flette.grid.format.ShareMessages;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.CheckRanges;
+import no.flette.grid.proto.GetShares;
+import no.flette.grid.proto.MissingRanges;
+import no.flette.grid.proto.PutShares;
+import no.flette.grid.proto.RangeProto;
+import no.flette.grid.proto.Replicate;
+import no.flette.grid.proto.Response;
+import no.flette.grid.proto.Share;
+import no.flette.grid.proto.Shares;
+import no.flette.platform.Lane;
+import no.flette.server.store.ShareData;
+import no.flette.server.store.ShareStore;
+
+/** Answers authorized requests for shares. */
+final class ShareService {
+  static final int MAX_RANGE_COUNT = 65_536;
+  static final int MAX_TRANSFER_BYTES = 8 << 20;
+
+  // Each range costs at least one block read.
+  private static final int MAX_INTERACTIVE_RANGE_COUNT = 64;
+
+  private final ServerContext context;
+  private final ShareStore store;
+
+  ShareService(ServerContext context) {
+    this.context = context;
+    this.store = context.store();
+  }
+
+  CompletableFuture<Response> putShares(FolderId folderId, PutShares request)
+      throws FormatException {
+    List<ShareData> shares = parseShares(request.getSharesList());
+    return store
+        .putShares(ShareStore.chooseLane(request.getSerializedSize()), folderId, shares)
+        .thenApply(_ -> Response.getDefaultInstance());
+  }
+
+  CompletableFuture<Response> getShares(FolderId folderId, GetShares request)
+      throws FormatException {
+    List<PackRange> ranges = parseTransferRanges(request.getRangesList());
+    return store
+        .readShares(chooseLane(ranges), folderId, ranges)
+        .thenApply(data -> createSharesResponse(ranges, data));
+  }
+
+  Response checkRanges(FolderId folderId, CheckRanges request) throws FormatException {
+    return createMissingResponse(
+        store.getExtents().findMissingRanges(folderId, parseRanges(request.getRangesList())));
+  }
+
+  CompletableFuture<Response> replicateRanges(FolderId folderId, Replicate request)
+      throws FormatException {
+    List<PackRange> ranges = parseTransferRanges(request.getRangesList());
+    return context
+        .healing()
+        .getRebuilder()
+        .rebuildRanges(
+            chooseLane(ranges), folderId, ranges, WireTypes.toServerSet(request.getSourceServers()))
+        .thenApply(ShareService::createMissingResponse);
+  }
+
+  static List<ShareData> parseShares(List<Share> shares) throws FormatException {
+    checkRange("share count", shares.size(), 0, MAX_RANGE_COUNT);
+    List<ShareData> result = new ArrayList<>(shares.size());
+    for (Share share : shares) {
+      PackRange range = WireTypes.fromProto(share.getRange());
+      if (!ShareMessages.isIntact(share, range)) {
+        throw new FormatException(
+            "the %d data bytes of %s do not match its length or crc32c"
+                .formatted(share.getData().size(), range));
+      }
+      result.add(new ShareData(range, share.getData()));
+    }
+    return result;
+  }
+
+  static Response createMissingResponse(List<PackRange> missing) {
+    return Response.newBuilder()
+        .setMissingRanges(MissingRanges.newBuilder().addAllRanges(WireTypes.toRangeProtos(missing)))
+        .build();
+  }
+
+  private static Response createSharesResponse(List<PackRange> ranges, List<ByteString> data) {
+    Shares.Builder shares = Shares.newBuilder();
+    for (int index = 0; index < ranges.size(); index++) {
+      shares.addShares(ShareMessages.createShare(ranges.get(index), data.get(index)));
+    }
+    return Response.newBuilder().setShares(shares).build();
+  }
+
+  private static Lane chooseLane(List<PackRange> ranges) {
+    return ranges.size() > MAX_INTERACTIVE_RANGE_COUNT
+        ? Lane.BULK
+        : ShareStore.chooseLane(PackRanges.sumLengths(ranges));
+  }
+
+  private static List<PackRange> parseRanges(List<RangeProto> ranges) throws FormatException {
+    checkRange("range count", ranges.size(), 0, MAX_RANGE_COUNT);
+    return WireTypes.fromRangeProtos(ranges);
+  }
+
+  private static List<PackRange> parseTransferRanges(List<RangeProto> protos)
+      throws FormatException {
+    List<PackRange> ranges = parseRanges(protos);
+    checkRange("total length of the ranges", PackRanges.sumLengths(ranges), 0, MAX_TRANSFER_BYTES);
+    return ranges;
+  }
+}

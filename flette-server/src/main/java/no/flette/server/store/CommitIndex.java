@@ -1,0 +1,219 @@
+package no.flette.server.store;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import no.flette.core.Dot;
+import no.flette.core.Hash;
+import no.flette.core.PackRange;
+import no.flette.grid.FolderId;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.ParsedHeader;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.trust.Commits;
+import no.flette.grid.trust.SignedCommit;
+import no.flette.platform.store.KeyValueStore.Row;
+import no.flette.server.proto.CommitRecord;
+import no.flette.server.proto.CommitRow;
+import no.flette.server.proto.LogRow;
+import no.flette.server.proto.PrepareRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The prepared segments and the commits, by dot and in arrival order. */
+public final class CommitIndex {
+  private final Index index;
+  private final int serverNumber;
+  private LogRow head;
+
+  CommitIndex(Index index, int serverNumber) {
+    this.serverNumber = serverNumber;
+    this.index = index;
+    LogRow storedHead = index.getMessage(Table.LOG_HEAD.encodeKey(), LogRow.parser());
+    this.head = storedHead == null ? LogRow.getDefaultInstance() : storedHead;
+  }
+
+  /** Returns the row of the newest commit; its sequence number is 0 if there is none. */
+  public LogRow getHead() {
+    return head;
+  }
+
+  public @Nullable PrepareRecord findPrepared(FolderId folderId, Hash segmentId) {
+    return index.getMessage(encodePreparedKey(folderId, segmentId), PrepareRecord.parser());
+  }
+
+  /** Returns the first commit with one of the counters {@code first} to {@code last}, inclusive. */
+  public @Nullable StoredCommit findFirstCommit(
+      FolderId folderId, long replicaId, long first, long last) {
+    List<Row> rows =
+        index.scanPrefix(
+            Table.COMMIT.encodeKey(folderId.value(), replicaId),
+            Table.COMMIT.encodeKey(folderId.value(), replicaId, first),
+            1);
+    if (rows.isEmpty() || first > last) {
+      return null;
+    }
+    StoredCommit stored =
+        parseCommit(rows.getFirst().key(), index.parseRow(rows.getFirst(), CommitRow.parser()));
+    return stored.commit().firstDot().counter() <= last ? stored : null;
+  }
+
+  /** Returns the commit that has the dot of {@code key}. */
+  public @Nullable StoredCommit findCommit(CommitKey key) {
+    return findFirstCommit(key.folderId(), key.replicaId(), key.lastCounter(), key.lastCounter());
+  }
+
+  /** Returns the first commit that has one of the dots of {@code commit}. */
+  public @Nullable StoredCommit findOverlap(SignedCommit commit) {
+    CommitKey key = CommitKey.of(commit);
+    return findFirstCommit(
+        key.folderId(), key.replicaId(), commit.firstDot().counter(), key.lastCounter());
+  }
+
+  /** Returns a commit that another row of the index names. */
+  public StoredCommit getCommit(CommitKey commitKey) {
+    byte[] key = commitKey.encodeKey(Table.COMMIT);
+    return parseCommit(key, index.getMessage(key, CommitRow.parser()));
+  }
+
+  /** Returns the serialized header of a stored commit. */
+  public ByteString getHeader(CommitKey commitKey) {
+    byte[] key = commitKey.encodeKey(Table.HEADER);
+    PrepareRecord row = index.getMessage(key, PrepareRecord.parser());
+    if (row == null) {
+      throw index.invalidate(key);
+    }
+    return row.getHeader();
+  }
+
+  /** Returns the highest stored dot of each replica of a folder. */
+  public List<Dot> listLastDots(FolderId folderId) {
+    byte[] prefix = Table.REPLICA.encodeKey(folderId.value());
+    List<Dot> dots = new ArrayList<>();
+    for (Row row : index.scanPrefix(prefix, prefix, Integer.MAX_VALUE)) {
+      dots.add(new Dot(Table.readWord(row.key(), 1), index.parseLong(row)));
+    }
+    return dots;
+  }
+
+  /** Returns the rows of all folders from {@code firstSequence}. */
+  public List<LogRow> listLog(long firstSequence, int limit) {
+    return parseLogRows(
+        index.scanPrefix(Table.LOG.encodeKey(), Table.LOG.encodeKey(firstSequence), limit));
+  }
+
+  /** Returns the rows of one folder from {@code firstSequence}. */
+  public List<LogRow> listFolderLog(FolderId folderId, long firstSequence, int limit) {
+    return parseLogRows(
+        index.scanPrefix(
+            Table.FOLDER_LOG.encodeKey(folderId.value()),
+            Table.FOLDER_LOG.encodeKey(folderId.value(), firstSequence),
+            limit));
+  }
+
+  /**
+   * Returns the commits from {@code fromKey} of a table that is keyed like {@link Table#COMMIT}.
+   */
+  public List<CommitKey> listKeys(byte[] prefix, byte[] fromKey, int limit) {
+    return index.scanPrefix(prefix, fromKey, limit).stream()
+        .map(row -> CommitKey.decodeKey(row.key(), 0))
+        .toList();
+  }
+
+  /** Returns whether this server is a listed holder of {@code commit}, or a substitute for one. */
+  public boolean isPinned(SignedCommit commit) {
+    return commit.holders().numbers().contains(serverNumber)
+        || index.containsKey(CommitKey.of(commit).encodeKey(Table.SUBSTITUTE));
+  }
+
+  /** Ends this server's substitution. The commit stays; an index rebuild restores the pin. */
+  public void releaseSubstitute(CommitKey key) {
+    index.deleteKey(key.encodeKey(Table.SUBSTITUTE));
+    index.commit();
+  }
+
+  /** Returns the references of a stored commit. */
+  public List<PackRange> getReferences(CommitKey key) {
+    try {
+      return ParsedHeader.parse(getHeader(key)).references();
+    } catch (FormatException e) {
+      throw index.invalidate(key.encodeKey(Table.HEADER));
+    }
+  }
+
+  void insertPrepared(FolderId folderId, PrepareRecord record) {
+    Hash segmentId = Hash.compute(record.getHeader().toByteArray());
+    index.putMessage(encodePreparedKey(folderId, segmentId), record);
+  }
+
+  void deletePrepared(FolderId folderId, Hash segmentId) {
+    index.deleteKey(encodePreparedKey(folderId, segmentId));
+  }
+
+  /** Returns whether the index holds {@code commit} afterwards: the first to claim a dot wins. */
+  boolean insertCommit(SignedCommit commit, CommitRecord record) {
+    CommitKey key = CommitKey.of(commit);
+    StoredCommit existing = findOverlap(commit);
+    if (existing == null) {
+      appendToLog(key, commit, record);
+    } else if (!existing.commit().hash().equals(commit.hash())) {
+      return false;
+    }
+    deletePrepared(key.folderId(), commit.segmentId());
+    if (record.getIsSubstitute()) {
+      index.putKey(key.encodeKey(Table.SUBSTITUTE));
+    }
+    return true;
+  }
+
+  private void appendToLog(CommitKey key, SignedCommit commit, CommitRecord record) {
+    byte[] chained =
+        ByteBuffer.allocate(Long.BYTES + Hash.BYTES)
+            .putLong(head.getDigest())
+            .put(commit.hash().toBytes())
+            .array();
+    head =
+        LogRow.newBuilder()
+            .setSequence(head.getSequence() + 1)
+            .setDigest(Hash.compute(chained).word0())
+            .setFolderId(commit.folder().value())
+            .setReplicaId(key.replicaId())
+            .setLastCounter(key.lastCounter())
+            .setHolders(WireTypes.toProto(commit.holders()))
+            .build();
+    index.putMessage(Table.LOG_HEAD.encodeKey(), head);
+    index.putMessage(Table.LOG.encodeKey(head.getSequence()), head);
+    index.putMessage(Table.FOLDER_LOG.encodeKey(commit.folder().value(), head.getSequence()), head);
+    index.putMessage(
+        key.encodeKey(Table.COMMIT),
+        CommitRow.newBuilder()
+            .setCommit(record.getCommit())
+            .setSequence(head.getSequence())
+            .build());
+    index.putMessage(
+        key.encodeKey(Table.HEADER),
+        PrepareRecord.newBuilder().setHeader(record.getHeader()).build());
+    byte[] replicaKey = Table.REPLICA.encodeKey(commit.folder().value(), key.replicaId());
+    index.putLong(replicaKey, Math.max(index.getLong(replicaKey), key.lastCounter()));
+  }
+
+  private List<LogRow> parseLogRows(List<Row> rows) {
+    return rows.stream().map(row -> index.parseRow(row, LogRow.parser())).toList();
+  }
+
+  private StoredCommit parseCommit(byte[] key, @Nullable CommitRow row) {
+    if (row == null) {
+      throw index.invalidate(key);
+    }
+    try {
+      return new StoredCommit(Commits.parse(row.getCommit()), row.getSequence());
+    } catch (FormatException e) {
+      throw index.invalidate(key);
+    }
+  }
+
+  private static byte[] encodePreparedKey(FolderId folderId, Hash id) {
+    return Table.PREPARED.encodeKey(
+        folderId.value(), id.word0(), id.word1(), id.word2(), id.word3());
+  }
+}

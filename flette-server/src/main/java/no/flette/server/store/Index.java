@@ -1,0 +1,137 @@
+package no.flette.server.store;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.zip.CRC32C;
+import no.flette.platform.store.KeyValueStore;
+import no.flette.platform.store.KeyValueStore.Row;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checksummed rows in a {@link KeyValueStore}. A corrupt row stops the server, because a wrong row
+ * could confirm a share that is not stored. The next start rebuilds the index.
+ */
+public final class Index {
+  private static final int MAX_KEY_BYTES = 1 + 5 * Long.BYTES;
+  private static final int CLEAR_BATCH_ROWS = 4096;
+
+  private final KeyValueStore store;
+
+  Index(KeyValueStore store) {
+    this.store = store;
+  }
+
+  public boolean containsKey(byte[] key) {
+    return store.get(key) != null;
+  }
+
+  public <T> @Nullable T getMessage(byte[] key, Parser<T> parser) {
+    byte[] value = store.get(key);
+    return value == null ? null : parseRow(new Row(key, value), parser);
+  }
+
+  /** Returns 0 if {@code key} is absent. */
+  public long getLong(byte[] key) {
+    byte[] value = store.get(key);
+    return value == null ? 0 : parseLong(new Row(key, value));
+  }
+
+  public void putMessage(byte[] key, MessageLite message) {
+    putBytes(key, message.toByteArray());
+  }
+
+  public void putLong(byte[] key, long value) {
+    putBytes(key, ByteBuffer.allocate(Long.BYTES).putLong(value).array());
+  }
+
+  /** Stores a row whose presence is its only content. */
+  public void putKey(byte[] key) {
+    putBytes(key, new byte[0]);
+  }
+
+  public void deleteKey(byte[] key) {
+    store.delete(key);
+  }
+
+  /** Returns at most {@code limit} rows that start with {@code prefix}, from {@code fromKey}. */
+  public List<Row> scanPrefix(byte[] prefix, byte[] fromKey, int limit) {
+    byte[] toKey = Arrays.copyOf(prefix, MAX_KEY_BYTES + 1);
+    Arrays.fill(toKey, prefix.length, toKey.length, (byte) 0xff);
+    return store.scan(fromKey, toKey, limit);
+  }
+
+  /** Returns the smallest key that is greater than {@code key}. */
+  public static byte[] getSuccessor(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
+
+  public <T> T parseRow(Row row, Parser<T> parser) {
+    try {
+      return parser.parseFrom(row.value(), 0, verifyRow(row));
+    } catch (InvalidProtocolBufferException e) {
+      throw invalidate(row.key());
+    }
+  }
+
+  long parseLong(Row row) {
+    return ByteBuffer.wrap(row.value(), 0, verifyRow(row)).getLong();
+  }
+
+  /** Ends the current transaction without waiting for the disk. */
+  public void commit() {
+    store.commit();
+  }
+
+  /** Deletes every row. {@link Table#FORMAT} goes first, so an interrupted call is repeated. */
+  void clear() {
+    store.delete(Table.FORMAT.encodeKey());
+    List<Row> rows;
+    do {
+      rows = scanPrefix(new byte[0], new byte[0], CLEAR_BATCH_ROWS);
+      rows.forEach(row -> store.delete(row.key()));
+      store.commit();
+    } while (!rows.isEmpty());
+  }
+
+  /** Marks the index for a rebuild and returns the exception that stops the server. */
+  UncheckedIOException invalidate(byte[] key) {
+    store.delete(Table.FORMAT.encodeKey());
+    store.commit();
+    return new UncheckedIOException(
+        new IOException(
+            "index row %s is corrupt or missing; the next start rebuilds the index from the volumes"
+                .formatted(HexFormat.of().formatHex(key))));
+  }
+
+  private void putBytes(byte[] key, byte[] payload) {
+    int checksum = computeChecksum(key, payload, payload.length);
+    store.put(
+        key,
+        ByteBuffer.allocate(payload.length + Integer.BYTES).put(payload).putInt(checksum).array());
+  }
+
+  /** Returns the length of the payload. */
+  private int verifyRow(Row row) {
+    int length = row.value().length - Integer.BYTES;
+    if (length < 0
+        || ByteBuffer.wrap(row.value()).getInt(length)
+            != computeChecksum(row.key(), row.value(), length)) {
+      throw invalidate(row.key());
+    }
+    return length;
+  }
+
+  private static int computeChecksum(byte[] key, byte[] payload, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(key);
+    checksum.update(payload, 0, length);
+    return (int) checksum.getValue();
+  }
+}

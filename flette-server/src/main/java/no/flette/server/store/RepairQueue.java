@@ -1,0 +1,49 @@
+package no.flette.server.store;
+
+import java.util.List;
+
+/** The pinned segments that may lack a reference, by rank. The caller commits the index. */
+public final class RepairQueue {
+  /** The rank of a segment whose shares have not been counted. */
+  public static final long UNRANKED = 0;
+
+  /** The rank of a segment whose last repair failed. */
+  public static final long DEFERRED = 1000;
+
+  /** A segment to repair. Between the two named ranks, the rank is its share count plus 1. */
+  public record Task(long rank, CommitKey key) {}
+
+  private final Index index;
+
+  RepairQueue(Index index) {
+    this.index = index;
+  }
+
+  public void addTask(Task task) {
+    index.putKey(encodeKey(task));
+  }
+
+  public void removeTask(Task task) {
+    index.deleteKey(encodeKey(task));
+  }
+
+  public void setRank(Task task, long rank) {
+    removeTask(task);
+    addTask(new Task(rank, task.key()));
+  }
+
+  /** Returns the first tasks whose rank is at least {@code minRank}. */
+  public List<Task> listTasks(long minRank, int limit) {
+    return index
+        .scanPrefix(Table.REPAIR_QUEUE.encodeKey(), Table.REPAIR_QUEUE.encodeKey(minRank), limit)
+        .stream()
+        .map(row -> new Task(Table.readWord(row.key(), 0), CommitKey.decodeKey(row.key(), 1)))
+        .toList();
+  }
+
+  private static byte[] encodeKey(Task task) {
+    CommitKey key = task.key();
+    return Table.REPAIR_QUEUE.encodeKey(
+        task.rank(), key.folderId().value(), key.replicaId(), key.lastCounter());
+  }
+}

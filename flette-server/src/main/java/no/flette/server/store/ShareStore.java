@@ -1,0 +1,275 @@
+package no.flette.server.store;
+
+import com.google.protobuf.ByteString;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.Hash;
+import no.flette.core.PackRange;
+import no.flette.grid.FolderId;
+import no.flette.grid.format.PackRanges;
+import no.flette.grid.format.ShareMessages;
+import no.flette.grid.format.WireTypes;
+import no.flette.platform.Environment;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileSystem;
+import no.flette.platform.store.KeyValueStore;
+import no.flette.server.proto.CommitRecord;
+import no.flette.server.proto.PrepareRecord;
+import no.flette.server.proto.RecordMetadata;
+import no.flette.server.proto.ShareRecord;
+import no.flette.server.store.RecordFormat.Entry;
+import no.flette.server.store.RecordFormat.StoredRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The durable state of a server: append-only volumes, and an index derived from them. A write
+ * completes after its fsync, and only then is it in the index. Confined to the event loop.
+ *
+ * <p>Records other than shares are always in the interactive lane, so they have one order.
+ */
+public final class ShareStore implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShareStore.class);
+  private static final String INDEX_NAME = "index";
+  private static final int MAX_INTERACTIVE_BYTES = 512 << 10;
+
+  // These bound the replay after a power loss.
+  private static final long INDEX_SYNC_INTERVAL_BYTES = 256 << 20;
+  private static final int INDEX_SYNC_INTERVAL_RECORDS = 20_000;
+
+  private final Scheduler scheduler;
+  private final FileSystem fileSystem;
+  private final KeyValueStore keyValueStore;
+  private final Index index;
+  private final RecordIndexer indexer;
+  private final GroupCommit bulkQueue;
+  private final GroupCommit interactiveQueue;
+  private Runnable damageListener = () -> {};
+  private long unsyncedBytes;
+  private int unsyncedRecordCount;
+  private boolean isClosed;
+
+  /** Opens or creates the store and indexes what the last run had not. Blocking. */
+  public static ShareStore open(
+      Environment environment,
+      FileSystem fileSystem,
+      KeyValueStore.Factory stores,
+      int serverNumber,
+      long reservedBytes)
+      throws IOException {
+    if (fileSystem.stat(Volumes.DIRECTORY) == null) {
+      fileSystem.createDirectory(Volumes.DIRECTORY);
+    }
+    fileSystem.sync(List.of(""));
+    KeyValueStore keyValueStore = stores.open(INDEX_NAME);
+    try {
+      return new ShareStore(environment, fileSystem, keyValueStore, serverNumber, reservedBytes);
+    } catch (IOException | RuntimeException failure) {
+      try (keyValueStore) {
+        throw failure;
+      }
+    }
+  }
+
+  private ShareStore(
+      Environment environment,
+      FileSystem fileSystem,
+      KeyValueStore keyValueStore,
+      int serverNumber,
+      long reservedBytes)
+      throws IOException {
+    this.scheduler = environment.scheduler();
+    this.fileSystem = fileSystem;
+    this.keyValueStore = keyValueStore;
+    this.index = new Index(keyValueStore);
+    this.indexer = new RecordIndexer(fileSystem, index, serverNumber);
+    // Bulk shares are replayed first, so that a replayed commit finds its references.
+    List<GroupCommit> queues = new ArrayList<>();
+    for (Lane lane : List.of(Lane.BULK, Lane.INTERACTIVE)) {
+      long lastVolumeId = indexer.replayLane(lane);
+      VolumeWriter writer =
+          new VolumeWriter(
+              fileSystem, lane, environment.random(), serverNumber, reservedBytes, lastVolumeId);
+      queues.add(new GroupCommit(scheduler, lane, writer, records -> indexBatch(lane, records)));
+    }
+    this.bulkQueue = queues.getFirst();
+    this.interactiveQueue = queues.getLast();
+  }
+
+  /** Returns the lane of a transfer. A save of up to 1 MiB has shares of about 350 KiB. */
+  public static Lane chooseLane(long shareBytes) {
+    return shareBytes <= MAX_INTERACTIVE_BYTES ? Lane.INTERACTIVE : Lane.BULK;
+  }
+
+  public Index getIndex() {
+    return index;
+  }
+
+  public ExtentIndex getExtents() {
+    return indexer.getExtents();
+  }
+
+  public CommitIndex getCommits() {
+    return indexer.getCommits();
+  }
+
+  public RepairQueue getRepairQueue() {
+    return indexer.getRepairQueue();
+  }
+
+  /** Returns the references of a stored commit that are absent or known to be damaged. */
+  public List<PackRange> findMissingReferences(CommitKey key) {
+    return getExtents().findMissingRanges(key.folderId(), getCommits().getReferences(key));
+  }
+
+  /** Sets the callback that runs after a read has found damage. */
+  public void setDamageListener(Runnable listener) {
+    damageListener = listener;
+  }
+
+  /** Stores the parts of {@code shares} that are missing or damaged. */
+  public CompletableFuture<Void> putShares(Lane lane, FolderId folderId, List<ShareData> shares) {
+    return (lane == Lane.BULK ? bulkQueue : interactiveQueue)
+        .appendEntries(createShareEntries(folderId, shares));
+  }
+
+  /** Stores {@code shares} and pins a segment; in the interactive lane both share one fsync. */
+  public CompletableFuture<Void> putPrepared(
+      Lane lane, FolderId folderId, List<ShareData> shares, PrepareRecord record) {
+    RecordMetadata.Builder metadata = newMetadata(folderId).setPrepare(record);
+    return lane == Lane.BULK
+        ? putShares(lane, folderId, shares).thenCompose(_ -> appendMetadata(List.of(), metadata))
+        : appendMetadata(createShareEntries(folderId, shares), metadata);
+  }
+
+  public CompletableFuture<Void> abortPrepared(FolderId folderId, Hash segmentId) {
+    return appendMetadata(
+        List.of(), newMetadata(folderId).setAbortedSegmentId(WireTypes.toProto(segmentId)));
+  }
+
+  /** Stores a commit that the caller has verified together with its header. */
+  public CompletableFuture<Void> putCommit(FolderId folderId, CommitRecord record) {
+    return appendMetadata(List.of(), newMetadata(folderId).setCommit(record));
+  }
+
+  /**
+   * Returns the verified bytes of each range, or no bytes for a range without a whole intact copy.
+   * Flags the damage that it finds.
+   */
+  public CompletableFuture<List<ByteString>> readShares(
+      Lane lane, FolderId folderId, List<PackRange> ranges) {
+    List<List<Extent>> extents =
+        ranges.stream().map(range -> getExtents().findExtents(folderId, range)).toList();
+    ExtentReader reader = new ExtentReader(fileSystem);
+    return scheduler
+        .offload(
+            lane,
+            () -> {
+              try (reader) {
+                List<ByteString> shares = new ArrayList<>(ranges.size());
+                for (int i = 0; i < ranges.size(); i++) {
+                  shares.add(reader.readRange(ranges.get(i), extents.get(i)));
+                }
+                return shares;
+              }
+            })
+        .thenCompose(shares -> {
+          if (isClosed) {
+            return new CompletableFuture<>();
+          }
+          recordDamages(reader.getDamages());
+          return CompletableFuture.completedFuture(shares);
+        });
+  }
+
+  public CompletableFuture<Long> readUsableBytes() {
+    return scheduler.offload(Lane.BULK, fileSystem::getUsableBytes);
+  }
+
+  /** Starts making the index durable. A failure costs only a longer replay. */
+  public void syncIndex() {
+    unsyncedBytes = 0;
+    unsyncedRecordCount = 0;
+    scheduler.observe(
+        scheduler.offload(
+            Lane.BULK,
+            () -> {
+              keyValueStore.sync();
+              return true;
+            }),
+        _ -> {},
+        failure -> LOGGER.warn("Syncing the index failed: {}", failure.toString()));
+  }
+
+  /** Unfinished operations never complete, as after a crash. */
+  @Override
+  public void close() throws IOException {
+    isClosed = true;
+    bulkQueue.close();
+    interactiveQueue.close();
+    keyValueStore.close();
+  }
+
+  private void recordDamages(List<ExtentReader.Damage> damages) {
+    if (!damages.isEmpty()) {
+      LOGGER.warn("{} ranges are damaged, first {}", damages.size(), damages.getFirst().range());
+      damages.forEach(damage -> getExtents().markDamaged(damage.extent(), damage.range()));
+      index.commit();
+      scheduler.execute(damageListener);
+    }
+  }
+
+  private CompletableFuture<Void> appendMetadata(
+      List<Entry> shareEntries, RecordMetadata.Builder metadata) {
+    List<Entry> entries = new ArrayList<>(shareEntries);
+    entries.add(new Entry(metadata.build(), ByteString.EMPTY));
+    return interactiveQueue.appendEntries(entries);
+  }
+
+  private List<Entry> createShareEntries(FolderId folderId, List<ShareData> shares) {
+    List<Entry> entries = new ArrayList<>();
+    for (ShareData share : shares) {
+      List<PackRange> missing = getExtents().findMissingRanges(folderId, List.of(share.range()));
+      for (List<PackRange> batch : PackRanges.partition(missing, RecordFormat.MAX_DATA_BYTES, 1)) {
+        PackRange range = batch.getFirst();
+        int start = range.offset() - share.range().offset();
+        entries.add(
+            createShareEntry(
+                folderId, range, share.data().substring(start, start + range.length())));
+      }
+    }
+    return entries;
+  }
+
+  private static Entry createShareEntry(FolderId folderId, PackRange range, ByteString data) {
+    ShareRecord.Builder record =
+        ShareRecord.newBuilder()
+            .setPackHigh(range.packId().high())
+            .setPackLow(range.packId().low())
+            .setOffset(range.offset())
+            .setLength(range.length());
+    for (int offset = 0; offset < range.length(); offset += RecordFormat.BLOCK_BYTES) {
+      int end = Math.min(range.length(), offset + RecordFormat.BLOCK_BYTES);
+      record.addBlockChecksums(ShareMessages.computeChecksum(data.substring(offset, end)));
+    }
+    return new Entry(newMetadata(folderId).setShare(record).build(), data);
+  }
+
+  private static RecordMetadata.Builder newMetadata(FolderId folderId) {
+    return RecordMetadata.newBuilder().setFolderId(folderId.value());
+  }
+
+  private void indexBatch(Lane lane, List<StoredRecord> records) throws IOException {
+    indexer.indexBatch(lane, records);
+    unsyncedRecordCount += records.size();
+    unsyncedBytes += records.getLast().getEndPosition() - records.getFirst().dataPosition();
+    if (unsyncedBytes > INDEX_SYNC_INTERVAL_BYTES
+        || unsyncedRecordCount > INDEX_SYNC_INTERVAL_RECORDS) {
+      syncIndex();
+    }
+  }
+}

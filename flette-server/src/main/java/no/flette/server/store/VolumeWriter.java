@@ -1,0 +1,149 @@
+package no.flette.server.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem;
+import no.flette.server.store.RecordFormat.Entry;
+import no.flette.server.store.RecordFormat.StoredRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends batches to the volumes of one lane. Blocking; one call at a time.
+ *
+ * <p>Each run starts a new volume, so no record ever follows a torn tail. A volume is also
+ * abandoned after any failure: the kernel may mark pages clean when an fsync fails, so a later
+ * fsync of the same file proves nothing about them.
+ */
+final class VolumeWriter {
+  private static final long MAX_VOLUME_BYTES = 1L << 30;
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final FileSystem fileSystem;
+  private final Lane lane;
+  private final RandomGenerator random;
+  private final int serverNumber;
+  private final long reservedBytes;
+  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+  private @Nullable FileHandle volume;
+  private long volumeId;
+  private long durableSize;
+  private long writtenSize;
+
+  VolumeWriter(
+      FileSystem fileSystem,
+      Lane lane,
+      RandomGenerator random,
+      int serverNumber,
+      long reservedBytes,
+      long lastVolumeId) {
+    this.fileSystem = fileSystem;
+    this.lane = lane;
+    this.random = random;
+    this.serverNumber = serverNumber;
+    this.reservedBytes = reservedBytes;
+    this.volumeId = lastVolumeId;
+  }
+
+  /** Makes {@code entries} durable with one fsync. */
+  List<StoredRecord> appendBatch(List<Entry> entries) throws IOException {
+    long batchBytes = entries.stream().mapToLong(Entry::getSize).sum();
+    requireSpace(batchBytes);
+    try {
+      FileHandle file = volume != null && durableSize < MAX_VOLUME_BYTES ? volume : createVolume();
+      List<StoredRecord> records = writeEntries(file, entries);
+      file.sync();
+      if (durableSize == 0) {
+        fileSystem.sync(List.of(Volumes.DIRECTORY));
+      }
+      durableSize = writtenSize;
+      return records;
+    } catch (IOException failure) {
+      abandonVolume(failure);
+      requireSpace(batchBytes);
+      throw failure;
+    }
+  }
+
+  void close() throws IOException {
+    FileHandle file = volume;
+    volume = null;
+    if (file != null) {
+      file.close();
+    }
+  }
+
+  private void requireSpace(long batchBytes) throws IOException {
+    long usableBytes = fileSystem.getUsableBytes();
+    if (usableBytes < batchBytes + reservedBytes) {
+      throw new DiskFullException(usableBytes, batchBytes + reservedBytes);
+    }
+  }
+
+  private FileHandle createVolume() throws IOException {
+    close();
+    volumeId = Volumes.createNextId(volumeId, lane, random.nextInt());
+    durableSize = 0;
+    writtenSize = 0;
+    volume = fileSystem.open(Volumes.getPath(volumeId), FileSystem.OpenMode.CREATE_NEW);
+    return volume;
+  }
+
+  private List<StoredRecord> writeEntries(FileHandle file, List<Entry> entries) throws IOException {
+    List<StoredRecord> records = new ArrayList<>(entries.size());
+    buffer.clear();
+    for (Entry entry : entries) {
+      long position = writtenSize + buffer.position();
+      byte[] prefix = RecordFormat.encodePrefix(entry.metadata(), serverNumber, volumeId, position);
+      records.add(new StoredRecord(entry.metadata(), volumeId, position + prefix.length));
+      writeBuffered(file, ByteBuffer.wrap(prefix));
+      writeBuffered(file, entry.data().asReadOnlyByteBuffer());
+    }
+    flushBuffer(file);
+    return records;
+  }
+
+  private void writeBuffered(FileHandle file, ByteBuffer bytes) throws IOException {
+    if (bytes.remaining() <= buffer.remaining()) {
+      buffer.put(bytes);
+    } else {
+      flushBuffer(file);
+      writeBytes(file, bytes);
+    }
+  }
+
+  private void flushBuffer(FileHandle file) throws IOException {
+    writeBytes(file, buffer.flip());
+    buffer.clear();
+  }
+
+  private void writeBytes(FileHandle file, ByteBuffer bytes) throws IOException {
+    int length = bytes.remaining();
+    if (length > 0) {
+      file.write(writtenSize, bytes);
+      writtenSize += length;
+    }
+  }
+
+  /** Removes the failed batch, so that a restart cannot index it from the page cache. */
+  private void abandonVolume(IOException failure) {
+    FileHandle file = volume;
+    if (file == null) {
+      return;
+    }
+    volume = null;
+    try (file) {
+      if (durableSize == 0) {
+        fileSystem.deleteFile(Volumes.getPath(volumeId));
+      } else {
+        file.truncate(durableSize);
+      }
+    } catch (IOException cleanupFailure) {
+      failure.addSuppressed(cleanupFailure);
+    }
+  }
+}
