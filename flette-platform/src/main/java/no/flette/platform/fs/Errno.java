@@ -1,5 +1,6 @@
 package no.flette.platform.fs;
 
+import java.lang.foreign.MemorySegment;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
@@ -37,6 +38,11 @@ final class Errno {
   /** Returns whether a lookup failed because no entry has that path. */
   static boolean isAbsent(long result) {
     return result == -ENOENT || result == -ENOTDIR || result == -ELOOP;
+  }
+
+  /** Returns the string that {@code strerror} returned. */
+  static String readMessage(long address) {
+    return MemorySegment.ofAddress(address).reinterpret(Integer.MAX_VALUE).getString(0);
   }
 
   static FileSystemException createException(long result, String path, @Nullable String otherPath) {

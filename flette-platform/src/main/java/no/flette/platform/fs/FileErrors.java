@@ -9,6 +9,7 @@ import java.nio.file.NotDirectoryException;
 final class FileErrors {
   static final String MISSING = "No such file or directory";
   static final String EXISTS = "File exists";
+  static final String ROOT_NOT_ALLOWED = "The operation does not apply to the root";
 
   private FileErrors() {}
 

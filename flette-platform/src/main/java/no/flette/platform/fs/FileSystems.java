@@ -20,6 +20,12 @@ public final class FileSystems {
         && (architecture.equals("amd64") || architecture.equals("aarch64"))) {
       return new LinuxFileSystem(canonicalRoot.toString());
     }
+    if (system.startsWith("Mac")) {
+      return new NioFileSystem(canonicalRoot, new MacHost());
+    }
+    if (system.startsWith("Windows")) {
+      return new NioFileSystem(canonicalRoot, new WindowsHost());
+    }
     throw new IOException("unsupported platform: " + system + " on " + architecture);
   }
 

@@ -88,8 +88,10 @@ final class InotifyWatches {
     if (path.isEmpty()) {
       return List.copyOf(watchesByPath.values());
     }
-    // '0' is the character after '/'.
-    List<Watch> watches = new ArrayList<>(watchesByPath.subMap(path + "/", path + "0").values());
+    List<Watch> watches = new ArrayList<>();
+    for (String descendant : PathRules.getDescendants(watchesByPath.navigableKeySet(), path)) {
+      watches.add(watchesByPath.get(descendant));
+    }
     Watch watch = watchesByPath.get(path);
     if (watch != null) {
       watches.add(watch);

@@ -51,7 +51,7 @@ final class LinuxRoot {
   /** Validates the path of an entry below the root, and returns its parent's absolute path. */
   String resolveParent(String path) throws FileSystemException {
     if (PathRules.splitPath(path).isEmpty()) {
-      throw new FileSystemException(rootPath, null, "the operation does not apply to the root");
+      throw new FileSystemException(rootPath, null, FileErrors.ROOT_NOT_ALLOWED);
     }
     String parent = FileOperations.getParent(path);
     return parent.isEmpty() ? rootPath : rootPath + "/" + parent;

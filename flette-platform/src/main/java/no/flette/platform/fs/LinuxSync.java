@@ -13,15 +13,19 @@ final class LinuxSync {
   private LinuxSync() {}
 
   static void syncPaths(LinuxRoot root, Collection<String> paths) throws IOException {
-    if (paths.size() > 1) {
-      startWriteback(root, paths);
-    }
+
     if (paths.size() > MAX_FSYNC_PATHS && root.getMount().type().isNative()) {
       try (Descriptor directory = root.open("", Descriptor.LIST_FLAGS)) {
+        // syncfs reports the write errors since its descriptor was opened.
+        startWriteback(root, paths);
         directory.checkResult(Syscall.SYNCFS.invoke(directory.number()));
+        // Ends with a device cache flush, whatever order the file system wrote in.
         directory.checkResult(Syscall.FSYNC.invoke(directory.number()));
       }
       return;
+    }
+    if (paths.size() > 1) {
+      startWriteback(root, paths);
     }
     for (String path : paths) {
       try (Descriptor file = root.openIfPresent(path, Descriptor.READ_FLAGS)) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.file.FileSystemException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -57,10 +58,25 @@ final class PathRules {
     }
   }
 
+  /** Returns a view of the {@code paths} below {@code directory}, which is not the root. */
+  static NavigableSet<String> getDescendants(NavigableSet<String> paths, String directory) {
+    // '0' is the character after '/'.
+    return paths.subSet(directory + "/", true, directory + "0", false);
+  }
+
   /** Returns null if {@code bytes} are not valid UTF-8. */
   static @Nullable String decodeUtf8(byte[] bytes) {
     String text = new String(bytes, UTF_8);
     return Arrays.equals(text.getBytes(UTF_8), bytes) ? text : null;
+  }
+
+  static FileStat.Type getType(int mode) {
+    return switch (mode & 0170000) {
+      case 0100000 -> FileStat.Type.FILE;
+      case 0040000 -> FileStat.Type.DIRECTORY;
+      case 0120000 -> FileStat.Type.SYMLINK;
+      default -> FileStat.Type.OTHER;
+    };
   }
 
   static boolean isExecutable(int mode) {

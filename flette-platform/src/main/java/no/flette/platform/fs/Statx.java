@@ -53,12 +53,7 @@ record Statx(
   }
 
   FileStat.Type getType() {
-    return switch (mode & 0170000) {
-      case 0100000 -> FileStat.Type.FILE;
-      case 0040000 -> FileStat.Type.DIRECTORY;
-      case 0120000 -> FileStat.Type.SYMLINK;
-      default -> FileStat.Type.OTHER;
-    };
+    return PathRules.getType(mode);
   }
 
   int getPermissions() {

@@ -97,8 +97,7 @@ enum Syscall {
 
   /** Returns libc's description of an error number. */
   static String describeErrno(int errno) {
-    long address = callFunction(findFunction("strerror"), errno, 0, 0, 0, 0, 0);
-    return MemorySegment.ofAddress(address).reinterpret(Integer.MAX_VALUE).getString(0);
+    return Errno.readMessage(callFunction(findFunction("strerror"), errno, 0, 0, 0, 0, 0));
   }
 
   private static long callFunction(

@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import no.flette.platform.fs.FileSystems;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SqliteStore implements KeyValueStore {
   private static final long FLUSH_THRESHOLD_BYTES = 1 << 20;
+
+  /**
+   * Above this size a commit is delayed in proportion to its own size. A bulk writer then yields in
+   * short steps, where reaching the maximum would stall every save until the flush ends.
+   */
+  private static final long THROTTLE_THRESHOLD_BYTES = 8 << 20;
+
+  private static final long THROTTLE_NANOS_PER_BYTE = 400;
 
   /** Above this size a commit waits for the running flush, which bounds memory and log size. */
   private static final long MAX_BUFFER_BYTES = 16 << 20;
@@ -117,6 +126,8 @@ public final class SqliteStore implements KeyValueStore {
       startFlush();
     } else if (bufferBytes >= FLUSH_THRESHOLD_BYTES && flushPermit.tryAcquire()) {
       startFlush();
+    } else if (bufferBytes >= THROTTLE_THRESHOLD_BYTES) {
+      LockSupport.parkNanos(record.limit() * THROTTLE_NANOS_PER_BYTE);
     }
   }
 

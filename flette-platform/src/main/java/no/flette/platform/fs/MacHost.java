@@ -1,0 +1,182 @@
+package no.flette.platform.fs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import io.methvin.watcher.DirectoryWatcher;
+import io.methvin.watcher.hashing.FileHasher;
+import io.methvin.watchservice.MacOSXListeningWatchService;
+import java.io.IOException;
+import java.lang.foreign.Linker;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import no.flette.platform.fs.NativeLibrary.Result;
+import org.jspecify.annotations.Nullable;
+
+/** The macOS operations of {@link NioFileSystem}. Tests subclass it to run it on Linux. */
+class MacHost implements NioHost {
+  static final NativeLibrary LIBC =
+      new NativeLibrary(Linker.nativeLinker().defaultLookup(), UTF_8, "errno");
+  static final int RENAME_SWAP = 0x2;
+  static final int RENAME_EXCL = 0x4;
+  static final int ENOTSUP = 45;
+
+  /** O_RDONLY, O_NONBLOCK and O_NOFOLLOW. */
+  private static final int SYNC_OPEN_FLAGS = 0x4 | 0x100;
+
+  private static final int MAX_NAME_UTF16_UNITS = 255;
+  private static final double EVENT_LATENCY_SECONDS = 0.01;
+
+  @Override
+  public FileStat readStat(Path root, Path path) throws IOException {
+    Map<String, Object> attributes =
+        Files.readAttributes(path, "unix:mode,size,lastModifiedTime,ctime,ino,dev", NOFOLLOW_LINKS);
+    int mode = (int) getAttribute(attributes, "mode");
+    FileStat.Type type = PathRules.getType(mode);
+    return new FileStat(
+        type,
+        (long) getAttribute(attributes, "size"),
+        ((FileTime) getAttribute(attributes, "lastModifiedTime")).to(TimeUnit.NANOSECONDS),
+        ((FileTime) getAttribute(attributes, "ctime")).to(TimeUnit.NANOSECONDS),
+        (long) getAttribute(attributes, "ino"),
+        type == FileStat.Type.FILE && PathRules.isExecutable(mode),
+        type == FileStat.Type.DIRECTORY
+            && !Files.getAttribute(root, "unix:dev").equals(attributes.get("dev")));
+  }
+
+  @Override
+  public void setExecutable(Path file, boolean isExecutable) throws IOException {
+    writeMode(file, PathRules.computePermissions(readMode(file), isExecutable));
+  }
+
+  @Override
+  public void renameEntry(Path source, Path target) throws IOException {
+    Result result = callRename(source, target, RENAME_EXCL);
+    if (isUnsupported(result)) {
+      // SMB and exFAT volumes. The JDK checks that the target is absent and then renames.
+      Files.move(source, target);
+    } else {
+      checkResult(result, source, target);
+    }
+  }
+
+  @Override
+  public void replaceEntry(Path source, Path target, Path displaced) throws IOException {
+    int newMode = readMode(source);
+    int oldMode = readMode(target);
+    if (PathRules.getType(newMode) == FileStat.Type.FILE
+        && PathRules.getType(oldMode) == FileStat.Type.FILE) {
+      writeMode(source, PathRules.computePermissions(oldMode, PathRules.isExecutable(newMode)));
+    }
+    Result result = callRename(source, target, RENAME_SWAP);
+    if (isUnsupported(result)) {
+      renameEntry(target, displaced);
+      renameEntry(source, target);
+    } else {
+      checkResult(result, source, target);
+      renameEntry(source, displaced);
+    }
+  }
+
+  /**
+   * An fsync reaches only the drive's cache. One F_FULLFSYNC, which {@link FileChannel#force}
+   * issues on macOS, then flushes that cache for all entries.
+   */
+  @Override
+  public void syncEntries(Path root, List<Path> paths) throws IOException {
+    for (Path path : paths) {
+      Result descriptor = LIBC.callFunction("open", path, SYNC_OPEN_FLAGS);
+      if (descriptor.getIntValue() >= 0 || descriptor.errorCode() != Errno.ENOENT) {
+        checkResult(descriptor, path, null);
+        Result result = LIBC.callFunction("fsync", descriptor.getIntValue());
+        LIBC.callFunction("close", descriptor.getIntValue());
+        checkResult(result, path, null);
+      }
+    }
+    try (FileChannel directory = FileChannel.open(root)) {
+      directory.force(true);
+    }
+  }
+
+  /** macOS has neither leases nor share modes. */
+  @Override
+  public boolean isOpenForWriting(Path file) {
+    return false;
+  }
+
+  @Override
+  public Optional<String> findNameProblem(String name) {
+    return name.length() <= MAX_NAME_UTF16_UNITS
+        ? Optional.empty()
+        : Optional.of(
+            "the name has "
+                + name.length()
+                + " UTF-16 code units, and macOS allows "
+                + MAX_NAME_UTF16_UNITS);
+  }
+
+  @Override
+  public void configureWatcher(DirectoryWatcher.Builder builder) {
+    builder.watchService(
+        new MacOSXListeningWatchService(
+            new MacOSXListeningWatchService.Config() {
+              @Override
+              public double latency() {
+                return EVENT_LATENCY_SECONDS;
+              }
+
+              @Override
+              public @Nullable FileHasher fileHasher() {
+                return null;
+              }
+            }));
+  }
+
+  Result callRename(Path source, Path target, int flags) {
+    return LIBC.callFunction("renamex_np", source, target, flags);
+  }
+
+  private static boolean isUnsupported(Result result) {
+    return result.getIntValue() < 0 && result.errorCode() == ENOTSUP;
+  }
+
+  /** Error numbers below 35, except 11, are the same as on Linux. */
+  private static void checkResult(Result result, Path path, @Nullable Path otherPath)
+      throws IOException {
+    if (result.getIntValue() >= 0) {
+      return;
+    }
+    String file = path.toString();
+    String otherFile = otherPath == null ? null : otherPath.toString();
+    String reason = Errno.readMessage(LIBC.callFunction("strerror", result.errorCode()).value());
+    throw switch (result.errorCode()) {
+      case Errno.ENOENT -> new NoSuchFileException(file, otherFile, reason);
+      case Errno.EEXIST -> new FileAlreadyExistsException(file, otherFile, reason);
+      case Errno.EACCES, Errno.EPERM -> new AccessDeniedException(file, otherFile, reason);
+      default -> new FileSystemException(file, otherFile, reason);
+    };
+  }
+
+  private static int readMode(Path path) throws IOException {
+    return (int) Files.getAttribute(path, "unix:mode", NOFOLLOW_LINKS);
+  }
+
+  private static void writeMode(Path path, int permissions) throws IOException {
+    Files.setAttribute(path, "unix:mode", permissions, NOFOLLOW_LINKS);
+  }
+
+  private static Object getAttribute(Map<String, Object> attributes, String name) {
+    return Objects.requireNonNull(attributes.get(name));
+  }
+}

@@ -1,0 +1,260 @@
+package no.flette.platform.fs;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A directory tree on macOS or Windows. Before each operation the parent must equal its real path,
+ * which excludes links, junctions, short names and other spellings. The check is not atomic with
+ * the operation.
+ */
+final class NioFileSystem implements FileSystem {
+  private final Path root;
+  private final NioHost host;
+
+  NioFileSystem(Path canonicalRoot, NioHost host) {
+    this.root = canonicalRoot;
+    this.host = host;
+  }
+
+  @Override
+  public @Nullable FileStat stat(String path) throws IOException {
+    return findPathProblem(path).isPresent() ? null : statExact(root.resolve(path));
+  }
+
+  @Override
+  public List<DirectoryEntry> list(String path) throws IOException {
+    List<DirectoryEntry> entries = new ArrayList<>();
+    for (Path child : listChildren(resolveDirectory(path))) {
+      String name = child.getFileName().toString();
+      try {
+        boolean isValidName =
+            findNameProblem(name).isEmpty() && child.equals(child.resolveSibling(name));
+        entries.add(new DirectoryEntry(name, isValidName ? host.readStat(root, child) : null));
+      } catch (NoSuchFileException _) {
+        // Deleted after its name was listed.
+      } catch (IOException _) {
+        entries.add(new DirectoryEntry(name, null));
+      }
+    }
+    entries.sort(Comparator.comparing(DirectoryEntry::name));
+    return entries;
+  }
+
+  @Override
+  public FileHandle open(String path, OpenMode mode) throws IOException {
+    Path file = resolveEntry(path);
+    if (mode != OpenMode.CREATE_NEW && readType(file) != FileStat.Type.FILE) {
+      throw FileErrors.createNotRegularFile(file.toString());
+    }
+    FileChannel channel =
+        switch (mode) {
+          case READ -> FileChannel.open(file, READ, NOFOLLOW_LINKS);
+          case READ_WRITE -> FileChannel.open(file, READ, WRITE, NOFOLLOW_LINKS);
+          case CREATE_NEW -> FileChannel.open(file, READ, WRITE, CREATE_NEW);
+        };
+    try {
+      return new NioFileHandle(host, root, file, channel);
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public String readSymlink(String path) throws IOException {
+    String target = Files.readSymbolicLink(resolveEntry(path)).toString();
+    return target.replace(root.getFileSystem().getSeparator(), "/");
+  }
+
+  @Override
+  public void createSymlink(String path, String target) throws IOException {
+    PathRules.checkSymlinkTarget(path, target);
+    try {
+      Files.createSymbolicLink(resolveEntry(path), root.getFileSystem().getPath(target));
+    } catch (InvalidPathException e) {
+      throw new FileSystemException(path, target, "invalid link target: " + e.getReason());
+    }
+  }
+
+  @Override
+  public void createDirectory(String path) throws IOException {
+    Files.createDirectory(resolveEntry(path));
+  }
+
+  @Override
+  public void rename(String source, String target) throws IOException {
+    host.renameEntry(resolveEntry(source), resolveEntry(target));
+  }
+
+  @Override
+  public void replace(String source, String target, String displaced) throws IOException {
+    Path sourcePath = resolveEntry(source);
+    Path targetPath = resolveEntry(target);
+    Path displacedPath = resolveEntry(displaced);
+    if (readType(sourcePath) == FileStat.Type.DIRECTORY) {
+      throw FileErrors.createIsDirectory(sourcePath.toString());
+    }
+    if (!Files.notExists(displacedPath, NOFOLLOW_LINKS)) {
+      throw new FileAlreadyExistsException(displacedPath.toString(), null, FileErrors.EXISTS);
+    }
+    host.replaceEntry(sourcePath, targetPath, displacedPath);
+  }
+
+  @Override
+  public void deleteFile(String path) throws IOException {
+    Path file = resolveEntry(path);
+    if (readType(file) == FileStat.Type.DIRECTORY) {
+      throw FileErrors.createIsDirectory(file.toString());
+    }
+    Files.delete(file);
+  }
+
+  @Override
+  public void deleteDirectory(String path) throws IOException {
+    Path directory = resolveEntry(path);
+    if (readType(directory) != FileStat.Type.DIRECTORY) {
+      throw FileErrors.createNotDirectory(directory.toString());
+    }
+    try {
+      Files.delete(directory);
+    } catch (DirectoryNotEmptyException _) {
+      throw FileErrors.createNotEmpty(directory.toString());
+    }
+  }
+
+  @Override
+  public void sync(Collection<String> paths) throws IOException {
+    List<Path> entries = new ArrayList<>();
+    for (String path : paths) {
+      FileStat stat = stat(path);
+      if (hasType(stat, FileStat.Type.FILE) || hasType(stat, FileStat.Type.DIRECTORY)) {
+        entries.add(root.resolve(path));
+      }
+    }
+    if (!entries.isEmpty()) {
+      host.syncEntries(root, entries);
+    }
+  }
+
+  @Override
+  public boolean isOpenForWriting(String path) throws IOException {
+    return hasType(stat(path), FileStat.Type.FILE) && host.isOpenForWriting(root.resolve(path));
+  }
+
+  @Override
+  public Optional<String> findNameProblem(String name) {
+    return PathRules.findSyntaxProblem(name).or(() -> host.findNameProblem(name));
+  }
+
+  @Override
+  public long getUsableBytes() throws IOException {
+    return Files.getFileStore(root).getUsableSpace();
+  }
+
+  @Override
+  public Watcher watch(Scheduler scheduler, Consumer<List<Watcher.Event>> listener) {
+    return new RecursiveWatcher(this, root, host, new EventBatcher(scheduler, listener));
+  }
+
+  /** Returns the absolute path of an existing directory. */
+  Path resolveDirectory(String path) throws IOException {
+    Path directory = path.isEmpty() ? root : resolveEntry(path);
+    if (readType(directory) != FileStat.Type.DIRECTORY) {
+      throw FileErrors.createNotDirectory(directory.toString());
+    }
+    return directory;
+  }
+
+  /** Returns the absolute path of an entry below the root, after checking its ancestors. */
+  private Path resolveEntry(String path) throws IOException {
+    Optional<String> problem =
+        path.isEmpty() ? Optional.of(FileErrors.ROOT_NOT_ALLOWED) : findPathProblem(path);
+    if (problem.isPresent()) {
+      throw new FileSystemException(path, null, problem.get());
+    }
+    Path entry = root.resolve(path);
+    if (!hasExactParent(entry)) {
+      throw FileErrors.createNoParent(entry.toString());
+    }
+    return entry;
+  }
+
+  private Optional<String> findPathProblem(String path) throws IOException {
+    return PathRules.splitPath(path).stream()
+        .flatMap(name -> host.findNameProblem(name).stream())
+        .findFirst();
+  }
+
+  private @Nullable FileStat statExact(Path path) throws IOException {
+    try {
+      FileStat stat = host.readStat(root, path);
+      return path.equals(root) || isExact(path, stat) ? stat : null;
+    } catch (NoSuchFileException _) {
+      return null;
+    } catch (IOException e) {
+      // NIO has no exception type for an ancestor that is not a directory.
+      if (!path.equals(root) && !hasExactParent(path)) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  /** Compares strings, because paths on Windows are equal regardless of case. */
+  private boolean isExact(Path path, FileStat stat) throws IOException {
+    boolean hasOwnRealPath =
+        stat.type() == FileStat.Type.FILE || stat.type() == FileStat.Type.DIRECTORY;
+    if (hasOwnRealPath && path.toRealPath().toString().equals(path.toString())) {
+      return true;
+    }
+    // The real path of a hard link can be another name of the file, so only a listing disproves.
+    return hasExactParent(path)
+        && listChildren(path.resolveSibling("")).stream()
+            .anyMatch(child -> child.toString().equals(path.toString()));
+  }
+
+  private boolean hasExactParent(Path path) throws IOException {
+    return hasType(statExact(path.resolveSibling("")), FileStat.Type.DIRECTORY);
+  }
+
+  private FileStat.Type readType(Path path) throws IOException {
+    return host.readStat(root, path).type();
+  }
+
+  private static boolean hasType(@Nullable FileStat stat, FileStat.Type type) {
+    return stat != null && stat.type() == type;
+  }
+
+  private static List<Path> listChildren(Path directory) throws IOException {
+    List<Path> children = new ArrayList<>();
+    try (DirectoryStream<Path> stream = Files.newDirectoryStream(directory)) {
+      stream.forEach(children::add);
+    } catch (DirectoryIteratorException e) {
+      throw new IOException("cannot list " + directory + ": " + e.getMessage(), e);
+    }
+    return children;
+  }
+}
