@@ -81,8 +81,11 @@ build_distribution() (
   cd "$ROOT_DIRECTORY" || exit
   tar -cf - --exclude='flette-*/target' pom.xml .mvn flette-* | tar -xf - -C "$workspace"
   cd "$workspace" || exit
-  mvn -B -q -Dquick -Dmaven.test.skip -pl "$module" -am package dependency:copy-dependencies \
-    -DincludeScope=runtime </dev/null >&2 || exit_with_error "the build of $module failed."
+  if ! mvn -B -q -Dquick -Dmaven.test.skip -pl "$module" -am package \
+    dependency:copy-dependencies -DincludeScope=runtime </dev/null >build.log 2>&1; then
+    cat build.log >&2
+    exit_with_error "the build of $module failed."
+  fi
   mkdir "${distribution##*/}"
   mv "$module/target/dependency" "${distribution##*/}/lib"
   mv "$module/target/$module"-*.jar "${distribution##*/}/lib"
