@@ -1,0 +1,66 @@
+package no.flette.testkit.simulator;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import no.flette.grid.FolderId;
+import no.flette.grid.trust.Administrator;
+import no.flette.grid.trust.Identity;
+import no.flette.grid.trust.Membership;
+import no.flette.grid.trust.MembershipEdit;
+import no.flette.platform.net.Address;
+
+/** Keys and memberships that all simulated clusters share, because generating them is slow. */
+final class ClusterKeys {
+  static final Administrator ADMINISTRATOR = Administrator.generate(new SplittableRandom(0));
+
+  private static final int SERVER_PORT = 7000;
+  private static final Map<String, Identity> IDENTITIES = new ConcurrentHashMap<>();
+  private static final Map<List<Integer>, Membership> MEMBERSHIPS = new ConcurrentHashMap<>();
+
+  private ClusterKeys() {}
+
+  static String getServerName(int number) {
+    return String.format(Locale.ROOT, "s%03d", number);
+  }
+
+  static String getDeviceName(int index) {
+    return String.format(Locale.ROOT, "d%03d", index);
+  }
+
+  static Identity getIdentity(String nodeName) {
+    return IDENTITIES.computeIfAbsent(
+        nodeName, _ -> Identity.generate(new SplittableRandom(nodeName.hashCode())));
+  }
+
+  /** Returns a membership with one folder that every device can write. */
+  static Membership getMembership(int serverCount, int deviceCount) {
+    return MEMBERSHIPS.computeIfAbsent(
+        List.of(serverCount, deviceCount), _ -> createMembership(serverCount, deviceCount));
+  }
+
+  private static Membership createMembership(int serverCount, int deviceCount) {
+    try {
+      MembershipEdit edit = ADMINISTRATOR.startEdit(ADMINISTRATOR.createMembership());
+      for (int number = 0; number < serverCount; number++) {
+        String name = getServerName(number);
+        edit.addServer(number, new Address(name, SERVER_PORT), getIdentity(name).getFingerprint());
+      }
+      FolderId folder =
+          edit.createFolder(SimulatedCluster.FOLDER, Duration.ofDays(30), new SplittableRandom(0));
+      for (int index = 0; index < deviceCount; index++) {
+        String name = getDeviceName(index);
+        edit.addDevice(name, getIdentity(name).getPublicIdentity());
+        edit.grantAccess(name, folder, true);
+      }
+      return edit.toMembership();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package no.flette.testkit.simulator;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import no.flette.core.Hash;
+import no.flette.grid.trust.Administrator;
+import no.flette.grid.trust.Membership;
+import no.flette.grid.trust.SignatureVerifier;
+import no.flette.simulation.SimulatedWorld;
+
+/** Real servers and devices that share one folder, on one thread in virtual time. */
+public final class SimulatedCluster {
+  /** The name of the shared folder. */
+  public static final String FOLDER = "a";
+
+  private static final Duration READY_TIMEOUT = Duration.ofSeconds(60);
+
+  private record Signature(ByteString publicKey, Hash digest, ByteString signature) {}
+
+  private final SimulatedWorld world;
+  private final Membership initialMembership;
+  private final List<SimulatedServer> servers = new ArrayList<>();
+  private final List<SimulatedDevice> devices = new ArrayList<>();
+  private final Map<Signature, Boolean> verificationResults = new HashMap<>();
+
+  /** Creates servers {@code s000}... and devices {@code d000}..., and starts none of them. */
+  public SimulatedCluster(long seed, int serverCount, int deviceCount) {
+    world = new SimulatedWorld(seed);
+    initialMembership = ClusterKeys.getMembership(serverCount, deviceCount);
+    for (int number = 0; number < serverCount; number++) {
+      servers.add(new SimulatedServer(this, ClusterKeys.getServerName(number)));
+    }
+    for (int index = 0; index < deviceCount; index++) {
+      String name = ClusterKeys.getDeviceName(index);
+      devices.add(new SimulatedDevice(this, name, name));
+    }
+  }
+
+  /** Creates a cluster with default settings and calls {@link #startAll}. */
+  public static SimulatedCluster start(long seed, int serverCount, int deviceCount)
+      throws IOException {
+    SimulatedCluster cluster = new SimulatedCluster(seed, serverCount, deviceCount);
+    cluster.startAll();
+    return cluster;
+  }
+
+  /** Starts the stopped servers, waits until all are ready, and starts the stopped devices. */
+  public void startAll() throws IOException {
+    startServers();
+    startStopped(devices);
+  }
+
+  /** Starts the stopped servers and runs until none is recovering. */
+  public void startServers() throws IOException {
+    startStopped(servers);
+    if (!world.runUntil(() -> servers.stream().allMatch(SimulatedServer::isReady), READY_TIMEOUT)) {
+      throw new AssertionError(
+          "servers are still recovering after "
+              + READY_TIMEOUT
+              + ": "
+              + servers.stream().filter(server -> !server.isReady()).toList());
+    }
+  }
+
+  public SimulatedWorld getWorld() {
+    return world;
+  }
+
+  public SimulatedServer getServer(int number) {
+    return servers.get(number);
+  }
+
+  public List<SimulatedServer> getServers() {
+    return Collections.unmodifiableList(servers);
+  }
+
+  public SimulatedDevice getDevice(int index) {
+    return devices.get(index);
+  }
+
+  public List<SimulatedDevice> getDevices() {
+    return Collections.unmodifiableList(devices);
+  }
+
+  public Administrator getAdministrator() {
+    return ClusterKeys.ADMINISTRATOR;
+  }
+
+  public Membership getInitialMembership() {
+    return initialMembership;
+  }
+
+  /** Returns a verifier that checks each distinct signature once for all nodes. */
+  SignatureVerifier getVerifier() {
+    return (publicKey, digest, signature) ->
+        verificationResults.computeIfAbsent(
+            new Signature(publicKey, digest, signature),
+            _ -> SignatureVerifier.ED25519.isValid(publicKey, digest, signature));
+  }
+
+  private static void startStopped(List<? extends SimulatedHost<?>> hosts) throws IOException {
+    for (SimulatedHost<?> host : hosts) {
+      if (!host.isRunning()) {
+        host.start();
+      }
+    }
+  }
+}

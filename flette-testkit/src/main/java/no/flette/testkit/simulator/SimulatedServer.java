@@ -1,0 +1,43 @@
+package no.flette.testkit.simulator;
+
+import java.io.IOException;
+import no.flette.server.ServerConfig;
+import no.flette.server.StorageServer;
+import no.flette.simulation.SimulatedDisk;
+
+/** A real storage server on a simulated machine. */
+public final class SimulatedServer extends SimulatedHost<StorageServer> {
+  private static final String DATA_DISK = "data";
+
+  private ServerConfig config = ServerConfig.DEFAULT;
+
+  SimulatedServer(SimulatedCluster cluster, String name) {
+    super(cluster, name, ClusterKeys.getIdentity(name));
+  }
+
+  /** Takes effect at the next start. */
+  public void setConfig(ServerConfig config) {
+    this.config = config;
+  }
+
+  public SimulatedDisk getDisk() {
+    return getNode().getDisk(DATA_DISK);
+  }
+
+  /** Returns whether the server is running and has caught up with its peers. */
+  public boolean isReady() {
+    return isRunning() && !getProgram().isRecovering();
+  }
+
+  @Override
+  StorageServer createProgram() throws IOException {
+    return StorageServer.start(
+        getEnvironment(),
+        getNetwork(),
+        getIdentity(),
+        getMembershipStore(),
+        getNode().getFileSystem(DATA_DISK),
+        getNode().getStores(),
+        config);
+  }
+}
