@@ -23,6 +23,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     subcommands = {
       DemoCommand.class,
       ClusterCommand.class,
+      ServerCommand.class,
       StatusCommand.class,
       WaitCommand.class,
       PauseCommand.class,

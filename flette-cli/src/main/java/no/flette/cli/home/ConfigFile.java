@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A configuration file of {@code key = value} lines. A key may have a case-sensitive name after a
@@ -19,6 +21,7 @@ final class ConfigFile {
   static final int VERSION = 1;
   private static final int MAX_FILE_BYTES = 1 << 20;
   private static final String NAME_PLACEHOLDER = ".NAME";
+  private static final Pattern QUOTED_VALUE = Pattern.compile("\"([^\"]*)\"\\h*(#.*)?");
 
   private record Entry(int lineNumber, String value) {}
 
@@ -38,7 +41,7 @@ final class ConfigFile {
     ConfigFile config = new ConfigFile(file);
     List<String> lines = readText(file).replaceFirst("^\\uFEFF", "").lines().toList();
     for (int index = 0; index < lines.size(); index++) {
-      config.addLine(index + 1, lines.get(index).strip());
+      config.addLine(index + 1, stripSpaces(lines.get(index)));
     }
     // A later version may have other keys, so an unsupported version is reported first.
     Entry version = config.entries.get("version");
@@ -95,8 +98,8 @@ final class ConfigFile {
     if (separatorIndex <= 0) {
       throw createError(lineNumber, "expected 'key = value', found '%s'".formatted(line));
     }
-    String key = normalizeKey(line.substring(0, separatorIndex).strip());
-    String value = line.substring(separatorIndex + 1).strip().replaceFirst("^\"(.*)\"$", "$1");
+    String key = normalizeKey(stripSpaces(line.substring(0, separatorIndex)));
+    String value = parseValue(stripSpaces(line.substring(separatorIndex + 1)));
     if (value.isEmpty()) {
       throw createError(lineNumber, "the key '%s' has no value".formatted(key));
     }
@@ -106,6 +109,19 @@ final class ConfigFile {
           lineNumber,
           "the key '%s' is already set in line %d".formatted(key, previous.lineNumber()));
     }
+  }
+
+  /** A comment needs a space on both sides of its '#', so that "Project #2" is a value. */
+  private static String parseValue(String text) {
+    Matcher quoted = QUOTED_VALUE.matcher(text);
+    return quoted.matches()
+        ? quoted.group(1)
+        : stripSpaces(text.replaceFirst("(^|\\h)#(\\h.*)?$", ""));
+  }
+
+  /** Unlike {@link String#strip}, also removes no-break spaces. */
+  private static String stripSpaces(String text) {
+    return text.replaceAll("^\\h+|(?<!\\h)\\h++$", "");
   }
 
   private static String normalizeKey(String key) {

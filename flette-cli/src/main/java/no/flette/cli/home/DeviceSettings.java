@@ -43,15 +43,15 @@ public record DeviceSettings(Map<String, Path> rootsByFolderName) {
     for (String name : folderNames) {
       Path root = home.getDefaultFolderRoot(name);
       Files.createDirectories(root);
-      text.append("folder.%s = %s\n".formatted(name, home.directory().relativize(root)));
+      text.append("folder.%s = \"%s\"\n".formatted(name, home.directory().relativize(root)));
     }
     Files.writeString(home.getConfigFile(NodeKind.DEVICE), text);
   }
 
   private static Path parseRoot(Home home, String value) {
-    if (value.matches(".*\\s#.*") && !Files.isDirectory(home.directory().resolve(value))) {
+    if (value.contains(" #") && !Files.isDirectory(home.directory().resolve(value))) {
       throw new IllegalArgumentException(
-          "no directory '%s' exists; a comment must be on its own line".formatted(value));
+          "no directory '%s' exists; a comment needs a space after its '#'".formatted(value));
     }
     return value.startsWith("~/")
         ? Path.of(System.getProperty("user.home"), value.substring(2))

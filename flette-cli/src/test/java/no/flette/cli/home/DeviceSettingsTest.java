@@ -30,6 +30,7 @@ class DeviceSettingsTest {
         "version = 1\nfolder.Blåbær = mine filer/Ø\n",
         "\uFEFFversion = 1\r\n\r\n# comment\r\nfolder.Blåbær = mine filer/Ø\r\n",
         "  VERSION=1\r\tFolder.Bla\u030Abær\t=  \"mine filer/Ø\"  ",
+        "version\u00A0=\u00A01  # checked\nfolder.Blåbær = \"mine filer/Ø\" # moved\n",
         "folder.Blåbær = ./mine filer/Ø/\nversion = 1",
       })
   void readsEquivalentSpellings(String text) throws IOException {
@@ -50,7 +51,7 @@ class DeviceSettingsTest {
           folder.a = x                            | the key 'version' is missing
           version = 1;folder.a x                  | device.conf:2: expected 'key = value'
           version = 1;folder.a =                  | the key 'folder.a' has no value
-          version = 1;folder.a = x # note         | a comment must be on its own line
+          version = 1;folder.a = x #note          | a comment needs a space after its '#'
           version = 1;folder.a = x;folder.a = y   | 'folder.a' is already set in line 2
           version = 1;folder.a = x;folder.b = x/y | folder roots must not be equal or nested
           version = 1;folder.a = x/y;folder.b = x | folder roots must not be equal or nested
@@ -83,10 +84,10 @@ class DeviceSettingsTest {
 
   @Test
   void followsAMovedHome() throws IOException {
-    DeviceSettings.create(home, List.of("a"));
+    DeviceSettings.create(home, List.of("a # 2"));
     Home moved = new Home(Files.move(home.directory(), home.directory().resolveSibling("moved")));
     assertThat(DeviceSettings.read(moved).rootsByFolderName())
-        .isEqualTo(Map.of("a", moved.getDefaultFolderRoot("a")));
+        .isEqualTo(Map.of("a # 2", moved.getDefaultFolderRoot("a # 2")));
   }
 
   private DeviceSettings readSettings(String text) throws IOException {

@@ -1,0 +1,53 @@
+package no.flette.cli.daemon;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import no.flette.cli.home.Home;
+import no.flette.cli.home.ServerSettings;
+import no.flette.platform.fs.FileSystems;
+import no.flette.platform.net.Address;
+import no.flette.platform.net.Connection;
+import no.flette.platform.net.Fingerprint;
+import no.flette.platform.net.Network;
+import no.flette.platform.store.SqliteStore;
+import no.flette.server.ServerConfig;
+import no.flette.server.StorageServer;
+
+/** Runs a {@link StorageServer} in a home. */
+public record ServerNode(Home home, ServerSettings settings) implements Node {
+  public static ServerNode load(Home home) throws IOException {
+    return new ServerNode(home, ServerSettings.read(home));
+  }
+
+  @Override
+  public Running start(Context context) throws IOException {
+    Files.createDirectories(home.getDataDirectory());
+    StorageServer server =
+        StorageServer.start(
+            context.environment(),
+            new ListenAddressOverride(context.network(), settings.listenAddress()),
+            context.identity(),
+            context.membership(),
+            FileSystems.open(home.getDataDirectory()),
+            SqliteStore.createFactory(home.getDataDirectory()),
+            ServerConfig.DEFAULT.withRepairAfter(settings.repairAfter()));
+    return new Running(server, Map.of(), "server listening on " + settings.listenAddress());
+  }
+
+  /** Binds the configured address instead of the one that the membership advertises. */
+  private record ListenAddressOverride(Network network, Address listenAddress) implements Network {
+    @Override
+    public CompletableFuture<Connection> connect(Address address, Fingerprint expectedPeer) {
+      return network.connect(address, expectedPeer);
+    }
+
+    @Override
+    public Closeable listen(Address address, Consumer<Connection> onAccept) throws IOException {
+      return network.listen(listenAddress, onAccept);
+    }
+  }
+}
