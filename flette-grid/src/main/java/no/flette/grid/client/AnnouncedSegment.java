@@ -11,6 +11,7 @@ import no.flette.core.ChunkRef;
 import no.flette.core.DotSet;
 import no.flette.core.Segment;
 import no.flette.grid.client.ShareDecoding.ReceivedShare;
+import no.flette.grid.format.ShareMessages;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.Announcement;
 import no.flette.grid.proto.Commit;
@@ -77,7 +78,7 @@ final class AnnouncedSegment {
     if (!isUrgent
         || inlineShares.size() == FRAGMENT_COUNT
         || inlineShares.stream().anyMatch(other -> other.serverNumber() == serverNumber)
-        || !ShareProtos.isIntact(share, commit.body().getFirst().range())) {
+        || !ShareMessages.isIntact(share, commit.body().getFirst().range())) {
       return false;
     }
     // The copy releases the frame, which the share would otherwise keep in memory.

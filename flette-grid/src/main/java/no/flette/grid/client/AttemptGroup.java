@@ -30,6 +30,15 @@ final class AttemptGroup {
   private static final int CHECKS_PER_TIMEOUT = 4;
   private static final Duration MAX_CHECK_INTERVAL = Duration.ofSeconds(1);
 
+  /** How long an upload may keep every probe of its servers queued behind its own bytes. */
+  private static final Duration MAX_UPLOAD_QUEUE_DELAY = Duration.ofSeconds(5);
+
+  /** Whether the requests or the responses carry the data. */
+  enum Direction {
+    UPLOAD,
+    DOWNLOAD
+  }
+
   /** One server's part of the operation. */
   final class Attempt {
     private final GridServer server;
@@ -63,6 +72,7 @@ final class AttemptGroup {
 
   private final ServerPool pool;
   private final Environment environment;
+  private final Direction direction;
   private final long minTimeoutNanos;
   private final Runnable onOverdue;
   private final List<Attempt> running = new ArrayList<>();
@@ -72,7 +82,8 @@ final class AttemptGroup {
   private long checkDueNanos;
   private boolean isClosed;
 
-  AttemptGroup(ServerPool pool, Lane lane, Runnable onOverdue) {
+  AttemptGroup(ServerPool pool, Lane lane, Direction direction, Runnable onOverdue) {
+    this.direction = direction;
     this.pool = pool;
     this.environment = pool.getEnvironment();
     this.minTimeoutNanos =
@@ -195,14 +206,23 @@ final class AttemptGroup {
   }
 
   private boolean isLate(Attempt attempt, long ageNanos, long nowNanos) {
-    if (attempt.server.getHealth().isUnresponsive(nowNanos)) {
-      return ageNanos >= minTimeoutNanos / 2;
+    if (attempt.server.getHealth().isUnresponsive(nowNanos)
+        && ageNanos >= computeMinFailureAgeNanos()) {
+      return true;
     }
     int factor =
         successCount >= countTimelyAttempts() ? MAJORITY_TIMEOUT_FACTOR : MINORITY_TIMEOUT_FACTOR;
     return attempt.isComparable
         && successCount > 0
         && ageNanos >= minTimeoutNanos + factor * maxLatencyNanos;
+  }
+
+  /** An unanswered probe proves nothing while it may be queued behind this operation's upload. */
+  private long computeMinFailureAgeNanos() {
+    if (direction == Direction.DOWNLOAD) {
+      return minTimeoutNanos / 2;
+    }
+    return successCount == 0 ? MAX_UPLOAD_QUEUE_DELAY.toNanos() : computeProbeAgeNanos();
   }
 
   /** The probe precedes the timeout, so that substitutes are chosen among servers that answer. */

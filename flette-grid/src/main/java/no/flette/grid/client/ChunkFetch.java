@@ -16,6 +16,7 @@ import no.flette.grid.client.ShareDecoding.ReceivedShare;
 import no.flette.grid.coding.ChunkDecoder;
 import no.flette.grid.coding.CorruptChunkException;
 import no.flette.grid.content.ChunkStore.ChunkRead;
+import no.flette.grid.format.ShareMessages;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.GetShares;
 import no.flette.grid.proto.Request;
@@ -87,7 +88,7 @@ final class ChunkFetch {
     this.keys = keys;
     this.lane = lane;
     this.openTargets = new ArrayList<>(targets);
-    this.attempts = new AttemptGroup(pool, lane, this::advance);
+    this.attempts = new AttemptGroup(pool, lane, AttemptGroup.Direction.DOWNLOAD, this::advance);
   }
 
   /** Starts every request and decoding that the current state calls for. */
@@ -184,7 +185,7 @@ final class ChunkFetch {
   }
 
   private static void acceptShare(int serverNumber, Span span, Share share) {
-    boolean isIntact = ShareProtos.isIntact(share, span.range());
+    boolean isIntact = ShareMessages.isIntact(share, span.range());
     for (Target target : span.targets()) {
       if (isIntact) {
         int start = target.getRange().offset() - span.range().offset();

@@ -47,7 +47,7 @@ final class FeedSet {
     }
 
     private void subscribe() {
-      if (!equals(feeds.get(server.getNumber()))) {
+      if (!channel.isOpen() || !equals(feeds.get(server.getNumber()))) {
         return;
       }
       Subscribe.Builder subscribe =

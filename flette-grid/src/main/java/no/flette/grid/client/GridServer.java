@@ -31,7 +31,7 @@ final class GridServer {
   private final Fingerprint fingerprint;
   private final ServerLink interactiveLink;
   private final ServerLink bulkLink;
-  private final ServerHealth health = new ServerHealth();
+  private final ServerHealth health = new ServerHealth(this::countReceivedBytes);
   private final Queue<Request> queuedCleanups = new ArrayDeque<>();
   private long connectionNumber;
   private boolean isClosed;
@@ -69,6 +69,15 @@ final class GridServer {
 
   Optional<RpcChannel> findChannel(Lane lane) {
     return getLink(lane).findChannel();
+  }
+
+  int countPendingRequests(Lane lane) {
+    return findChannel(lane).map(RpcChannel::getPendingRequestCount).orElse(0);
+  }
+
+  /** Returns the lane on which a small request is least likely to queue behind a large one. */
+  Lane chooseProbeLane() {
+    return countPendingRequests(Lane.BULK) == 0 ? Lane.BULK : Lane.INTERACTIVE;
   }
 
   CompletableFuture<Response> send(Lane lane, Request request) {
@@ -120,6 +129,11 @@ final class GridServer {
   @Override
   public String toString() {
     return "server " + number;
+  }
+
+  private long countReceivedBytes() {
+    return findChannel(Lane.INTERACTIVE).map(RpcChannel::getReceivedBytes).orElse(0L)
+        + findChannel(Lane.BULK).map(RpcChannel::getReceivedBytes).orElse(0L);
   }
 
   private ServerLink getLink(Lane lane) {

@@ -39,7 +39,7 @@ final class QuorumWrite {
       ServerPool pool, Lane lane, Supplier<List<GridServer>> candidates, Action action) {
     this.candidates = candidates;
     this.action = action;
-    this.attempts = new AttemptGroup(pool, lane, this::advance);
+    this.attempts = new AttemptGroup(pool, lane, AttemptGroup.Direction.UPLOAD, this::advance);
   }
 
   /**

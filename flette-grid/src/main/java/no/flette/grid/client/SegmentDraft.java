@@ -17,6 +17,7 @@ import no.flette.core.Segment;
 import no.flette.grid.coding.Pack;
 import no.flette.grid.coding.PackBuilder;
 import no.flette.grid.format.PackRanges;
+import no.flette.grid.format.ParsedHeader;
 import no.flette.grid.format.SegmentCodec;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.SegmentHeader;
@@ -29,7 +30,6 @@ import no.flette.grid.trust.FolderKeys;
  */
 record SegmentDraft(
     ByteString header, Hash segmentId, List<ChunkRef> body, List<Pack> inlinePacks) {
-  private static final int HEADER_FORMAT_VERSION = 1;
 
   /** A Prepare request must fit in one frame together with a full batch of shares. */
   private static final int MAX_HEADER_BYTES = 7 << 20;
@@ -51,7 +51,7 @@ record SegmentDraft(
     List<PackRange> references = PackRanges.coalesce(ranges);
     byte[] header =
         SegmentHeader.newBuilder()
-            .setFormatVersion(HEADER_FORMAT_VERSION)
+            .setFormatVersion(ParsedHeader.FORMAT_VERSION)
             .setReplicaId(segment.firstDot().replicaId())
             .setFirstCounter(segment.firstDot().counter())
             .setRecordCount(segment.records().size())

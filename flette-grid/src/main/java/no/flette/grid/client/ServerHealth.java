@@ -1,6 +1,7 @@
 package no.flette.grid.client;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /** What a device knows about one server's responsiveness. Times are monotonic nanoseconds. */
 final class ServerHealth {
@@ -10,11 +11,20 @@ final class ServerHealth {
   private static final Duration MAX_PENALTY = Duration.ofSeconds(15);
   private static final Duration DISK_FULL_PENALTY = Duration.ofSeconds(30);
 
+  /** A probe's answer can queue behind a large response, so received bytes extend its deadline. */
+  private static final Duration PROGRESS_EXTENSION = Duration.ofMillis(250);
+
+  private final LongSupplier receivedBytes;
+  private long lastReceivedBytes;
   private int overdueRequestCount;
   private boolean isProbeOutstanding;
   private long probeDeadlineNanos = Long.MAX_VALUE;
   private long penaltyEndNanos = Long.MIN_VALUE;
   private long diskFullEndNanos = Long.MIN_VALUE;
+
+  ServerHealth(LongSupplier receivedBytes) {
+    this.receivedBytes = receivedBytes;
+  }
 
   void recordOverdueRequest() {
     overdueRequestCount++;
@@ -33,15 +43,18 @@ final class ServerHealth {
 
   /** Returns false if the previous probe is still unanswered, which makes another one redundant. */
   boolean tryStartProbe() {
-    boolean isFirst = !isProbeOutstanding;
+    if (isProbeOutstanding) {
+      return false;
+    }
     isProbeOutstanding = true;
-    return isFirst;
+    lastReceivedBytes = receivedBytes.getAsLong();
+    return true;
   }
 
   /** Sets the time after which the outstanding probe, if any, makes the server unresponsive. */
   void limitProbe(long deadlineNanos) {
-    if (isProbeOutstanding) {
-      probeDeadlineNanos = Math.min(probeDeadlineNanos, deadlineNanos);
+    if (isProbeOutstanding && probeDeadlineNanos == Long.MAX_VALUE) {
+      probeDeadlineNanos = deadlineNanos;
     }
   }
 
@@ -52,6 +65,10 @@ final class ServerHealth {
 
   /** Returns whether the server has not answered a probe that its peers answered long before. */
   boolean isUnresponsive(long nowNanos) {
+    if (nowNanos >= probeDeadlineNanos && receivedBytes.getAsLong() != lastReceivedBytes) {
+      lastReceivedBytes = receivedBytes.getAsLong();
+      probeDeadlineNanos = nowNanos + PROGRESS_EXTENSION.toNanos();
+    }
     return nowNanos >= probeDeadlineNanos;
   }
 

@@ -15,7 +15,6 @@ import java.util.TreeMap;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.proto.Ping;
 import no.flette.grid.proto.Request;
-import no.flette.grid.rpc.RpcChannel;
 import no.flette.grid.rpc.ServerLink;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.grid.trust.ServerInfo;
@@ -133,8 +132,7 @@ final class ServerPool {
     ranked.sort(
         Comparator.comparing((GridServer server) -> server.getHealth().isUnresponsive(nowNanos))
             .thenComparing(server -> server.getHealth().isSlow(nowNanos))
-            .thenComparingInt(server ->
-                server.findChannel(lane).map(RpcChannel::getPendingRequestCount).orElse(0)));
+            .thenComparingInt(server -> server.countPendingRequests(lane)));
     return ranked;
   }
 
@@ -154,7 +152,7 @@ final class ServerPool {
         environment
             .scheduler()
             .observe(
-                server.send(Lane.INTERACTIVE, PING),
+                server.send(server.chooseProbeLane(), PING),
                 _ -> {
                   server.getHealth().finishProbe();
                   answered.add(server);

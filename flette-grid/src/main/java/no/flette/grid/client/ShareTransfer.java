@@ -2,6 +2,8 @@ package no.flette.grid.client;
 
 import static no.flette.grid.placement.Placement.HOLDER_COUNT;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import no.flette.grid.client.ChunkFetch.Target;
 import no.flette.grid.coding.Pack;
 import no.flette.grid.content.ChunkStore;
 import no.flette.grid.format.PackRanges;
+import no.flette.grid.format.ShareMessages;
 import no.flette.grid.placement.Placement;
 import no.flette.grid.proto.Share;
 import no.flette.grid.trust.FolderKeys;
@@ -129,15 +132,29 @@ final class ShareTransfer implements ChunkStore {
   Function<Integer, CompletableFuture<List<Share>>> encodeShares(
       Lane lane, List<Pack> packs, ServerSet placement) {
     CompletableFuture<List<List<Share>>> planned =
-        environment.scheduler().offload(lane, () -> ShareProtos.encode(packs, placement.numbers()));
+        environment.scheduler().offload(lane, () -> createShares(packs, placement.numbers()));
     return number -> {
       int index = placement.numbers().indexOf(number);
       return index >= 0
           ? planned.thenApply(shares -> shares.get(index))
           : environment
               .scheduler()
-              .offload(lane, () -> ShareProtos.encode(packs, List.of(number)).getFirst());
+              .offload(lane, () -> createShares(packs, List.of(number)).getFirst());
     };
+  }
+
+  /** Returns, for each of {@code serverNumbers} in order, that server's share of each pack. */
+  private static List<List<Share>> createShares(List<Pack> packs, List<Integer> serverNumbers) {
+    List<List<Share>> sharesByServer = new ArrayList<>();
+    serverNumbers.forEach(_ -> sharesByServer.add(new ArrayList<>(packs.size())));
+    for (Pack pack : packs) {
+      List<byte[]> encoded = pack.encodeShares(serverNumbers);
+      for (int index = 0; index < encoded.size(); index++) {
+        ByteString data = UnsafeByteOperations.unsafeWrap(encoded.get(index));
+        sharesByServer.get(index).add(ShareMessages.createShare(pack.getRange(), data));
+      }
+    }
+    return sharesByServer;
   }
 
   private CompletableFuture<ServerSet> writeIfPossible(
