@@ -34,6 +34,11 @@ public interface FileSystem {
   /** Returns the children of a directory, sorted by name. */
   List<DirectoryEntry> list(String path) throws IOException;
 
+  /** Returns the names of a directory's children in any order, without reading their metadata. */
+  default List<String> listNames(String path) throws IOException {
+    return list(path).stream().map(DirectoryEntry::name).toList();
+  }
+
   /** Opens a regular file. Fails without blocking on any other type. */
   FileHandle open(String path, OpenMode mode) throws IOException;
 

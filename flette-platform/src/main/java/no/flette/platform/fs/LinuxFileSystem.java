@@ -3,6 +3,7 @@ package no.flette.platform.fs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -65,6 +66,15 @@ final class LinuxFileSystem implements FileSystem {
     }
     entries.sort(Comparator.comparing(DirectoryEntry::name));
     return entries;
+  }
+
+  @Override
+  public List<String> listNames(String path) throws IOException {
+    try (Descriptor directory = root.open(path, Descriptor.LIST_FLAGS)) {
+      return directory.readNames().stream()
+          .map(name -> new String(name, StandardCharsets.UTF_8))
+          .toList();
+    }
   }
 
   @Override

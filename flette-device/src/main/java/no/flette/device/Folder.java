@@ -1,0 +1,164 @@
+package no.flette.device;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import no.flette.core.CopyNames;
+import no.flette.core.Item;
+import no.flette.core.PathKeys;
+import no.flette.core.Version;
+import no.flette.device.disk.PrivateArea;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.index.Counter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.SwapLocks;
+import no.flette.device.work.TransferLimits;
+import no.flette.device.work.WorkTracker;
+import no.flette.grid.client.GridClient;
+import no.flette.grid.trust.FolderAccess;
+import no.flette.platform.Environment;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
+
+/** One folder of a device. It starts syncing once its root is available. */
+final class Folder implements Closeable {
+  private static final Duration OPEN_RETRY_DELAY = Duration.ofSeconds(2);
+
+  /** What all folders of a device share. */
+  record Shared(
+      Environment environment,
+      String deviceName,
+      GridClient grid,
+      TransferLimits uploadLimits,
+      TransferLimits downloadLimits) {}
+
+  private final Shared shared;
+  private final FolderAccess access;
+  private final FileSystem root;
+  private final FolderIndex index;
+  private final CompletableFuture<FolderSync> started = new CompletableFuture<>();
+  private @Nullable FolderSync sync;
+  private String problem = "the folder is being opened";
+
+  Folder(Shared shared, FolderAccess access, FileSystem root, FolderIndex index) {
+    this.shared = shared;
+    this.access = access;
+    this.root = root;
+    this.index = index;
+  }
+
+  void open() {
+    Scheduler scheduler = shared.environment().scheduler();
+    scheduler.observe(
+        new FolderOpener(shared.environment(), root, access.id(), index).open(),
+        this::startSync,
+        error -> {
+          problem = WorkingCopy.describe(error);
+          scheduler.schedule(OPEN_RETRY_DELAY, this::open);
+        });
+  }
+
+  /** Completes when the root is verified and the folder is running. */
+  CompletableFuture<FolderSync> awaitStart() {
+    return started;
+  }
+
+  DeviceApi.FolderStatus getStatus() {
+    return sync != null
+        ? sync.getStatus()
+        : new DeviceApi.FolderStatus(
+            0,
+            index.getCount(Counter.UNSETTLED),
+            index.getCount(Counter.CONFLICTS),
+            0,
+            index.getCount(Counter.FILES),
+            List.of(problem),
+            List.of());
+  }
+
+  List<DeviceApi.Conflict> listConflicts() {
+    return index.listConflictPaths().stream()
+        .map(path -> describeConflict(index.getEntry(path)))
+        .toList();
+  }
+
+  CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
+    if (sync == null || !access.canWrite()) {
+      throw new IOException(
+          sync == null ? problem : "folder " + access.name() + " is read-only on this device");
+    }
+    for (String argument : List.of(path, keepPath)) {
+      Optional<String> pathProblem = PathKeys.findProblem(argument);
+      if (pathProblem.isPresent()) {
+        throw new IOException("invalid path '" + argument + "': " + pathProblem.get());
+      }
+    }
+    return sync.resolveConflict(path, keepPath);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (index) {
+      if (sync != null) {
+        sync.close();
+      }
+    }
+  }
+
+  private void startSync(WorkingCopy workingCopy) {
+    Environment environment = shared.environment();
+    FolderContext context =
+        new FolderContext(
+            environment,
+            shared.deviceName(),
+            index,
+            workingCopy,
+            new PrivateArea(environment.random()),
+            new SwapLocks(),
+            shared.grid().openLog(access.id()),
+            shared.grid().openContent(access.id()),
+            new WorkTracker(environment.scheduler()),
+            new WorkTracker(environment.scheduler()));
+    try {
+      sync = new FolderSync(context, shared.uploadLimits(), shared.downloadLimits());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot watch folder " + access.name(), e);
+    }
+    sync.start();
+    started.complete(sync);
+  }
+
+  private DeviceApi.Conflict describeConflict(Entry entry) {
+    List<DeviceApi.ConflictVersion> versions = new ArrayList<>();
+    for (Version version : entry.getLive()) {
+      String file =
+          Stream.concat(Stream.of(entry.path()), entry.copyPaths().stream())
+              .filter(path -> isShownAt(path, version))
+              .findFirst()
+              .orElseGet(() ->
+                  version.item() instanceof Item.Directory
+                      ? entry.path()
+                      : CopyNames.getConflictPath(entry.path(), version));
+      long size = version.item() instanceof Item.File item ? item.content().size() : 0;
+      versions.add(
+          new DeviceApi.ConflictVersion(
+              version.dot().toString(), version.author(), version.timeMillis(), size, file));
+    }
+    return new DeviceApi.Conflict(access.name(), entry.path(), versions);
+  }
+
+  private boolean isShownAt(String path, Version version) {
+    LocalFile local = index.getEntry(path).local();
+    return local != null && local.base().contains(version.dot());
+  }
+}

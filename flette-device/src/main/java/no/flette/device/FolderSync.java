@@ -1,0 +1,253 @@
+package no.flette.device;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import no.flette.core.CommittedSegment;
+import no.flette.core.DotSet;
+import no.flette.core.Hash;
+import no.flette.core.Segment;
+import no.flette.device.index.Counter;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.Snapshot;
+import no.flette.device.install.Installer;
+import no.flette.device.publish.Adoption;
+import no.flette.device.publish.ChangeQueue;
+import no.flette.device.publish.Spool;
+import no.flette.device.scan.ChangeMonitor;
+import no.flette.device.scan.Scanner;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Ticket;
+import no.flette.device.work.TransferLimits;
+import no.flette.grid.client.FolderLog;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
+/** One running folder: connects the log, the index, and the publishing and installing sides. */
+final class FolderSync implements Closeable {
+  /** A segment of at most this many records is taken for ordinary saves. */
+  private static final int MAX_INTERACTIVE_RECORD_COUNT = 64;
+
+  /** With more unmerged records than this, the device is catching up and no segment is urgent. */
+  private static final int MAX_INTERACTIVE_BACKLOG = 8192;
+
+  private static final int MAX_REPORTED_PATH_COUNT = 100;
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final Spool spool;
+  private final ChangeQueue changes;
+  private final Installer installer;
+  private final ChangeMonitor monitor;
+  private final Scanner scanner;
+
+  /** Completes once the log is followed. */
+  private final CompletableFuture<Void> subscribed = new CompletableFuture<>();
+
+  /** Completes once every file that predates the index is matched or queued. */
+  private final CompletableFuture<Void> adopted = new CompletableFuture<>();
+
+  private Adoption.Phase adoptionPhase;
+
+  FolderSync(FolderContext context, TransferLimits uploadLimits, TransferLimits downloadLimits)
+      throws IOException {
+    this.context = context;
+    this.index = context.index();
+    this.spool = new Spool(context);
+    this.changes = new ChangeQueue(context, uploadLimits, spool, new ChangeListener());
+    this.installer = new Installer(context, downloadLimits, new InstallerView());
+    this.monitor = new ChangeMonitor(context, changes, installer::retryDirectory);
+    this.scanner = monitor.getScanner();
+    // A restart after the log was first read continues the matching.
+    this.adoptionPhase =
+        !index.isAdopting()
+            ? Adoption.Phase.DONE
+            : index.getKnowledge().isEmpty() ? Adoption.Phase.HASHING : Adoption.Phase.MATCHING;
+  }
+
+  void start() {
+    installer.start();
+    scanner.scanAll();
+    if (adoptionPhase == Adoption.Phase.HASHING) {
+      context.getScheduler().observe(context.localWork().awaitOpenTickets(), _ -> followLog());
+    } else {
+      followLog();
+    }
+  }
+
+  DeviceApi.FolderStatus getStatus() {
+    List<String> problems =
+        Stream.of(
+                scanner.getRootProblem(),
+                changes.findProblem(),
+                scanner.getDetector().getWatchProblem(),
+                findAdoptionProblem())
+            .flatMap(Optional::stream)
+            .toList();
+    List<DeviceApi.BlockedPath> blocked =
+        Stream.of(
+                scanner.getDetector().streamBlocked(),
+                changes.streamBlocked(),
+                installer.streamBlocked())
+            .flatMap(Function.identity())
+            .toList();
+    return new DeviceApi.FolderStatus(
+        Math.max(changes.getQueuedCount(), index.getCount(Counter.UNPUBLISHED) - blocked.size()),
+        installer.getBacklogCount() + context.log().getUnmergedRecordCount(),
+        index.getCount(Counter.CONFLICTS),
+        blocked.size(),
+        index.getCount(Counter.FILES),
+        problems,
+        blocked.subList(0, Math.min(blocked.size(), MAX_REPORTED_PATH_COUNT)));
+  }
+
+  CompletableFuture<Void> awaitAcknowledged() {
+    return adopted
+        .thenCompose(_ -> monitor.flushEvents())
+        .thenCompose(_ -> {
+          changes.retryWaiting();
+          return context.localWork().awaitOpenTickets();
+        });
+  }
+
+  CompletableFuture<Void> awaitSynced() {
+    CompletableFuture<Void> barrier = subscribed.thenCompose(_ -> context.log().awaitBarrier());
+    return awaitAcknowledged()
+        .thenCompose(_ -> barrier)
+        .thenCompose(_ -> {
+          installer.retryAll();
+          return context.remoteWork().awaitOpenTickets();
+        });
+  }
+
+  CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
+    return installer.resolveConflict(path, keepPath);
+  }
+
+  @Override
+  public void close() throws IOException {
+    monitor.close();
+  }
+
+  private Optional<String> findAdoptionProblem() {
+    return adoptionPhase == Adoption.Phase.DONE
+        ? Optional.empty()
+        : Optional.of(
+            "existing files are being compared with the grid; they are published after that");
+  }
+
+  private void followLog() {
+    context.log().subscribe(new LogListener());
+    changes.start();
+    subscribed.complete(null);
+    if (adoptionPhase == Adoption.Phase.DONE) {
+      adopted.complete(null);
+    } else if (index.getCount(Counter.UNPUBLISHED) == 0) {
+      finishAdoption();
+    } else {
+      adoptionPhase = Adoption.Phase.MATCHING;
+      context.getScheduler().observe(context.log().awaitBarrier(), _ -> finishAdoption());
+    }
+  }
+
+  private void finishAdoption() {
+    adoptionPhase = Adoption.Phase.DONE;
+    index.finishAdoption();
+    changes.retryWaiting();
+    if (index.getCount(Counter.UNPUBLISHED) > 0) {
+      scanner.scanAll();
+    }
+    adopted.complete(null);
+  }
+
+  private final class LogListener implements FolderLog.Listener {
+    @Override
+    public DotSet getKnowledge() {
+      return index.getKnowledge();
+    }
+
+    @Override
+    public void onSegment(CommittedSegment committed) {
+      Segment segment = committed.segment();
+      boolean isUrgent =
+          segment.records().size() <= MAX_INTERACTIVE_RECORD_COUNT
+              && context.log().getUnmergedRecordCount() <= MAX_INTERACTIVE_BACKLOG;
+      if (adoptionPhase == Adoption.Phase.MATCHING) {
+        Adoption.matchSegment(index, committed);
+      }
+      index.merge(
+          committed, path -> installer.request(path, isUrgent ? Lane.INTERACTIVE : Lane.BULK));
+      installer.linkRenames(segment);
+    }
+
+    @Override
+    public void onConnectivityChange() {
+      changes.retryWaiting();
+      installer.retryAll();
+    }
+  }
+
+  private final class ChangeListener implements ChangeQueue.Listener {
+    @Override
+    public void onPathReleased(String path, Lane lane) {
+      installer.request(path, lane);
+    }
+
+    @Override
+    public void onRescanNeeded(String path, Lane lane, Ticket ticket) {
+      scanner.scanPath(path, lane, ticket);
+    }
+
+    @Override
+    public void onRootMissing(IOException error) {
+      scanner.reportRootProblem(error);
+    }
+
+    @Override
+    public void onCapacityAvailable() {
+      scanner.resume();
+    }
+
+    @Override
+    public boolean isScanning() {
+      return scanner.hasPendingListings();
+    }
+
+    @Override
+    public Adoption.Phase getAdoptionPhase() {
+      return adoptionPhase;
+    }
+  }
+
+  private final class InstallerView implements Installer.LocalChanges {
+    @Override
+    public boolean contains(String path) {
+      return changes.contains(path);
+    }
+
+    @Override
+    public boolean isModified(String path) {
+      return changes.isModified(path);
+    }
+
+    @Override
+    public @Nullable Hash findModifiedHash(String path) {
+      return changes.findModifiedHash(path);
+    }
+
+    @Override
+    public void rescan(String path, Ticket ticket) {
+      scanner.scanPath(path, Lane.INTERACTIVE, ticket);
+    }
+
+    @Override
+    public void rescue(String path, String displacedPath, Snapshot snapshot, DotSet base) {
+      spool.addRescued(path, displacedPath, snapshot, base);
+      changes.add(path);
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package no.flette.device.disk;
+
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import no.flette.core.PathKeys;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.DirectoryEntry;
+import no.flette.platform.fs.FileOperations;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+
+/**
+ * The directories in {@code .flette} for staged, displaced and spooled files. They are on the
+ * root's file system so that a rename can install a file. Concurrent batches use different
+ * directories, because the operating system serializes the changes to one directory.
+ */
+public final class PrivateArea {
+  private static final String ROOT = PathKeys.METADATA_DIRECTORY + "/files";
+  private static final int BULK_DIRECTORY_COUNT = 7;
+
+  private final String runPrefix;
+  private long fileCount;
+  private int bulkBatchCount;
+
+  public PrivateArea(RandomGenerator random) {
+    runPrefix = HexFormat.of().toHexDigits(random.nextLong()) + "-";
+  }
+
+  /** Returns the directory for the files of one batch. Call on the event loop. */
+  public String chooseDirectory(Lane lane) {
+    return getDirectory(
+        lane == Lane.INTERACTIVE ? 0 : 1 + Math.floorMod(bulkBatchCount++, BULK_DIRECTORY_COUNT));
+  }
+
+  /** Returns a path that was never used before. Call on the event loop. */
+  public String allocatePath(String directory) {
+    return PathKeys.join(directory, runPrefix + fileCount++);
+  }
+
+  /** Creates the directories and deletes the files that are not in {@code usedPaths}. Blocking. */
+  public static void prepare(FileSystem fileSystem, Set<String> usedPaths) throws IOException {
+    FileOperations.ensureDirectory(fileSystem, ROOT);
+    for (int index = 0; index <= BULK_DIRECTORY_COUNT; index++) {
+      String directory = getDirectory(index);
+      FileOperations.ensureDirectory(fileSystem, directory);
+      for (DirectoryEntry entry : fileSystem.list(directory)) {
+        String path = PathKeys.join(directory, entry.name());
+        if (!usedPaths.contains(path)
+            && entry.stat() != null
+            && entry.stat().type() != FileStat.Type.DIRECTORY) {
+          fileSystem.deleteFile(path);
+        }
+      }
+    }
+    fileSystem.sync(List.of(ROOT, PathKeys.METADATA_DIRECTORY));
+  }
+
+  /** Moves aside the files of a lost index, since some may exist nowhere else (I8). Blocking. */
+  public static void preserveOrphans(FileSystem fileSystem, RandomGenerator random)
+      throws IOException {
+    for (int index = 0; index <= BULK_DIRECTORY_COUNT; index++) {
+      if (fileSystem.stat(getDirectory(index)) != null
+          && !fileSystem.list(getDirectory(index)).isEmpty()) {
+        fileSystem.rename(
+            ROOT,
+            PathKeys.METADATA_DIRECTORY
+                + "/orphans-"
+                + HexFormat.of().toHexDigits(random.nextLong()));
+        fileSystem.sync(List.of(PathKeys.METADATA_DIRECTORY));
+        return;
+      }
+    }
+  }
+
+  private static String getDirectory(int index) {
+    return ROOT + "/" + index;
+  }
+}

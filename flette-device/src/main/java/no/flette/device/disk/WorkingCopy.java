@@ -1,0 +1,120 @@
+package no.flette.device.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import no.flette.core.Hash;
+import no.flette.device.index.Snapshot;
+import no.flette.grid.coding.ContentHasher;
+import no.flette.platform.Clock;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileOperations;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Blocking, thread-safe reads of a working copy that the scanner, publisher and installer share.
+ */
+public record WorkingCopy(FileSystem fileSystem, Clock clock, String markerPath) {
+  /** Covers the timestamp ticks of Linux (at most 10 ms) and Windows (15.6 ms). */
+  private static final Duration FINE_TICK = Duration.ofMillis(20);
+
+  /** Covers file systems that store whole seconds, of which FAT is the coarsest. */
+  private static final Duration COARSE_TICK = Duration.ofMillis(2020);
+
+  private static final int COPY_BUFFER_BYTES = 256 << 10;
+
+  /** Fails unless the root is the directory that the index describes (I7). */
+  public void verifyRoot() throws IOException {
+    if (fileSystem.stat(markerPath) == null) {
+      throw RootMarker.createMissingError();
+    }
+  }
+
+  /** Returns how long after a write a second write can leave the same timestamps. */
+  public static Duration getTimestampTick(FileStat stat) {
+    return getChangeNanos(stat) % TimeUnit.SECONDS.toNanos(1) == 0 ? COARSE_TICK : FINE_TICK;
+  }
+
+  /** Returns whether the entry changed less than {@code duration} ago. */
+  public boolean isRecent(FileStat stat, Duration duration) {
+    return isRecent(getChangeNanos(stat), duration);
+  }
+
+  public boolean isRecent(long timestampNanos, Duration duration) {
+    return Math.abs(clock.getWallMillis() - TimeUnit.NANOSECONDS.toMillis(timestampNanos))
+        <= duration.toMillis();
+  }
+
+  /** Reads and identifies the entry at {@code diskPath}. Returns null if there is none. */
+  public @Nullable Snapshot takeSnapshot(String diskPath) throws IOException {
+    FileStat stat = fileSystem.stat(diskPath);
+    if (stat == null) {
+      return null;
+    }
+    Hash hash =
+        switch (stat.type()) {
+          case DIRECTORY, OTHER -> Snapshot.DIRECTORY_HASH;
+          case SYMLINK -> Snapshot.hashSymlink(fileSystem.readSymlink(diskPath));
+          case FILE -> {
+            try (FileHandle file = fileSystem.open(diskPath, FileSystem.OpenMode.READ)) {
+              yield ContentHasher.hashFile(file, stat.size());
+            }
+          }
+        };
+    return new Snapshot(stat, hash, false);
+  }
+
+  /** Copies a regular file's content to the new file {@code targetPath}. */
+  public void copyFile(String sourcePath, String targetPath) throws IOException {
+    try (FileHandle source = fileSystem.open(sourcePath, FileSystem.OpenMode.READ);
+        FileHandle target = fileSystem.open(targetPath, FileSystem.OpenMode.CREATE_NEW)) {
+      byte[] buffer = new byte[Math.clamp(source.stat().size(), 1, COPY_BUFFER_BYTES)];
+      int count;
+      for (long position = 0;
+          (count = source.read(position, buffer, 0, buffer.length)) > 0;
+          position += count) {
+        target.write(position, ByteBuffer.wrap(buffer, 0, count));
+      }
+    }
+  }
+
+  /** Deletes private files. One that remains is only garbage, which the next start deletes. */
+  public void discardFiles(Collection<String> privatePaths) {
+    for (String path : privatePaths) {
+      try {
+        FileOperations.deleteIfExists(fileSystem, path);
+      } catch (IOException e) {
+        LoggerFactory.getLogger(WorkingCopy.class).debug("cannot delete {}", path, e);
+      }
+    }
+  }
+
+  /** Returns why an entry of this type cannot be synced, if it cannot. */
+  public static Optional<String> findTypeProblem(FileStat stat) {
+    if (stat.type() == FileStat.Type.OTHER) {
+      return Optional.of("only files, directories and symbolic links are synced");
+    }
+    if (stat.type() == FileStat.Type.DIRECTORY && stat.isMountPoint()) {
+      return Optional.of("the directory is a mount point; share it as a separate folder");
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the cause of a failure as text for the status report. */
+  public static String describe(IOException error) {
+    boolean hasOnlyPath =
+        error instanceof java.nio.file.FileSystemException fileError
+            && fileError.getReason() == null;
+    return hasOnlyPath || error.getMessage() == null ? error.toString() : error.getMessage();
+  }
+
+  private static long getChangeNanos(FileStat stat) {
+    return stat.changeNanos() != 0 ? stat.changeNanos() : stat.modifiedNanos();
+  }
+}

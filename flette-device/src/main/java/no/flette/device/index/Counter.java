@@ -1,0 +1,23 @@
+package no.flette.device.index;
+
+/** A count of entries that the index maintains with every write, so that no query scans it. */
+public enum Counter {
+  FILES,
+  CONFLICTS,
+  UNSETTLED,
+  UNPUBLISHED,
+  NON_NFC_NAMES,
+  PENDING;
+
+  boolean includes(Entry entry) {
+    LocalFile local = entry.local();
+    return switch (this) {
+      case FILES -> entry.hasLiveFile();
+      case CONFLICTS -> entry.isConflict();
+      case UNSETTLED -> !entry.isSettled() && !entry.isConflict();
+      case UNPUBLISHED -> local != null && local.isUnpublished();
+      case NON_NFC_NAMES -> local != null && local.diskName() != null;
+      case PENDING -> !entry.state().pending().isEmpty();
+    };
+  }
+}

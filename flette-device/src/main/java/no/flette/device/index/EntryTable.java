@@ -1,0 +1,102 @@
+package no.flette.device.index;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import no.flette.core.PathKeys;
+import no.flette.platform.store.KeyValueStore;
+
+/** Stores entries by path, behind a write-back cache. The children of a directory are adjacent. */
+final class EntryTable {
+  private static final int MAX_CACHED_COUNT = 8192;
+  private static final int MAX_DIRTY_COUNT = 2048;
+  private static final char NAME_SEPARATOR = '\0';
+
+  private final KeyValueStore store;
+  private final SequencedMap<String, Entry> cache = new LinkedHashMap<>();
+  private final Map<String, Entry> dirty = new LinkedHashMap<>();
+
+  EntryTable(KeyValueStore store) {
+    this.store = store;
+  }
+
+  Entry get(String path) {
+    Entry entry = dirty.get(path);
+    if (entry == null) {
+      entry = cache.get(path);
+    }
+    if (entry == null) {
+      byte[] value = store.get(getKey(path));
+      entry = value == null ? Entry.ofEmpty(path) : decode(path, value);
+      addToCache(entry);
+    }
+    return entry;
+  }
+
+  void put(Entry entry) {
+    dirty.put(entry.path(), entry);
+    if (dirty.size() >= MAX_DIRTY_COUNT) {
+      flush();
+    }
+  }
+
+  List<Entry> listChildren(String directory) {
+    return scan(
+        Table.ENTRIES.getKey(directory + NAME_SEPARATOR),
+        Table.ENTRIES.getKey(directory + (char) (NAME_SEPARATOR + 1)),
+        Integer.MAX_VALUE);
+  }
+
+  /** Returns the entries that follow {@code path}. A directory precedes its children. */
+  List<Entry> listAfter(String path, int limit) {
+    byte[] key = getKey(path);
+    return scan(Arrays.copyOf(key, key.length + 1), Table.ENTRIES.getEndKey(), limit);
+  }
+
+  void flush() {
+    for (Entry entry : dirty.values()) {
+      if (entry.isEmpty()) {
+        store.delete(getKey(entry.path()));
+      } else {
+        store.put(getKey(entry.path()), RowCodec.encodeEntry(entry));
+      }
+      addToCache(entry);
+    }
+    dirty.clear();
+  }
+
+  void clearCache() {
+    cache.clear();
+  }
+
+  private List<Entry> scan(byte[] fromKey, byte[] toKey, int limit) {
+    flush();
+    List<Entry> entries = new ArrayList<>();
+    for (KeyValueStore.Row row : store.scan(fromKey, toKey, limit)) {
+      String key = Table.readText(row.key(), 1);
+      entries.add(
+          decode(
+              key.charAt(0) == NAME_SEPARATOR ? key.substring(1) : key.replace(NAME_SEPARATOR, '/'),
+              row.value()));
+    }
+    return entries;
+  }
+
+  private void addToCache(Entry entry) {
+    cache.putLast(entry.path(), entry);
+    if (cache.size() > MAX_CACHED_COUNT) {
+      cache.pollFirstEntry();
+    }
+  }
+
+  private static Entry decode(String path, byte[] value) {
+    return RowCodec.parseRow(() -> RowCodec.decodeEntry(path, value));
+  }
+
+  private static byte[] getKey(String path) {
+    return Table.ENTRIES.getKey(PathKeys.getParent(path) + NAME_SEPARATOR + PathKeys.getName(path));
+  }
+}

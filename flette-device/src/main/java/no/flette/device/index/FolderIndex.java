@@ -1,0 +1,291 @@
+package no.flette.device.index;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import no.flette.core.CommittedSegment;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.LogRecord;
+import no.flette.core.PathKeys;
+import no.flette.core.PathState;
+import no.flette.core.SegmentMerge;
+import no.flette.device.proto.MetadataProto;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.DotSetProto;
+import no.flette.platform.Scheduler;
+import no.flette.platform.store.KeyValueStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The persistent state of one folder on one device. Confined to the event loop.
+ *
+ * <p>Every write also maintains what derives from it: child counts, copy lists, counters, the
+ * conflict list and the release of pending dots.
+ */
+public final class FolderIndex implements Closeable {
+  private static final int FORMAT_VERSION = 1;
+
+  private static final List<Counter> COUNTERS = List.of(Counter.values());
+
+  private final KeyValueStore store;
+  private final EntryTable entries;
+  private final Transactions transactions;
+  private final Journal journal;
+  private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
+  private DotSet knowledge;
+  private List<String> rootMarkers = List.of();
+  private boolean isAdopting = true;
+
+  public FolderIndex(Scheduler scheduler, KeyValueStore store) throws IOException {
+    this.store = store;
+    this.entries = new EntryTable(store);
+    this.transactions = new Transactions(scheduler, store, this::flush, entries::clearCache);
+    this.journal = new Journal(store, transactions);
+    byte[] metadataBytes = store.get(Table.METADATA.getStartKey());
+    if (metadataBytes != null) {
+      MetadataProto metadata = MetadataProto.parseFrom(metadataBytes);
+      if (metadata.getFormatVersion() != FORMAT_VERSION) {
+        throw new IOException(
+            "the folder index has format version "
+                + metadata.getFormatVersion()
+                + ", but this release reads version "
+                + FORMAT_VERSION);
+      }
+      rootMarkers = metadata.getRootMarkersList();
+      isAdopting = metadata.getIsAdopting();
+      COUNTERS.forEach(
+          counter -> counts.put(counter, metadata.getCountersOrDefault(counter.name(), 0)));
+    }
+    List<DotSet.Interval> intervals = new ArrayList<>();
+    for (KeyValueStore.Row row : Table.KNOWLEDGE.scanAll(store)) {
+      intervals.addAll(WireTypes.fromProto(DotSetProto.parseFrom(row.value())).listIntervals());
+    }
+    knowledge = DotSet.ofIntervals(intervals);
+  }
+
+  public Transactions getTransactions() {
+    return transactions;
+  }
+
+  public Journal getJournal() {
+    return journal;
+  }
+
+  public DotSet getKnowledge() {
+    return knowledge;
+  }
+
+  public long getCount(Counter counter) {
+    return counts.getOrDefault(counter, 0L);
+  }
+
+  public Entry getEntry(String path) {
+    return entries.get(path);
+  }
+
+  public List<Entry> listChildren(String directory) {
+    return entries.listChildren(directory);
+  }
+
+  /** Pages through all entries, parents first. The first page follows the empty path. */
+  public List<Entry> listEntriesAfter(String path, int limit) {
+    return entries.listAfter(path, limit);
+  }
+
+  public List<String> listConflictPaths() {
+    return Table.CONFLICTS.scanAll(store).stream()
+        .map(row -> Table.readText(row.key(), 1))
+        .toList();
+  }
+
+  public boolean isLocalDirectory(String path) {
+    return path.isEmpty() || getEntry(path).isLocalDirectory();
+  }
+
+  /** Returns the spelling of {@code path} on disk, which differs where a name is not in NFC. */
+  public String getDiskPath(String path) {
+    if (path.isEmpty() || getCount(Counter.NON_NFC_NAMES) == 0) {
+      return path;
+    }
+    LocalFile local = getEntry(path).local();
+    return getDiskPath(path, local == null ? null : local.diskName());
+  }
+
+  /** Returns the disk path of {@code path} if its last component is spelled {@code diskName}. */
+  public String getDiskPath(String path, @Nullable String diskName) {
+    return PathKeys.join(
+        getDiskPath(PathKeys.getParent(path)),
+        diskName == null ? PathKeys.getName(path) : diskName);
+  }
+
+  /**
+   * Merges a segment.
+   *
+   * @param onChange receives each path whose projection may have changed, parents first
+   */
+  public void merge(CommittedSegment committed, Consumer<String> onChange) {
+    SegmentMerge merge = new SegmentMerge(committed, knowledge);
+    List<LogRecord> records = committed.segment().records();
+    for (int index = 0; index < records.size(); index++) {
+      Entry entry = getEntry(records.get(index).path());
+      put(entry, entry.withState(merge.apply(index, entry.state())), onChange);
+      onChange.accept(entry.path());
+    }
+    knowledge = merge.getKnowledge();
+    long replicaId = committed.segment().firstDot().replicaId();
+    store.put(
+        Table.KNOWLEDGE.getKey(replicaId),
+        WireTypes.toProto(knowledge.restrictTo(replicaId)).toByteArray());
+    releasePending(committed.segment().firstDot(), committed.segment().getDot(records.size()));
+  }
+
+  /** Records what the working copy holds at {@code path}. */
+  public void setLocal(String path, @Nullable LocalFile local) {
+    Entry entry = getEntry(path);
+    LocalFile.Copy oldCopy = entry.local() == null ? null : entry.local().copy();
+    LocalFile.Copy newCopy = local == null ? null : local.copy();
+    put(entry, entry.withLocal(local), _ -> {});
+    if (oldCopy != null) {
+      Entry owner = getEntry(oldCopy.ownerPath());
+      put(
+          owner,
+          owner.withCopyPaths(
+              owner.copyPaths().stream().filter(copyPath -> !copyPath.equals(path)).toList()),
+          _ -> {});
+    }
+    if (newCopy != null) {
+      Entry owner = getEntry(newCopy.ownerPath());
+      put(
+          owner,
+          owner.withCopyPaths(Stream.concat(owner.copyPaths().stream(), Stream.of(path)).toList()),
+          _ -> {});
+    }
+  }
+
+  /** Makes the next scan of {@code path} compare content, even if the metadata is unchanged. */
+  public void markRacy(String path) {
+    LocalFile local = getEntry(path).local();
+    if (local != null) {
+      setLocal(path, local.withSnapshot(local.snapshot().markRacy()));
+    }
+  }
+
+  /** Returns the names of the root markers that this index describes; none if it is new. */
+  public List<String> getRootMarkers() {
+    return rootMarkers;
+  }
+
+  public void setRootMarkers(List<String> names) {
+    rootMarkers = names;
+    transactions.markDirty();
+  }
+
+  /** Returns whether files that predate this index are still being matched against the grid. */
+  public boolean isAdopting() {
+    return isAdopting;
+  }
+
+  public void finishAdoption() {
+    isAdopting = false;
+    transactions.markDirty();
+  }
+
+  /** Discards everything but the unacknowledged commits, which stay valid in any working copy. */
+  public void reset() {
+    entries.flush();
+    entries.clearCache();
+    Stream.of(Table.values())
+        .filter(table -> table != Table.OUTBOX)
+        .forEach(table -> table.clear(store));
+    counts.clear();
+    knowledge = DotSet.EMPTY;
+    isAdopting = true;
+    setRootMarkers(List.of());
+  }
+
+  @Override
+  public void close() throws IOException {
+    transactions.commit();
+    store.close();
+  }
+
+  private void put(Entry before, Entry after, Consumer<String> onAncestorChange) {
+    String path = after.path();
+    entries.put(after);
+    transactions.markDirty();
+    for (Counter counter : COUNTERS) {
+      long delta = Boolean.compare(counter.includes(after), counter.includes(before));
+      if (delta != 0) {
+        counts.merge(counter, delta, Long::sum);
+      }
+    }
+    if (after.isConflict() != before.isConflict()) {
+      setKey(Table.CONFLICTS.getKey(path), after.isConflict());
+    }
+    if (!after.state().pending().equals(before.state().pending())) {
+      setPendingKey(before, false);
+      setPendingKey(after, true);
+    }
+    String parentPath = PathKeys.getParent(path);
+    if (after.exists() != before.exists() && !parentPath.isEmpty()) {
+      Entry parent = getEntry(parentPath);
+      int childCount = parent.childCount() + (after.exists() ? 1 : -1);
+      put(parent, parent.withChildCount(childCount), onAncestorChange);
+      if (childCount == 0 || parent.childCount() == 0) {
+        onAncestorChange.accept(parentPath);
+      }
+    }
+  }
+
+  /** Lists an entry under one of its pending dots; that dot's arrival revisits the entry. */
+  private void setPendingKey(Entry entry, boolean isPresent) {
+    if (!entry.state().pending().isEmpty()) {
+      DotSet.Interval interval = entry.state().pending().listIntervals().getFirst();
+      setKey(
+          Table.PENDING.getKey(new Dot(interval.replicaId(), interval.last()), entry.path()),
+          isPresent);
+    }
+  }
+
+  private void releasePending(Dot firstDot, Dot endDot) {
+    if (getCount(Counter.PENDING) == 0) {
+      return;
+    }
+    for (KeyValueStore.Row row :
+        store.scan(
+            Table.PENDING.getKey(firstDot, ""),
+            Table.PENDING.getKey(endDot, ""),
+            Integer.MAX_VALUE)) {
+      Entry entry = getEntry(Table.readText(row.key(), Table.DOT_KEY_BYTES));
+      put(
+          entry,
+          entry.withState(new PathState(entry.getLive(), entry.state().pending().minus(knowledge))),
+          _ -> {});
+    }
+  }
+
+  private void setKey(byte[] key, boolean isPresent) {
+    if (isPresent) {
+      store.put(key, new byte[0]);
+    } else {
+      store.delete(key);
+    }
+  }
+
+  private void flush() {
+    entries.flush();
+    MetadataProto.Builder metadata =
+        MetadataProto.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .addAllRootMarkers(rootMarkers)
+            .setIsAdopting(isAdopting);
+    COUNTERS.forEach(counter -> metadata.putCounters(counter.name(), getCount(counter)));
+    store.put(Table.METADATA.getStartKey(), metadata.build().toByteArray());
+  }
+}

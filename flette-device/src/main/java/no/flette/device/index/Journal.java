@@ -1,0 +1,85 @@
+package no.flette.device.index;
+
+import java.util.List;
+import no.flette.device.proto.IntentProto;
+import no.flette.device.proto.OutboxCommitProto;
+import no.flette.platform.store.KeyValueStore;
+
+/** The unfinished work that a restart resumes: intents, commits and spooled files. */
+public final class Journal {
+  private final KeyValueStore store;
+  private final Transactions transactions;
+
+  Journal(KeyValueStore store, Transactions transactions) {
+    this.store = store;
+    this.transactions = transactions;
+  }
+
+  public void putIntent(Intent intent) {
+    put(Table.INTENTS.getKey(intent.stagedPath()), RowCodec.encodeIntent(intent));
+  }
+
+  public void removeIntent(Intent intent) {
+    remove(Table.INTENTS.getKey(intent.stagedPath()));
+  }
+
+  public List<Intent> listIntents() {
+    return Table.INTENTS.scanAll(store).stream()
+        .map(row ->
+            RowCodec.parseRow(() -> RowCodec.decodeIntent(IntentProto.parseFrom(row.value()))))
+        .toList();
+  }
+
+  public void putCommit(OutboxCommit commit) {
+    put(
+        Table.OUTBOX.getKey(commit.sequence()),
+        OutboxCommitProto.newBuilder()
+            .setCommit(commit.commit())
+            .setRecordCount(commit.recordCount())
+            .build()
+            .toByteArray());
+  }
+
+  public void removeCommit(OutboxCommit commit) {
+    remove(Table.OUTBOX.getKey(commit.sequence()));
+  }
+
+  /** Returns the unacknowledged commits, oldest first. */
+  public List<OutboxCommit> listCommits() {
+    return Table.OUTBOX.scanAll(store).stream()
+        .map(row -> {
+          OutboxCommitProto proto =
+              RowCodec.parseRow(() -> OutboxCommitProto.parseFrom(row.value()));
+          return new OutboxCommit(
+              Table.readNumber(row.key()), proto.getCommit(), proto.getRecordCount());
+        })
+        .toList();
+  }
+
+  public void putSpooled(SpooledFile file) {
+    put(Table.SPOOL.getKey(file.sequence()), RowCodec.encodeSpooled(file));
+  }
+
+  public void removeSpooled(SpooledFile file) {
+    remove(Table.SPOOL.getKey(file.sequence()));
+  }
+
+  /** Returns the spooled files, oldest first. */
+  public List<SpooledFile> listSpooled() {
+    return Table.SPOOL.scanAll(store).stream()
+        .map(row ->
+            RowCodec.parseRow(
+                () -> RowCodec.decodeSpooled(Table.readNumber(row.key()), row.value())))
+        .toList();
+  }
+
+  private void put(byte[] key, byte[] value) {
+    store.put(key, value);
+    transactions.markDirty();
+  }
+
+  private void remove(byte[] key) {
+    store.delete(key);
+    transactions.markDirty();
+  }
+}

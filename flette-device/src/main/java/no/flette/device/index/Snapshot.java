@@ -1,0 +1,80 @@
+package no.flette.device.index;
+
+import java.nio.charset.StandardCharsets;
+import no.flette.core.Hash;
+import no.flette.core.Item;
+import no.flette.platform.fs.FileStat;
+
+/**
+ * An observation of a directory entry.
+ *
+ * @param hash identifies the content: see {@link #getHash(Item)}
+ * @param isRacy whether the content could change without a change of {@code stat}
+ */
+public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
+  public static final Hash DIRECTORY_HASH = Hash.compute(new byte[0]);
+
+  /** Returns the snapshot of a directory, whose metadata is not synced. */
+  public static Snapshot ofDirectory() {
+    return new Snapshot(
+        new FileStat(FileStat.Type.DIRECTORY, 0, 0, 0, 0, false, false), DIRECTORY_HASH, false);
+  }
+
+  public static Hash getHash(Item item) {
+    return switch (item) {
+      case Item.File file -> file.content().hash();
+      case Item.Symlink symlink -> hashSymlink(symlink.target());
+      case Item.Directory _ -> DIRECTORY_HASH;
+    };
+  }
+
+  public static Hash hashSymlink(String target) {
+    return Hash.compute(target.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public static FileStat.Type getType(Item item) {
+    return switch (item) {
+      case Item.File _ -> FileStat.Type.FILE;
+      case Item.Symlink _ -> FileStat.Type.SYMLINK;
+      case Item.Directory _ -> FileStat.Type.DIRECTORY;
+    };
+  }
+
+  public boolean isDirectory() {
+    return stat.type() == FileStat.Type.DIRECTORY;
+  }
+
+  public boolean isFile() {
+    return stat.type() == FileStat.Type.FILE;
+  }
+
+  public boolean hasContentOf(Item item) {
+    return stat.type() == getType(item) && hash.equals(getHash(item));
+  }
+
+  public boolean hasContentOf(Snapshot other) {
+    return stat.type() == other.stat.type() && hash.equals(other.hash);
+  }
+
+  /** Returns whether {@code current} shows no sign of a change since this observation. */
+  public boolean matches(FileStat current) {
+    if (current.type() != stat.type()) {
+      return false;
+    }
+    return isDirectory()
+        || (current.size() == stat.size()
+            && current.modifiedNanos() == stat.modifiedNanos()
+            && current.changeNanos() == stat.changeNanos()
+            && current.inode() == stat.inode()
+            && current.isExecutable() == stat.isExecutable());
+  }
+
+  /** Returns whether {@code current} proves that the content is unchanged. */
+  public boolean isCurrent(FileStat current) {
+    return !isRacy && matches(current);
+  }
+
+  public Snapshot markRacy() {
+    return new Snapshot(stat, hash, !isDirectory());
+  }
+}

@@ -1,0 +1,76 @@
+package no.flette.device.index;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import no.flette.core.Dot;
+import no.flette.platform.store.KeyValueStore;
+
+/** The key spaces of the index. Each key starts with its table's prefix byte. */
+enum Table {
+  METADATA('m'),
+  ENTRIES('e'),
+  KNOWLEDGE('k'),
+  PENDING('p'),
+  CONFLICTS('c'),
+  INTENTS('i'),
+  OUTBOX('o'),
+  SPOOL('s');
+
+  private static final int DELETE_PAGE_ROW_COUNT = 4096;
+
+  private final byte prefix;
+
+  Table(char prefix) {
+    this.prefix = (byte) prefix;
+  }
+
+  byte[] getStartKey() {
+    return new byte[] {prefix};
+  }
+
+  byte[] getEndKey() {
+    return new byte[] {(byte) (prefix + 1)};
+  }
+
+  byte[] getKey(long number) {
+    return ByteBuffer.allocate(1 + Long.BYTES).put(prefix).putLong(number).array();
+  }
+
+  byte[] getKey(String text) {
+    return ((char) prefix + text).getBytes(StandardCharsets.UTF_8);
+  }
+
+  byte[] getKey(Dot dot, String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.allocate(DOT_KEY_BYTES + bytes.length)
+        .put(prefix)
+        .putLong(dot.replicaId())
+        .putLong(dot.counter())
+        .put(bytes)
+        .array();
+  }
+
+  /** The length of a key with a dot and no text. */
+  static final int DOT_KEY_BYTES = 1 + 2 * Long.BYTES;
+
+  static long readNumber(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(1);
+  }
+
+  static String readText(byte[] key, int offset) {
+    return new String(key, offset, key.length - offset, StandardCharsets.UTF_8);
+  }
+
+  void clear(KeyValueStore store) {
+    List<KeyValueStore.Row> rows;
+    do {
+      rows = store.scan(getStartKey(), getEndKey(), DELETE_PAGE_ROW_COUNT);
+      rows.forEach(row -> store.delete(row.key()));
+    } while (!rows.isEmpty());
+  }
+
+  List<KeyValueStore.Row> scanAll(KeyValueStore store) {
+    return store.scan(getStartKey(), getEndKey(), Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,61 @@
+package no.flette.device.index;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import no.flette.device.work.Workers;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import no.flette.platform.store.KeyValueStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits the index between loop tasks. Every task leaves the index consistent, so a crash returns
+ * to the state after some task. Code that acts outside the index on a write calls {@link #sync}.
+ */
+public final class Transactions {
+  private static final Duration COMMIT_DELAY = Duration.ofMillis(100);
+  private static final Duration IDLE_DELAY = Duration.ofSeconds(10);
+
+  private final Scheduler scheduler;
+  private final KeyValueStore store;
+  private final Runnable beforeCommit;
+  private final Runnable onIdle;
+  private boolean isDirty;
+  private Scheduler.@Nullable Timer timer;
+
+  Transactions(Scheduler scheduler, KeyValueStore store, Runnable beforeCommit, Runnable onIdle) {
+    this.scheduler = scheduler;
+    this.store = store;
+    this.beforeCommit = beforeCommit;
+    this.onIdle = onIdle;
+  }
+
+  /** Makes all writes so far durable. Call it only when the index is consistent. */
+  public CompletableFuture<Void> sync(Lane lane) {
+    commit();
+    return Workers.run(scheduler, lane, store::sync);
+  }
+
+  void markDirty() {
+    if (!isDirty) {
+      isDirty = true;
+      restartTimer(COMMIT_DELAY, this::commit);
+    }
+  }
+
+  void commit() {
+    if (isDirty) {
+      beforeCommit.run();
+      store.commit();
+      isDirty = false;
+      restartTimer(IDLE_DELAY, onIdle);
+    }
+  }
+
+  private void restartTimer(Duration delay, Runnable task) {
+    if (timer != null) {
+      timer.cancel();
+    }
+    timer = scheduler.schedule(delay, task);
+  }
+}

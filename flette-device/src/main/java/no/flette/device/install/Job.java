@@ -1,0 +1,57 @@
+package no.flette.device.install;
+
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import no.flette.core.Dot;
+import no.flette.core.Item;
+import no.flette.core.Version;
+import no.flette.device.index.Snapshot;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
+/** One operation on its way through staging and the swap. */
+final class Job {
+  /** A complete file in the private area. */
+  record StagedFile(String path, Dot dot, Snapshot snapshot) {}
+
+  /** A local file that probably has some or all of the content. */
+  record LocalSource(String diskPath, Version version) {}
+
+  final Operation operation;
+  final Lane lane;
+  final @Nullable LocalSource source;
+
+  /** Returns whether the operation may still be applied. */
+  final BooleanSupplier isValid;
+
+  private final BiConsumer<Job, Outcome> onDone;
+
+  /** The file to swap in. After the job, it is set only if that file remains for a retry. */
+  @Nullable StagedFile staged;
+
+  Job(
+      Operation operation,
+      Lane lane,
+      @Nullable LocalSource source,
+      BooleanSupplier isValid,
+      BiConsumer<Job, Outcome> onDone) {
+    this.operation = operation;
+    this.lane = lane;
+    this.source = source;
+    this.isValid = isValid;
+    this.onDone = onDone;
+  }
+
+  Version getVersion() {
+    return Objects.requireNonNull(Objects.requireNonNull(operation.target()).version());
+  }
+
+  long getSize() {
+    return getVersion().item() instanceof Item.File file ? file.content().size() : 0;
+  }
+
+  void finish(Outcome outcome) {
+    onDone.accept(this, outcome);
+  }
+}

@@ -1,0 +1,187 @@
+package no.flette.device.install;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import no.flette.core.Item;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.install.Outcome.Kind;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the operations of a task, and returns the task to planning when all have ended. */
+final class JobRunner {
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final TaskTable tasks;
+  private final Stager stager;
+  private final Swapper swapper;
+  private final BiConsumer<Task, Outcome> onFailure;
+
+  /** Creates a runner that calls {@code onFailure} when none of a task's operations was applied. */
+  JobRunner(
+      FolderContext context,
+      TaskTable tasks,
+      Stager stager,
+      Swapper swapper,
+      BiConsumer<Task, Outcome> onFailure) {
+    this.context = context;
+    this.index = context.index();
+    this.tasks = tasks;
+    this.stager = stager;
+    this.swapper = swapper;
+    this.onFailure = onFailure;
+  }
+
+  void start(Task task, List<Operation> operations, Predicate<Operation> isValid) {
+    start(task, operations, isValid, _ -> {});
+  }
+
+  void startResolution(Task task, Operation operation, Resolution resolution) {
+    start(
+        task,
+        List.of(operation),
+        _ -> true,
+        outcome -> {
+          switch (outcome.kind()) {
+            case APPLIED -> resolution.result().complete(null);
+            case OPEN -> resolution.fail(task.path + " is open in an application; close it first");
+            case CHANGED, OBSOLETE ->
+                resolution.fail(task.path + " changed; list the conflict again");
+            default -> resolution.fail(outcome.reason());
+          }
+        });
+  }
+
+  /** Finds out whether an open file is still open, or a directory still occupied, and continues. */
+  void recheckHold(Task task, Runnable continuation) {
+    tasks.setState(task, Task.State.RUNNING);
+    String diskPath = index.getDiskPath(task.path);
+    boolean isDirectory = task.hasUnsyncedChildren;
+    FileSystem fileSystem = context.getFileSystem();
+    Consumer<Boolean> update =
+        isHeld -> {
+          task.isOpen &= isHeld && !isDirectory;
+          task.hasUnsyncedChildren &= isHeld;
+          continuation.run();
+        };
+    context
+        .getScheduler()
+        .observe(
+            context
+                .getScheduler()
+                .offload(
+                    task.lane,
+                    () ->
+                        isDirectory
+                            ? !SwapExecutor.isOnlyJunk(fileSystem.list(diskPath))
+                            : new OpenDocuments(fileSystem).isOpen(diskPath)),
+            update,
+            _ -> update.accept(false));
+  }
+
+  void discardStagedFile(Task task) {
+    if (task.staged != null) {
+      swapper.discardAfterSync(List.of(task.staged.path()));
+      task.staged = null;
+    }
+  }
+
+  private void start(
+      Task task,
+      List<Operation> operations,
+      Predicate<Operation> isValid,
+      Consumer<Outcome> onOutcome) {
+    tasks.setState(task, Task.State.RUNNING);
+    task.runningJobCount = operations.size();
+    task.hasProgress = false;
+    task.failure = null;
+    tasks.changeJobCount(task.lane, operations.size());
+    for (Operation operation : operations) {
+      Job job =
+          new Job(
+              operation,
+              task.lane,
+              operation.needsStaging() ? findSource(task, operation) : null,
+              () -> isValid.test(operation),
+              (finished, outcome) -> {
+                finishJob(task, finished, outcome);
+                // A new task, because the index is in the middle of a batch update.
+                if (operation.target() != null && operation.target().isUnpublished()) {
+                  context.getScheduler().execute(() -> onOutcome.accept(outcome));
+                }
+              });
+      if (operation.needsStaging()
+          && task.staged != null
+          && task.staged.dot().equals(job.getVersion().dot())) {
+        job.staged = task.staged;
+        task.staged = null;
+      }
+      if (operation.needsStaging() && job.staged == null) {
+        stager.add(job);
+      } else {
+        swapper.add(job);
+      }
+    }
+  }
+
+  /** Returns a local file with the same content or, failing that, the file being replaced. */
+  private Job.@Nullable LocalSource findSource(Task task, Operation operation) {
+    if (task.failureCount > 1) {
+      return null; // The source may be what fails.
+    }
+    Item item = Objects.requireNonNull(operation.target()).getItem();
+    List<String> paths = new ArrayList<>(index.getEntry(task.path).copyPaths());
+    paths.addFirst(task.path);
+    if (task.renameSource != null) {
+      paths.add(task.renameSource);
+    }
+    Job.LocalSource source = null;
+    for (String path : paths) {
+      LocalFile local = index.getEntry(path).local();
+      if (local != null
+          && local.version() != null
+          && local.snapshot().isFile()
+          && (source == null || local.snapshot().hasContentOf(item))) {
+        source = new Job.LocalSource(index.getDiskPath(path), local.version());
+      }
+    }
+    return source;
+  }
+
+  private void finishJob(Task task, Job job, Outcome outcome) {
+    tasks.changeJobCount(job.lane, -1);
+    if (job.staged != null) {
+      discardStagedFile(task);
+      task.staged = job.staged;
+    }
+    if (outcome.kind() == Kind.APPLIED) {
+      task.hasProgress = true;
+      task.failureCount = 0;
+      task.problem = null;
+    } else {
+      // An open copy only delays its own removal; it does not hold the main file.
+      boolean isOpenCopy = outcome.kind() == Kind.OPEN && !job.operation.path().equals(task.path);
+      task.failure =
+          isOpenCopy
+              ? new Outcome(Kind.FAILED, job.operation.path() + " is open on this device")
+              : outcome;
+    }
+    if (--task.runningJobCount > 0) {
+      return;
+    }
+    Outcome failure = task.failure;
+    boolean revealsHold =
+        failure != null && (failure.kind() == Kind.OPEN || failure.kind() == Kind.NOT_EMPTY);
+    if (failure == null || (task.hasProgress && !revealsHold)) {
+      tasks.enqueue(task);
+    } else {
+      onFailure.accept(task, failure);
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package no.flette.device.install;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import no.flette.core.IgnoreRules;
+import no.flette.core.PathKeys;
+import no.flette.platform.fs.FileSystem;
+
+/** Detects documents that an application has open. Blocking; caches each directory's lock files. */
+final class OpenDocuments {
+  private final FileSystem fileSystem;
+  private final Map<String, List<String>> lockNamesByDirectory = new HashMap<>();
+
+  OpenDocuments(FileSystem fileSystem) {
+    this.fileSystem = fileSystem;
+  }
+
+  boolean isOpen(String diskPath) throws IOException {
+    String directory = PathKeys.getParent(diskPath);
+    List<String> lockNames = lockNamesByDirectory.get(directory);
+    if (lockNames == null) {
+      lockNames =
+          fileSystem.listNames(directory).stream()
+              .filter(name -> IgnoreRules.classify(name, false) == IgnoreRules.Tier.LOCK)
+              .toList();
+      lockNamesByDirectory.put(directory, lockNames);
+    }
+    String name = PathKeys.getName(diskPath);
+    return lockNames.stream().anyMatch(lockName -> IgnoreRules.isLockFor(lockName, name))
+        || fileSystem.isOpenForWriting(diskPath);
+  }
+}

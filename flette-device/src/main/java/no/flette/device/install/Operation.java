@@ -1,0 +1,64 @@
+package no.flette.device.install;
+
+import no.flette.core.DotSet;
+import no.flette.core.Item;
+import no.flette.core.Version;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One step that brings a local path closer to the grid's state.
+ *
+ * @param previous what the path must still hold; null if nothing
+ * @param target what the path is to hold; null for a removal
+ */
+record Operation(String path, @Nullable LocalFile previous, @Nullable Target target) {
+  /**
+   * The desired state of a local path.
+   *
+   * @param version null for a directory that only its descendants imply
+   */
+  record Target(
+      LocalFile.@Nullable Copy copy,
+      DotSet base,
+      @Nullable Version version,
+      boolean isUnpublished) {
+    Item getItem() {
+      return version == null ? new Item.Directory() : version.item();
+    }
+
+    boolean isDirectory() {
+      return getItem() instanceof Item.Directory;
+    }
+
+    LocalFile toLocalFile(Snapshot snapshot, @Nullable String diskName) {
+      return new LocalFile(copy, base, version, snapshot, diskName, isUnpublished);
+    }
+
+    /** Returns whether {@code local} has the right content and attributes, whatever its base. */
+    boolean isShownBy(LocalFile local) {
+      if (!local.snapshot().hasContentOf(getItem())) {
+        return false;
+      }
+      return !(getItem() instanceof Item.File file)
+          || (local.version() != null
+              && local.version().item() instanceof Item.File shown
+              && shown.modifiedNanos() == file.modifiedNanos()
+              && shown.isExecutable() == file.isExecutable());
+    }
+  }
+
+  /** Returns whether only the base changes. */
+  boolean isRebase() {
+    return previous != null && target != null && target.isShownBy(previous);
+  }
+
+  boolean needsStaging() {
+    return target != null && !target.isDirectory() && !isRebase();
+  }
+
+  boolean removesDirectory() {
+    return target == null && previous != null && previous.isDirectory();
+  }
+}

@@ -1,0 +1,317 @@
+package no.flette.device.install;
+
+import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import no.flette.core.IgnoreRules;
+import no.flette.core.PathKeys;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.index.Intent;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import no.flette.device.install.Outcome.Kind;
+import no.flette.platform.fs.DirectoryEntry;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies journaled intents to the disk, and finds out what became of interrupted ones. Blocking.
+ *
+ * <p>No step overwrites or deletes a user's file. The old file is moved into the private area and
+ * examined there, because an application can save between any check and the step after it (I8).
+ */
+final class SwapExecutor {
+  /**
+   * The result of one intent.
+   *
+   * @param installed the new file, if the intent was applied
+   * @param displaced the old file, if it is now in the private area
+   */
+  record Result(Outcome outcome, @Nullable Snapshot installed, @Nullable Displaced displaced) {
+    Result(Outcome outcome) {
+      this(outcome, null, null);
+    }
+  }
+
+  /** A file that was moved out of the working copy. */
+  record Displaced(String path, Snapshot snapshot) {}
+
+  private final WorkingCopy workingCopy;
+  private final FileSystem fileSystem;
+  private final OpenDocuments openDocuments;
+  private final Set<String> directoriesToSync = new LinkedHashSet<>();
+
+  SwapExecutor(WorkingCopy workingCopy) {
+    this.workingCopy = workingCopy;
+    this.fileSystem = workingCopy.fileSystem();
+    this.openDocuments = new OpenDocuments(fileSystem);
+  }
+
+  /**
+   * Returns whether {@code intent} changes only the index, and therefore needs no journal entry.
+   */
+  static boolean isRebase(Intent intent) {
+    return intent.previous() != null
+        && intent.next() != null
+        && intent.previous().snapshot().equals(intent.next().snapshot());
+  }
+
+  /**
+   * Applies or, if {@code isRecovery}, examines the intents. The results are durable on return.
+   *
+   * @throws IOException if no outcome is known
+   */
+  List<Result> execute(List<Intent> intents, boolean isRecovery) throws IOException {
+    workingCopy.verifyRoot();
+    List<Result> results = new ArrayList<>(intents.size());
+    for (Intent intent : intents) {
+      try {
+        results.add(isRecovery ? recover(intent, Outcome.of(Kind.OBSOLETE)) : apply(intent));
+      } catch (IOException e) {
+        results.add(new Result(Outcome.of(Kind.UNKNOWN, e)));
+      }
+    }
+    fileSystem.sync(directoriesToSync);
+    workingCopy.verifyRoot();
+    return results;
+  }
+
+  private Result apply(Intent intent) throws IOException {
+    try {
+      Kind obstacle = findObstacle(intent);
+      if (obstacle != null) {
+        return new Result(Outcome.of(obstacle));
+      }
+    } catch (IOException e) {
+      return new Result(Outcome.of(Kind.FAILED, e));
+    }
+    if (isRebase(intent)) {
+      return new Result(
+          Outcome.of(Kind.APPLIED), Objects.requireNonNull(intent.next()).snapshot(), null);
+    }
+    try {
+      swap(intent);
+    } catch (DirectoryNotEmptyException _) {
+      return new Result(Outcome.of(Kind.NOT_EMPTY));
+    } catch (FileAlreadyExistsException _) {
+      return recover(
+          intent,
+          new Outcome(
+              Kind.CHANGED,
+              "the name is taken by another entry, or by one that differs only in letter case or Unicode normalization"));
+    } catch (NoSuchFileException e) {
+      return recover(intent, Outcome.of(Kind.CHANGED, e));
+    } catch (IOException e) {
+      return recover(intent, Outcome.of(Kind.FAILED, e));
+    }
+    return complete(intent, intent.getDisplacedPath(), false);
+  }
+
+  /** A new path needs no check, because the rename and mkdir never replace anything. */
+  private @Nullable Kind findObstacle(Intent intent) throws IOException {
+    LocalFile previous = intent.previous();
+    if (previous == null) {
+      return null;
+    }
+    Snapshot expected = previous.snapshot();
+    FileStat stat = fileSystem.stat(intent.diskPath());
+    if (stat == null || !expected.matches(stat) || WorkingCopy.findTypeProblem(stat).isPresent()) {
+      return Kind.CHANGED;
+    }
+    if (expected.isFile() && !isRebase(intent) && openDocuments.isOpen(intent.diskPath())) {
+      return Kind.OPEN;
+    }
+    if (!expected.isDirectory() && (expected.isRacy() || stat.changeNanos() == 0)) {
+      Snapshot current = workingCopy.takeSnapshot(intent.diskPath());
+      return current != null && current.hasContentOf(expected) ? null : Kind.CHANGED;
+    }
+    return null;
+  }
+
+  private void swap(Intent intent) throws IOException {
+    LocalFile previous = intent.previous();
+    LocalFile next = intent.next();
+    if (next != null && next.isDirectory()) {
+      fileSystem.createDirectory(intent.diskPath());
+    } else if (previous == null) {
+      fileSystem.rename(intent.stagedPath(), intent.diskPath());
+    } else if (previous.isDirectory()) {
+      deleteWithJunk(intent.diskPath());
+    } else if (next == null) {
+      fileSystem.rename(intent.diskPath(), intent.getDisplacedPath());
+    } else {
+      fileSystem.replace(intent.stagedPath(), intent.diskPath(), intent.getDisplacedPath());
+    }
+  }
+
+  /** Deletes a directory that holds nothing but files such as {@code .DS_Store}. */
+  private void deleteWithJunk(String directory) throws IOException {
+    List<DirectoryEntry> entries = fileSystem.list(directory);
+    if (!isOnlyJunk(entries)) {
+      throw new DirectoryNotEmptyException(directory);
+    }
+    deleteTree(directory, entries);
+  }
+
+  static boolean isOnlyJunk(List<DirectoryEntry> entries) {
+    return entries.stream()
+        .allMatch(entry ->
+            entry.stat() != null
+                && IgnoreRules.classify(entry.name(), isDirectory(entry.stat()))
+                    == IgnoreRules.Tier.JUNK);
+  }
+
+  private void deleteTree(String directory, List<DirectoryEntry> entries) throws IOException {
+    for (DirectoryEntry entry : entries) {
+      String path = PathKeys.join(directory, entry.name());
+      if (isDirectory(entry.stat())) {
+        deleteTree(path, fileSystem.list(path));
+      } else {
+        fileSystem.deleteFile(path);
+      }
+    }
+    fileSystem.deleteDirectory(directory);
+  }
+
+  /**
+   * Decides from the disk whether the swap happened. Returns {@code ifNotApplied} if it did not.
+   */
+  private Result recover(Intent intent, Outcome ifNotApplied) throws IOException {
+    LocalFile previous = intent.previous();
+    LocalFile next = intent.next();
+    String displacedPath = intent.getDisplacedPath();
+    boolean isApplied;
+    if (isRebase(intent)) {
+      isApplied = false;
+    } else if ((next != null && next.isDirectory())
+        || (previous != null && previous.isDirectory())) {
+      FileStat stat = fileSystem.stat(intent.diskPath());
+      isApplied =
+          (isDirectory(stat) && !Objects.requireNonNull(stat).isMountPoint()) == (next != null);
+    } else if (next == null) {
+      isApplied = fileSystem.stat(displacedPath) != null;
+    } else if (isStagedFileIntact(intent.stagedPath(), next.snapshot())) {
+      return new Result(ifNotApplied, null, previous == null ? null : undoDisplacement(intent));
+    } else if (fileSystem.stat(intent.stagedPath()) != null) {
+      // Only an exchange puts another file under the staged name.
+      isApplied = previous != null;
+      displacedPath = intent.stagedPath();
+    } else {
+      // The staged file is gone: swapped in, unless someone emptied the private area.
+      isApplied =
+          previous == null
+              ? wasInstalled(intent, ifNotApplied)
+              : fileSystem.stat(displacedPath) != null;
+      ifNotApplied =
+          new Outcome(Kind.FAILED, "the staged file " + intent.stagedPath() + " is missing");
+    }
+    return isApplied ? complete(intent, displacedPath, true) : new Result(ifNotApplied);
+  }
+
+  private boolean wasInstalled(Intent intent, Outcome ifNotApplied) throws IOException {
+    boolean isAfterCrash = ifNotApplied.kind() == Kind.OBSOLETE;
+    if (isAfterCrash) {
+      return fileSystem.stat(PathKeys.getParent(intent.stagedPath())) != null;
+    }
+    FileStat stat = fileSystem.stat(intent.diskPath());
+    return stat != null
+        && isSameFile(stat, Objects.requireNonNull(intent.next()).snapshot().stat());
+  }
+
+  private boolean isStagedFileIntact(String stagedPath, Snapshot staged) throws IOException {
+    FileStat stat = fileSystem.stat(stagedPath);
+    if (stat == null || isSameFile(stat, staged.stat())) {
+      return stat != null;
+    }
+    // Inode numbers do not survive a remount on every file system.
+    Snapshot current =
+        stat.modifiedNanos() == staged.stat().modifiedNanos()
+                && stat.isExecutable() == staged.stat().isExecutable()
+            ? workingCopy.takeSnapshot(stagedPath)
+            : null;
+    return current != null && current.hasContentOf(staged);
+  }
+
+  /** Completes the rollback of a non-atomic replace that stopped after moving the old file away. */
+  private @Nullable Displaced undoDisplacement(Intent intent) throws IOException {
+    if (fileSystem.stat(intent.getDisplacedPath()) == null) {
+      return null;
+    }
+    addDirectoriesToSync(intent);
+    try {
+      fileSystem.rename(intent.getDisplacedPath(), intent.diskPath());
+      return null;
+    } catch (FileAlreadyExistsException | NoSuchFileException _) {
+      return examineDisplaced(intent, intent.getDisplacedPath());
+    }
+  }
+
+  private Result complete(Intent intent, String displacedPath, boolean isRecovered)
+      throws IOException {
+    addDirectoriesToSync(intent);
+    LocalFile previous = intent.previous();
+    Snapshot installed = intent.next() == null ? null : intent.next().snapshot();
+    if (installed != null && !installed.isDirectory()) {
+      FileStat stat = fileSystem.stat(intent.diskPath());
+      if (stat == null || isRecovered || !isSameFile(stat, installed.stat())) {
+        installed = installed.markRacy();
+      } else {
+        // Any later write sets the mtime to the present, so only a recent mtime can hide one.
+        installed =
+            new Snapshot(
+                stat,
+                installed.hash(),
+                workingCopy.isRecent(stat.modifiedNanos(), WorkingCopy.getTimestampTick(stat)));
+      }
+    }
+    return new Result(
+        Outcome.of(Kind.APPLIED),
+        installed,
+        previous == null || previous.isDirectory()
+            ? null
+            : examineDisplaced(intent, displacedPath));
+  }
+
+  /** Identifies the old file. One that can still change goes back into the working copy. */
+  private @Nullable Displaced examineDisplaced(Intent intent, String path) throws IOException {
+    FileStat stat = fileSystem.stat(path);
+    if (stat == null) {
+      return null;
+    }
+    if (stat.type() == FileStat.Type.SYMLINK
+        || (stat.type() == FileStat.Type.FILE && !fileSystem.isOpenForWriting(path))) {
+      Snapshot snapshot = workingCopy.takeSnapshot(path);
+      return snapshot == null ? null : new Displaced(path, snapshot);
+    }
+    String directory = PathKeys.getParent(intent.diskPath());
+    directory = isDirectory(fileSystem.stat(directory)) ? directory : "";
+    fileSystem.rename(
+        path, PathKeys.join(directory, "recovered-" + PathKeys.getName(intent.stagedPath())));
+    directoriesToSync.add(directory);
+    return null;
+  }
+
+  private void addDirectoriesToSync(Intent intent) {
+    directoriesToSync.add(PathKeys.getParent(intent.diskPath()));
+    directoriesToSync.add(PathKeys.getParent(intent.stagedPath()));
+  }
+
+  /** Compares the metadata that a rename preserves. */
+  private static boolean isSameFile(FileStat first, FileStat second) {
+    return first.type() == second.type()
+        && first.inode() == second.inode()
+        && first.size() == second.size()
+        && first.modifiedNanos() == second.modifiedNanos();
+  }
+
+  private static boolean isDirectory(@Nullable FileStat stat) {
+    return stat != null && stat.type() == FileStat.Type.DIRECTORY;
+  }
+}

@@ -1,0 +1,283 @@
+package no.flette.device.install;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import no.flette.core.DotSet;
+import no.flette.core.PathKeys;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.Intent;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import no.flette.device.install.Outcome.Kind;
+import no.flette.device.work.Backoff;
+import no.flette.device.work.BatchQueue;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Permits;
+import no.flette.device.work.Ticket;
+import no.flette.device.work.Workers;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies operations in batches, in an order that survives a power loss at any step:
+ *
+ * <ol>
+ *   <li>The staged files become durable.
+ *   <li>The paths are locked, and their intents become durable.
+ *   <li>The files are swapped, and their directories become durable.
+ *   <li>The index records the outcomes and drops the intents.
+ *   <li>Once that is durable, the old files are deleted. Until then they are the evidence that
+ *       recovery reads.
+ * </ol>
+ */
+final class Swapper {
+  private static final int MAX_INTERACTIVE_BATCH_SIZE = 64;
+  private static final int MAX_BULK_BATCH_SIZE = 1024;
+  private static final int CONCURRENT_BATCH_COUNT = 4;
+
+  /** An intent and the job it came from; there is none after a restart. */
+  private record Swap(Intent intent, @Nullable Job job) {}
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final Installer.LocalChanges localChanges;
+  private final Consumer<String> onPathChanged;
+  private final BatchQueue<Job> interactive;
+  private final BatchQueue<Job> bulk;
+
+  /** Creates a swapper that reports paths without a job to {@code onPathChanged}. */
+  Swapper(
+      FolderContext context, Installer.LocalChanges localChanges, Consumer<String> onPathChanged) {
+    this.context = context;
+    this.index = context.index();
+    this.localChanges = localChanges;
+    this.onPathChanged = onPathChanged;
+    this.interactive = createQueue(Lane.INTERACTIVE, MAX_INTERACTIVE_BATCH_SIZE);
+    this.bulk = createQueue(Lane.BULK, MAX_BULK_BATCH_SIZE);
+  }
+
+  void add(Job job) {
+    (job.lane == Lane.INTERACTIVE ? interactive : bulk).add(job, 0);
+  }
+
+  /** Locks the paths of the previous run's intents, and resolves them. */
+  void recoverIntents() {
+    List<Swap> swaps =
+        index.getJournal().listIntents().stream().map(intent -> new Swap(intent, null)).toList();
+    if (!swaps.isEmpty()) {
+      swaps.forEach(swap -> context.swapLocks().lock(swap.intent().path()));
+      Ticket localTicket = context.localWork().openTicket();
+      Ticket remoteTicket = context.remoteWork().openTicket();
+      execute(
+          Lane.BULK,
+          swaps,
+          1,
+          () -> {
+            swaps.forEach(swap -> localChanges.rescan(swap.intent().path(), localTicket.fork()));
+            localTicket.close();
+            remoteTicket.close();
+          });
+    }
+  }
+
+  private BatchQueue<Job> createQueue(Lane lane, int maxBatchSize) {
+    return new BatchQueue<>(
+        context.getScheduler(),
+        new Permits(context.getScheduler(), CONCURRENT_BATCH_COUNT),
+        maxBatchSize,
+        jobs -> {
+          CompletableFuture<Void> done = new CompletableFuture<>();
+          syncStagedFiles(lane, jobs, () -> done.complete(null));
+          return done;
+        });
+  }
+
+  private void syncStagedFiles(Lane lane, List<Job> jobs, Runnable onDone) {
+    Set<String> paths = new LinkedHashSet<>();
+    jobs.stream()
+        .map(job -> job.staged)
+        .filter(Objects::nonNull)
+        .forEach(
+            staged -> Collections.addAll(paths, staged.path(), PathKeys.getParent(staged.path())));
+    if (paths.isEmpty()) {
+      journalIntents(lane, jobs, onDone);
+      return;
+    }
+    context
+        .getScheduler()
+        .observe(
+            Workers.run(context.getScheduler(), lane, () -> context.getFileSystem().sync(paths)),
+            _ -> journalIntents(lane, jobs, onDone),
+            error -> {
+              // After a failed fsync the page cache no longer tells what is on disk.
+              discardAfterSync(
+                  jobs.stream()
+                      .map(job -> job.staged)
+                      .filter(Objects::nonNull)
+                      .map(Job.StagedFile::path)
+                      .toList());
+              for (Job job : jobs) {
+                job.staged = null;
+                job.finish(Outcome.of(Kind.FAILED, error));
+              }
+              onDone.run();
+            });
+  }
+
+  private void journalIntents(Lane lane, List<Job> jobs, Runnable onDone) {
+    List<Swap> swaps = new ArrayList<>(jobs.size());
+    String directory = context.privateArea().chooseDirectory(lane);
+    for (Job job : jobs) {
+      String path = job.operation.path();
+      if (context.swapLocks().isLocked(path)
+          || localChanges.contains(path)
+          || !Objects.equals(index.getEntry(path).local(), job.operation.previous())
+          || !job.isValid.getAsBoolean()) {
+        job.finish(Outcome.of(Kind.OBSOLETE));
+        continue;
+      }
+      Intent intent = createIntent(job, directory);
+      context.swapLocks().lock(path);
+      if (!SwapExecutor.isRebase(intent)) {
+        index.getJournal().putIntent(intent);
+      }
+      swaps.add(new Swap(intent, job));
+    }
+    if (swaps.isEmpty()) {
+      onDone.run();
+    } else {
+      context.syncIndex(lane, () -> execute(lane, swaps, 0, onDone));
+    }
+  }
+
+  private Intent createIntent(Job job, String directory) {
+    Operation operation = job.operation;
+    LocalFile previous = operation.previous();
+    LocalFile next = null;
+    if (operation.target() != null) {
+      Snapshot snapshot =
+          job.staged != null
+              ? job.staged.snapshot()
+              : previous != null ? previous.snapshot() : Snapshot.ofDirectory();
+      next =
+          operation.target().toLocalFile(snapshot, previous == null ? null : previous.diskName());
+    }
+    String stagedPath =
+        job.staged != null ? job.staged.path() : context.privateArea().allocatePath(directory);
+    return new Intent(
+        operation.path(), index.getDiskPath(operation.path()), stagedPath, previous, next);
+  }
+
+  /** Attempt 0 applies the intents; later attempts only find out what happened to them. */
+  private void execute(Lane lane, List<Swap> swaps, int attempt, Runnable onDone) {
+    List<Intent> intents = swaps.stream().map(Swap::intent).toList();
+    Scheduler scheduler = context.getScheduler();
+    scheduler.observe(
+        scheduler.offload(
+            lane, () -> new SwapExecutor(context.workingCopy()).execute(intents, attempt > 0)),
+        results -> {
+          List<Swap> unknown = new ArrayList<>();
+          List<String> garbage = new ArrayList<>();
+          for (int position = 0; position < swaps.size(); position++) {
+            if (results.get(position).outcome().kind() == Kind.UNKNOWN) {
+              unknown.add(swaps.get(position));
+            } else {
+              recordResult(swaps.get(position), results.get(position), garbage);
+            }
+          }
+          discardAfterSync(garbage);
+          if (!unknown.isEmpty()) {
+            scheduler.schedule(
+                Backoff.getDelay(attempt), () -> execute(lane, unknown, attempt + 1, () -> {}));
+          }
+          onDone.run();
+        },
+        _ ->
+            scheduler.schedule(
+                Backoff.getDelay(attempt), () -> execute(lane, swaps, attempt + 1, onDone)));
+  }
+
+  private void recordResult(Swap swap, SwapExecutor.Result result, List<String> garbage) {
+    Intent intent = swap.intent();
+    String path = intent.path();
+    Kind kind = result.outcome().kind();
+    index.getJournal().removeIntent(intent);
+    if (kind == Kind.APPLIED) {
+      index.setLocal(
+          path,
+          intent.next() == null
+              ? null
+              : intent.next().withSnapshot(Objects.requireNonNull(result.installed())));
+    } else if (kind == Kind.CHANGED) {
+      index.markRacy(path);
+    }
+    context.swapLocks().unlock(path);
+    handleDisplaced(intent, result.displaced(), garbage);
+    if (kind == Kind.CHANGED
+        || (kind == Kind.APPLIED && intent.next() != null && intent.next().isUnpublished())) {
+      localChanges.rescan(path, context.localWork().openTicket());
+    } else if (result.installed() != null && result.installed().isRacy()) {
+      context
+          .getScheduler()
+          .schedule(
+              WorkingCopy.getTimestampTick(result.installed().stat()).multipliedBy(2),
+              () -> localChanges.rescan(path, context.localWork().openTicket()));
+    }
+    Job job = swap.job();
+    boolean keepsStagedFile =
+        job != null && kind != Kind.APPLIED && kind != Kind.FAILED && result.displaced() == null;
+    if (!keepsStagedFile && kind != Kind.APPLIED) {
+      garbage.add(intent.stagedPath());
+    }
+    Stream.of(intent.previous(), intent.next())
+        .filter(local -> local != null && local.copy() != null)
+        .findFirst()
+        .ifPresent(copy ->
+            onPathChanged.accept(
+                job == null ? Objects.requireNonNull(copy.copy()).ownerPath() : path));
+    if (job == null) {
+      onPathChanged.accept(path);
+    } else {
+      job.staged = keepsStagedFile ? job.staged : null;
+      job.finish(result.outcome());
+    }
+  }
+
+  /**
+   * An old file that differs from its base is a save that raced with the swap: a concurrent edit.
+   */
+  private void handleDisplaced(
+      Intent intent, SwapExecutor.@Nullable Displaced displaced, List<String> garbage) {
+    LocalFile previous = intent.previous();
+    if (displaced == null || previous == null) {
+      return;
+    }
+    if (displaced.snapshot().hasContentOf(previous.snapshot())) {
+      garbage.add(displaced.path());
+    } else {
+      localChanges.rescue(
+          intent.path(),
+          displaced.path(),
+          displaced.snapshot(),
+          previous.copy() == null ? previous.base() : DotSet.EMPTY);
+    }
+  }
+
+  /** Deletes private files once no durable intent refers to them. */
+  void discardAfterSync(List<String> paths) {
+    if (!paths.isEmpty()) {
+      context
+          .getScheduler()
+          .execute(() -> context.syncIndex(Lane.BULK, () -> context.discardFiles(paths)));
+    }
+  }
+}

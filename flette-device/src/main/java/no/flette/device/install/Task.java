@@ -1,0 +1,62 @@
+package no.flette.device.install;
+
+import java.util.List;
+import no.flette.device.work.Ticket;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/** A path whose working copy may differ from the grid's state. */
+final class Task {
+  enum State {
+    /** Waits to be planned. */
+    QUEUED,
+    /** Has jobs in progress. */
+    RUNNING,
+    /** Waits for a timer, another task or a new request. */
+    WAITING
+  }
+
+  final String path;
+  State state = State.WAITING;
+  Lane lane;
+
+  /** Null while the path is blocked or held, since callers do not wait for such paths. */
+  @Nullable Ticket ticket;
+
+  Scheduler.@Nullable Timer timer;
+  int failureCount;
+  @Nullable String problem;
+
+  /** When a local change was first found in the way. */
+  @Nullable Long heldSinceNanos;
+
+  boolean isOpen;
+  boolean hasUnsyncedChildren;
+
+  /** Whether tasks of children ended because this directory could not be created. */
+  boolean hasSkippedChildren;
+
+  /** The tasks to wake when this one ends or fails. */
+  @Nullable List<Task> dependents;
+
+  /** The path that had this path's content before a rename. */
+  @Nullable String renameSource;
+
+  /** The path that must get its copy of this file before this file is removed. */
+  @Nullable String renameTarget;
+
+  @Nullable Resolution resolution;
+
+  /** A file from an attempt that failed, kept so that a retry downloads nothing. */
+  Job.@Nullable StagedFile staged;
+
+  int runningJobCount;
+  boolean hasProgress;
+  @Nullable Outcome failure;
+
+  Task(String path, Lane lane) {
+    this.path = path;
+    this.lane = lane;
+  }
+}

@@ -1,0 +1,252 @@
+package no.flette.device.install;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import no.flette.core.PathKeys;
+import no.flette.device.index.Counter;
+import no.flette.device.index.Entry;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Ticket;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The install tasks of one folder and their state transitions.
+ *
+ * <p>The index is the durable backlog. When too many tasks exist, further paths are left there, and
+ * a sweep of the index finds them later.
+ */
+final class TaskTable {
+  private static final int MAX_AWAITED_TASK_COUNT = 60_000;
+  private static final int MAX_INTERACTIVE_TASK_COUNT = 512;
+
+  /** Planning pauses at this many bulk jobs, which are much larger than tasks. */
+  private static final int MAX_BULK_JOB_COUNT = 8192;
+
+  /** The work per loop task, so that a backlog does not delay a save. */
+  private static final int SLICE_SIZE = 256;
+
+  private final FolderContext context;
+  private final Consumer<Task> planTask;
+  private final Map<String, Task> tasksByPath = new LinkedHashMap<>();
+  private final Deque<Task> interactiveQueue = new ArrayDeque<>();
+  private final Deque<Task> bulkQueue = new ArrayDeque<>();
+  private final Map<String, Set<Task>> suspendedByDirectory = new HashMap<>();
+  private int awaitedCount;
+  private int interactiveJobCount;
+  private int bulkJobCount;
+  private boolean isPumpScheduled;
+  private String sweepCursor = "";
+  private @Nullable Ticket sweepTicket;
+  private @Nullable Ticket nextSweepTicket;
+
+  TaskTable(FolderContext context, Consumer<Task> planTask) {
+    this.context = context;
+    this.planTask = planTask;
+  }
+
+  @Nullable Task find(String path) {
+    return tasksByPath.get(path);
+  }
+
+  Stream<Task> stream() {
+    return tasksByPath.values().stream();
+  }
+
+  long getBacklogCount() {
+    return sweepTicket == null
+        ? awaitedCount
+        : Math.max(awaitedCount, context.index().getCount(Counter.UNSETTLED));
+  }
+
+  /** Plans {@code path} again, unless it is settled. */
+  void request(String path, Lane lane) {
+    if (!tasksByPath.containsKey(path) && context.index().getEntry(path).isSettled()) {
+      return;
+    }
+    boolean isInteractive =
+        lane == Lane.INTERACTIVE
+            && interactiveQueue.size() + interactiveJobCount < MAX_INTERACTIVE_TASK_COUNT;
+    if (isInteractive || awaitedCount < MAX_AWAITED_TASK_COUNT || tasksByPath.containsKey(path)) {
+      require(
+          path, isInteractive ? Lane.INTERACTIVE : Lane.BULK, context.remoteWork().openTicket());
+    } else {
+      requestSweep();
+    }
+  }
+
+  /** Plans {@code path} again whatever the backlog, and takes ownership of {@code ticket}. */
+  Task require(String path, Lane lane, Ticket ticket) {
+    Task task = tasksByPath.computeIfAbsent(path, _ -> new Task(path, lane));
+    awaitedCount += task.ticket == null ? 1 : 0;
+    task.ticket = Ticket.merge(task.ticket, ticket);
+    boolean isPromoted = lane == Lane.INTERACTIVE && task.lane == Lane.BULK;
+    task.lane = isPromoted ? lane : task.lane;
+    task.renameTarget = null;
+    if (task.state == Task.State.RUNNING) {
+      task.hasProgress = true;
+    } else if (task.state == Task.State.WAITING || isPromoted) {
+      enqueue(task);
+    }
+    return task;
+  }
+
+  void requestSweep() {
+    nextSweepTicket = Ticket.merge(nextSweepTicket, context.remoteWork().openTicket());
+    if (sweepTicket == null) {
+      startNextSweep();
+    }
+  }
+
+  /** Retries the tasks that wait for a timer, in all directories or in one. */
+  void retrySuspended(@Nullable String directory) {
+    Stream<Task> tasks =
+        directory == null
+            ? stream()
+            : suspendedByDirectory.getOrDefault(directory, Set.of()).stream();
+    tasks.filter(task -> task.timer != null).toList().forEach(this::enqueue);
+  }
+
+  void enqueue(Task task) {
+    setState(task, Task.State.QUEUED);
+    if (task.ticket == null) {
+      awaitedCount++;
+      task.ticket = context.remoteWork().openTicket();
+    }
+    (task.lane == Lane.INTERACTIVE ? interactiveQueue : bulkQueue).add(task);
+    schedulePump();
+  }
+
+  /** Waits until {@code prerequisite} ends or is suspended. */
+  void awaitTask(Task task, Task prerequisite) {
+    setState(task, Task.State.WAITING);
+    if (prerequisite.dependents == null) {
+      prerequisite.dependents = new ArrayList<>();
+    }
+    prerequisite.dependents.add(task);
+  }
+
+  /**
+   * Waits for a retry.
+   *
+   * @param isAwaited whether callers that wait for the folder to be in sync wait for this path
+   */
+  void suspend(Task task, Duration delay, boolean isAwaited) {
+    setState(task, Task.State.WAITING);
+    task.timer = context.getScheduler().schedule(delay, () -> enqueue(task));
+    if (!isAwaited) {
+      suspendedByDirectory
+          .computeIfAbsent(PathKeys.getParent(task.path), _ -> new LinkedHashSet<>())
+          .add(task);
+      release(task);
+    }
+  }
+
+  void remove(Task task) {
+    setState(task, Task.State.WAITING);
+    tasksByPath.remove(task.path);
+    release(task);
+  }
+
+  void setState(Task task, Task.State state) {
+    if (task.timer != null) {
+      task.timer.cancel();
+      task.timer = null;
+      suspendedByDirectory.computeIfPresent(
+          PathKeys.getParent(task.path),
+          (_, tasks) -> tasks.remove(task) && tasks.isEmpty() ? null : tasks);
+    }
+    task.state = state;
+  }
+
+  void changeJobCount(Lane lane, int delta) {
+    if (lane == Lane.INTERACTIVE) {
+      interactiveJobCount += delta;
+    } else {
+      bulkJobCount += delta;
+      schedulePump();
+    }
+  }
+
+  private void release(Task task) {
+    List<Task> dependents = Objects.requireNonNullElse(task.dependents, List.of());
+    task.dependents = null;
+    for (Task dependent : dependents) {
+      if (dependent.state == Task.State.WAITING
+          && dependent.timer == null
+          && dependent.ticket != null) {
+        enqueue(dependent);
+      }
+    }
+    if (task.ticket != null) {
+      awaitedCount--;
+      task.ticket.close();
+      task.ticket = null;
+    }
+    schedulePump();
+  }
+
+  private void schedulePump() {
+    if (!isPumpScheduled && (!interactiveQueue.isEmpty() || canPlanBulk() || canSweep())) {
+      isPumpScheduled = true;
+      context.getScheduler().execute(this::pump);
+    }
+  }
+
+  private boolean canPlanBulk() {
+    return !bulkQueue.isEmpty() && bulkJobCount < MAX_BULK_JOB_COUNT;
+  }
+
+  private boolean canSweep() {
+    return sweepTicket != null && awaitedCount < MAX_AWAITED_TASK_COUNT / 2;
+  }
+
+  private void pump() {
+    for (int count = 0;
+        count < SLICE_SIZE && (!interactiveQueue.isEmpty() || canPlanBulk());
+        count++) {
+      Task task = (interactiveQueue.isEmpty() ? bulkQueue : interactiveQueue).remove();
+      // A promoted task is in both queues.
+      if (task.state == Task.State.QUEUED) {
+        planTask.accept(task);
+      }
+    }
+    if (sweepTicket != null && canSweep()) {
+      sweepSlice(sweepTicket);
+    }
+    isPumpScheduled = false;
+    schedulePump();
+  }
+
+  private void sweepSlice(Ticket ticket) {
+    List<Entry> entries = context.index().listEntriesAfter(sweepCursor, SLICE_SIZE);
+    for (Entry entry : entries) {
+      if (!entry.isSettled()) {
+        require(entry.path(), Lane.BULK, ticket.fork());
+      }
+      sweepCursor = entry.path();
+    }
+    if (entries.size() < SLICE_SIZE) {
+      ticket.close();
+      startNextSweep();
+    }
+  }
+
+  private void startNextSweep() {
+    sweepTicket = nextSweepTicket;
+    nextSweepTicket = null;
+    sweepCursor = "";
+    schedulePump();
+  }
+}

@@ -1,0 +1,72 @@
+package no.flette.device.publish;
+
+import java.util.List;
+import no.flette.core.CommittedSegment;
+import no.flette.core.CopyNames;
+import no.flette.core.DotSet;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.core.SegmentMerge;
+import no.flette.core.Version;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Matches files that predate the index against the log, so that a device that joins with a copy of
+ * the files, or lost its index, publishes neither stale nor deleted files. What no version explains
+ * is published with an empty base: it can conflict, but it overwrites nothing.
+ */
+public final class Adoption {
+  /** The steps of an adoption. */
+  public enum Phase {
+    /** The working copy is hashed into the index. The log is not read yet. */
+    HASHING,
+    /** The log is merged, and each version is compared with the local file at its path. */
+    MATCHING,
+    DONE
+  }
+
+  private Adoption() {}
+
+  /**
+   * Gives each unexplained local file that has the content of a version that version as its base.
+   */
+  public static void matchSegment(FolderIndex index, CommittedSegment committed) {
+    SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
+    List<LogRecord> records = committed.segment().records();
+    for (int position = 0; position < records.size(); position++) {
+      Version version = merge.getVersion(position);
+      if (version != null) {
+        matchVersion(index, records.get(position).path(), version);
+      }
+    }
+  }
+
+  private static void matchVersion(FolderIndex index, String path, Version version) {
+    match(index, path, null, version);
+    if (!(version.item() instanceof Item.Directory)) {
+      match(
+          index,
+          CopyNames.getConflictPath(path, version),
+          new LocalFile.Copy(path, false),
+          version);
+      match(
+          index, CopyNames.getIncomingPath(path, version), new LocalFile.Copy(path, true), version);
+    }
+  }
+
+  private static void match(
+      FolderIndex index, String path, LocalFile.@Nullable Copy copy, Version version) {
+    LocalFile local = index.getEntry(path).local();
+    if (local != null
+        && local.isUnpublished()
+        && local.base().isEmpty()
+        && local.snapshot().hasContentOf(version.item())) {
+      index.setLocal(
+          path,
+          new LocalFile(
+              copy, DotSet.of(version.dot()), version, local.snapshot(), local.diskName(), false));
+    }
+  }
+}

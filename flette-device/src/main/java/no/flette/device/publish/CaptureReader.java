@@ -1,0 +1,158 @@
+package no.flette.device.publish;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import no.flette.core.Content;
+import no.flette.core.Hash;
+import no.flette.core.IgnoreRules;
+import no.flette.core.PathKeys;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import no.flette.grid.client.FolderContent;
+import no.flette.grid.coding.ContentHasher;
+import no.flette.grid.format.VersionCodec;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
+
+/** Reads consistent states of files that applications may be writing. Blocking. */
+final class CaptureReader {
+  /** A file that stays open for writing is captured once it has not changed for this long. */
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(10);
+
+  private static final Duration WRITER_POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RACE_RETRY_DELAY = Duration.ofMillis(50);
+
+  /**
+   * One path to read.
+   *
+   * @param local what the index has for the path
+   * @param needsHash whether a large file must be hashed even if it has certainly changed
+   * @param ignoresWriters whether to read a file that is still being written
+   */
+  record Request(
+      String diskPath, @Nullable LocalFile local, boolean needsHash, boolean ignoresWriters) {}
+
+  private final WorkingCopy workingCopy;
+  private final FileSystem fileSystem;
+  private long remainingBytes = FolderContent.MAX_BATCH_BYTES;
+
+  private CaptureReader(WorkingCopy workingCopy) {
+    this.workingCopy = workingCopy;
+    this.fileSystem = workingCopy.fileSystem();
+  }
+
+  /** Reads a batch. Fails as a whole only if the root is missing. */
+  static List<Capture> readBatch(WorkingCopy workingCopy, List<Request> requests)
+      throws IOException {
+    CaptureReader reader = new CaptureReader(workingCopy);
+    List<Capture> captures = new ArrayList<>(requests.size());
+    workingCopy.verifyRoot();
+    for (Request request : requests) {
+      try {
+        captures.add(reader.read(request));
+      } catch (NoSuchFileException _) {
+        captures.add(new Capture.Unsettled(RACE_RETRY_DELAY));
+      } catch (IOException e) {
+        captures.add(new Capture.Unreadable(WorkingCopy.describe(e)));
+      }
+    }
+    workingCopy.verifyRoot();
+    return captures;
+  }
+
+  private Capture read(Request request) throws IOException {
+    String path = request.diskPath();
+    FileStat stat = fileSystem.stat(path);
+    if (stat == null
+        || IgnoreRules.classify(PathKeys.getName(path), stat.type() == FileStat.Type.DIRECTORY)
+            != IgnoreRules.Tier.SYNCED) {
+      return confirmAbsent(path);
+    }
+    Optional<String> problem = WorkingCopy.findTypeProblem(stat);
+    if (problem.isPresent()) {
+      return request.local() == null ? new Capture.Absent() : new Capture.Unreadable(problem.get());
+    }
+    LocalFile local = request.local();
+    if (local != null && !local.isUnpublished() && local.snapshot().isCurrent(stat)) {
+      return new Capture.Present(stat, local.snapshot().hash(), false, null);
+    }
+    // Decided before the read: if the tick has ended now, every later write changes the stat.
+    boolean isRacy = workingCopy.isRecent(stat, WorkingCopy.getTimestampTick(stat));
+    return switch (stat.type()) {
+      case FILE -> readFile(request, stat, isRacy);
+      case SYMLINK -> readSymlink(path, stat, isRacy);
+      case DIRECTORY, OTHER -> new Capture.Present(stat, Snapshot.DIRECTORY_HASH, false, null);
+    };
+  }
+
+  /** A volume that is mounted over a directory hides its files; it does not delete them (I7). */
+  private Capture confirmAbsent(String path) throws IOException {
+    FileStat ancestor = null;
+    for (String directory = PathKeys.getParent(path);
+        ancestor == null && !directory.isEmpty();
+        directory = PathKeys.getParent(directory)) {
+      ancestor = fileSystem.stat(directory);
+    }
+    workingCopy.verifyRoot();
+    return ancestor != null && ancestor.type() == FileStat.Type.DIRECTORY && ancestor.isMountPoint()
+        ? new Capture.Unreadable("the path is hidden by a mount point")
+        : new Capture.Absent();
+  }
+
+  private Capture readSymlink(String path, FileStat stat, boolean isRacy) throws IOException {
+    String target = fileSystem.readSymlink(path);
+    byte[] bytes = target.getBytes(StandardCharsets.UTF_8);
+    if (bytes.length > VersionCodec.MAX_SYMLINK_TARGET_BYTES) {
+      return new Capture.Unreadable(
+          "the link target has "
+              + bytes.length
+              + " bytes; the limit is "
+              + VersionCodec.MAX_SYMLINK_TARGET_BYTES);
+    }
+    return new Capture.Present(stat, Snapshot.hashSymlink(target), isRacy, bytes);
+  }
+
+  private Capture readFile(Request request, FileStat stat, boolean isRacy) throws IOException {
+    boolean isLarge = stat.size() > Content.MAX_CHUNK_BYTES;
+    // A new file is empty before it shows as open, and a large one is too costly to read twice.
+    if (isRacy && (isLarge || stat.size() == 0) && !request.ignoresWriters()) {
+      return new Capture.Unsettled(WorkingCopy.getTimestampTick(stat));
+    }
+    if (!request.ignoresWriters()
+        && workingCopy.isRecent(stat, QUIET_PERIOD)
+        && fileSystem.isOpenForWriting(request.diskPath())) {
+      return new Capture.Unsettled(WRITER_POLL_INTERVAL);
+    }
+    if (isLarge && !request.needsHash() && !mayBeUnchanged(request.local(), stat)) {
+      return new Capture.Present(stat, null, isRacy, null);
+    }
+    if (!isLarge && stat.size() > remainingBytes) {
+      return new Capture.Unsettled(Duration.ZERO);
+    }
+    try (FileHandle file = fileSystem.open(request.diskPath(), FileSystem.OpenMode.READ)) {
+      byte[] bytes = isLarge ? null : new byte[(int) stat.size()];
+      boolean isComplete = bytes == null || file.read(0, bytes, 0, bytes.length) == bytes.length;
+      Hash hash = bytes == null ? ContentHasher.hashFile(file, stat.size()) : Hash.compute(bytes);
+      if (!isComplete || !new Snapshot(stat, hash, isRacy).matches(file.stat())) {
+        return new Capture.Unsettled(RACE_RETRY_DELAY);
+      }
+      remainingBytes -= bytes == null ? 0 : bytes.length;
+      return new Capture.Present(stat, hash, isRacy, bytes);
+    }
+  }
+
+  private static boolean mayBeUnchanged(@Nullable LocalFile local, FileStat stat) {
+    return local != null
+        && !local.isUnpublished()
+        && local.snapshot().stat().size() == stat.size()
+        && (local.copy() != null || Capture.hasAttributesOf(local.snapshot().stat(), stat));
+  }
+}

@@ -1,0 +1,294 @@
+package no.flette.device.publish;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.Content;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.SpooledFile;
+import no.flette.device.work.Backoff;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Reads queued paths and decides what each needs: nothing, more time, the spool or an upload. */
+final class Capturer {
+  /** Applications save by renaming the old file away, so a delete must last this long. */
+  private static final Duration DELETE_SETTLE_DELAY = Duration.ofSeconds(1);
+
+  /** How long a delete waits for a running scan to find the file under a new name. */
+  private static final Duration MAX_RENAME_SEARCH_TIME = Duration.ofSeconds(5);
+
+  private static final Duration RENAME_POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** A file that is written continuously is still captured after this long. */
+  private static final Duration MAX_WRITER_WAIT = Duration.ofSeconds(40);
+
+  private record Job(
+      Change change,
+      @Nullable SpooledFile spooled,
+      @Nullable String diskName,
+      CaptureReader.Request request) {}
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final ChangeQueue queue;
+  private final Spool spool;
+  private final ChangeQueue.Listener listener;
+
+  Capturer(FolderContext context, ChangeQueue queue, Spool spool, ChangeQueue.Listener listener) {
+    this.context = context;
+    this.index = context.index();
+    this.queue = queue;
+    this.spool = spool;
+    this.listener = listener;
+  }
+
+  CompletableFuture<Void> processBatch(Lane lane, List<Change> changes) {
+    boolean isWritable = context.log().findWriteProblem().isEmpty();
+    List<Job> jobs = changes.stream().map(change -> createJob(change, isWritable)).toList();
+    List<CaptureReader.Request> requests = jobs.stream().map(Job::request).toList();
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    Scheduler scheduler = context.getScheduler();
+    scheduler.observe(
+        scheduler.offload(lane, () -> CaptureReader.readBatch(context.workingCopy(), requests)),
+        captures ->
+            scheduler.observe(handleCaptures(lane, jobs, captures), _ -> done.complete(null)),
+        error -> {
+          listener.onRootMissing(error);
+          changes.forEach(change -> {
+            change.absentSinceNanos = null;
+            queue.delay(change, Backoff.getDelay(change.failureCount++));
+          });
+          done.complete(null);
+        });
+    return done;
+  }
+
+  private Job createJob(Change change, boolean isWritable) {
+    queue.setState(change, Change.State.ACTIVE);
+    LocalFile local = index.getEntry(change.path).local();
+    SpooledFile spooled =
+        isWritable && !awaitsAdoption(local) ? spool.findOldest(change.path) : null;
+    if (spooled != null) {
+      return new Job(
+          change,
+          spooled,
+          spooled.diskName(),
+          new CaptureReader.Request(spooled.spoolPath(), null, false, true));
+    }
+    boolean needsHash = listener.getAdoptionPhase() == Adoption.Phase.HASHING;
+    return new Job(
+        change,
+        null,
+        change.diskName,
+        new CaptureReader.Request(
+            index.getDiskPath(change.path, change.diskName),
+            local,
+            needsHash,
+            context.hasElapsed(change.createdNanos, MAX_WRITER_WAIT)
+                && change.modification == null));
+  }
+
+  private CompletableFuture<Void> handleCaptures(
+      Lane lane, List<Job> jobs, List<Capture> captures) {
+    UploadBatch batch = new UploadBatch(context, queue, lane);
+    List<CompletableFuture<Void>> futures = new ArrayList<>();
+    boolean isWritable = context.log().findWriteProblem().isEmpty();
+    for (int position = 0; position < jobs.size(); position++) {
+      Job job = jobs.get(position);
+      Change change = job.change();
+      Capture capture = captures.get(position);
+      if (!needsPublishing(job, capture)) {
+        continue;
+      }
+      Capture.Present present = capture instanceof Capture.Present value ? value : null;
+      LocalFile local = job.request().local();
+      if (job.spooled() != null
+          || (isWritable && !awaitsAdoption(local) && spool.findOldest(change.path) == null)) {
+        batch.add(
+            new UploadBatch.Source(
+                change, job.request().diskPath(), job.diskName(), present, job.spooled()));
+      } else if (present != null && isSave(change, present, local)) {
+        futures.add(spool.copySave(change, present, lane).thenRun(() -> stall(change)));
+      } else {
+        stall(change);
+      }
+    }
+    futures.add(batch.start());
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Returns true if the capture is a change to publish; otherwise moves the change on. */
+  private boolean needsPublishing(Job job, Capture capture) {
+    Change change = job.change();
+    LocalFile local = index.getEntry(change.path).local();
+    change.blockedReason = capture instanceof Capture.Unreadable ? change.blockedReason : null;
+    if (capture instanceof Capture.Unreadable(String reason)) {
+      queue.block(change, reason);
+    } else if (capture instanceof Capture.Unsettled(Duration delay)) {
+      change.absentSinceNanos = null;
+      queue.separate(change);
+      queue.delay(change, delay);
+    } else if (capture instanceof Capture.Present present && isInWrongClass(change, present)) {
+      change.size = present.stat().size();
+      queue.requeue(change);
+    } else if (job.spooled() != null) {
+      return checkSpooled(change, job.spooled(), capture);
+    } else if (!Objects.equals(local, job.request().local())
+        || !Objects.equals(change.diskName, job.diskName())) {
+      queue.requeue(change);
+    } else if (capture instanceof Capture.Present present) {
+      return checkPresent(change, local, present);
+    } else {
+      return checkAbsent(change, local);
+    }
+    return false;
+  }
+
+  /** A large file must be alone in its batch. The class follows a size that can be stale. */
+  private static boolean isInWrongClass(Change change, Capture.Present present) {
+    return present.stat().size() > Content.MAX_CHUNK_BYTES
+        && present.stat().type() == FileStat.Type.FILE
+        && change.size <= Content.MAX_CHUNK_BYTES;
+  }
+
+  private boolean checkSpooled(Change change, SpooledFile spooled, Capture capture) {
+    queue.separate(change);
+    if (capture instanceof Capture.Present present
+        && (present.hash() == null
+            || present.hash().equals(spooled.snapshot().hash())
+            || spooled.rescuedBase() != null)) {
+      return true;
+    }
+    LoggerFactory.getLogger(Capturer.class)
+        .warn("the spooled copy {} of {} is missing or damaged", spooled.spoolPath(), change.path);
+    spool.remove(spooled);
+    queue.requeue(change);
+    return false;
+  }
+
+  private boolean checkPresent(Change change, @Nullable LocalFile local, Capture.Present present) {
+    change.absentSinceNanos = null;
+    if (change.partner != null && change.renamedFrom == null) {
+      queue.separate(change);
+    }
+    if (present.stat().type() != FileStat.Type.DIRECTORY && parkForChildren(change, local)) {
+      return false;
+    }
+    if (local != null && present.isUnchanged(local)) {
+      change.modification = null;
+      index.setLocal(
+          change.path, local.withSnapshot(present.toSnapshot()).withDiskName(change.diskName));
+    } else if (listener.getAdoptionPhase() == Adoption.Phase.HASHING
+        && (local == null || local.base().isEmpty())) {
+      index.setLocal(change.path, LocalFile.ofUnpublished(present.toSnapshot(), change.diskName));
+    } else {
+      change.modification = present.withoutBytes();
+      if (present.stat().type() == FileStat.Type.FILE) {
+        queue.findRenameSource(change, present.stat());
+      }
+      return true;
+    }
+    queue.rescanIfNeeded(change, local, present.toSnapshot());
+    finishUnlessSpooled(change);
+    return false;
+  }
+
+  private boolean checkAbsent(Change change, @Nullable LocalFile local) {
+    change.modification = null;
+    change.size = 0;
+    if (change.renamedFrom != null) {
+      change.renamedFrom = null;
+      queue.separate(change);
+    }
+    if (local == null) {
+      finishUnlessSpooled(change);
+      return false;
+    }
+    long absentSinceNanos =
+        Objects.requireNonNullElseGet(change.absentSinceNanos, context::getMonotonicNanos);
+    change.absentSinceNanos = absentSinceNanos;
+    if (!context.hasElapsed(absentSinceNanos, DELETE_SETTLE_DELAY)) {
+      queue.delay(
+          change, DELETE_SETTLE_DELAY.minusNanos(context.getMonotonicNanos() - absentSinceNanos));
+    } else if (change.partner == null
+        && local.snapshot().isFile()
+        && listener.isScanning()
+        && !context.hasElapsed(absentSinceNanos, MAX_RENAME_SEARCH_TIME)) {
+      queue.delay(change, RENAME_POLL_INTERVAL);
+    } else if (parkForChildren(change, local)) {
+      return false;
+    } else if (local.base().isEmpty()
+        && (local.isDirectory() || listener.getAdoptionPhase() != Adoption.Phase.MATCHING)) {
+      index.setLocal(change.path, null);
+      finishUnlessSpooled(change);
+    } else {
+      return true;
+    }
+    return false;
+  }
+
+  /**
+   * Holds back the end of a directory until its children's deletes are committed. Otherwise a file
+   * that replaces it would conflict with those children.
+   */
+  private boolean parkForChildren(Change change, @Nullable LocalFile local) {
+    if (local == null || !local.isDirectory()) {
+      return false;
+    }
+    if (!queue.hasChildChanges(change.path)) {
+      List<Entry> children =
+          index.listChildren(change.path).stream().filter(child -> child.local() != null).toList();
+      if (children.isEmpty()) {
+        return false;
+      }
+      children.forEach(
+          child -> listener.onRescanNeeded(child.path(), Lane.BULK, change.forkTicket()));
+    }
+    queue.park(change);
+    return true;
+  }
+
+  private void finishUnlessSpooled(Change change) {
+    if (spool.findOldest(change.path) == null) {
+      queue.finish(change);
+    } else {
+      queue.separate(change);
+      stall(change);
+    }
+  }
+
+  private void stall(Change change) {
+    if (context.log().findWriteProblem().isEmpty()
+        && !awaitsAdoption(index.getEntry(change.path).local())) {
+      queue.requeue(change);
+    } else {
+      queue.stall(change);
+    }
+  }
+
+  /** A file that predates the index waits until the log has shown which version it is. */
+  private boolean awaitsAdoption(@Nullable LocalFile local) {
+    return switch (listener.getAdoptionPhase()) {
+      case HASHING -> true;
+      case MATCHING -> local != null && local.isUnpublished() && local.base().isEmpty();
+      case DONE -> false;
+    };
+  }
+
+  /** Imports and renames are not spooled: they create no version that a later save overwrites. */
+  private static boolean isSave(Change change, Capture.Present present, @Nullable LocalFile local) {
+    return change.lane == Lane.INTERACTIVE
+        && change.partner == null
+        && present.stat().type() == FileStat.Type.FILE
+        && (local == null || (local.copy() == null && !local.isUnpublished()));
+  }
+}

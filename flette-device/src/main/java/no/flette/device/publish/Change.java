@@ -1,0 +1,76 @@
+package no.flette.device.publish;
+
+import java.util.Objects;
+import no.flette.core.Version;
+import no.flette.device.work.Ticket;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A path whose local state may differ from the index. While it exists nothing is installed at the
+ * path, so the base of the edit stays what it was when the edit was made.
+ */
+final class Change {
+  enum State {
+    /** Waits for a capture. */
+    QUEUED,
+    /** Is being captured, uploaded or sealed. */
+    ACTIVE,
+    /** Waits for a timer or a new hint. */
+    DELAYED,
+    /** Is a directory that waits for its children's changes. */
+    PARKED,
+    /** Is confirmed, and waits until the folder can be written. */
+    STALLED,
+    /** Is uploaded, and waits for the other half of its rename. */
+    AWAITING_PARTNER
+  }
+
+  final String path;
+  final long createdNanos;
+  State state = State.ACTIVE;
+  Lane lane;
+  @Nullable String diskName;
+
+  /** The size at the last observation; it selects the transfer class. */
+  long size;
+
+  /** Null while the change is blocked, since callers do not wait for blocked paths. */
+  @Nullable Ticket ticket;
+
+  /** Set if the path was nominated again after the capture began. */
+  @Nullable Ticket rescanTicket;
+
+  Scheduler.@Nullable Timer timer;
+  int failureCount;
+  @Nullable String blockedReason;
+  @Nullable Long absentSinceNanos;
+
+  /** The last capture, if it showed new content. */
+  Capture.@Nullable Present modification;
+
+  /** The version that the file had under another name. */
+  @Nullable Version renamedFrom;
+
+  boolean isReuseDisabled;
+
+  /** The other half of a rename; both are sealed into one segment. */
+  @Nullable Change partner;
+
+  @Nullable Draft draft;
+
+  Change(String path, Lane lane, long createdNanos) {
+    this.path = path;
+    this.lane = lane;
+    this.createdNanos = createdNanos;
+  }
+
+  Draft getDraft() {
+    return Objects.requireNonNull(draft);
+  }
+
+  Ticket forkTicket() {
+    return Objects.requireNonNull(ticket).fork();
+  }
+}

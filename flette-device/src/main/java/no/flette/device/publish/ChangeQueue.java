@@ -1,0 +1,351 @@
+package no.flette.device.publish;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import no.flette.core.Hash;
+import no.flette.core.PathKeys;
+import no.flette.device.DeviceApi;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import no.flette.device.work.Backoff;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Ticket;
+import no.flette.device.work.TransferLimits;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The local changes of one folder that are not committed yet, and their state transitions.
+ *
+ * <p>The queue needs no storage of its own. The working copy has the bytes and the index has the
+ * base, so a scan after a restart finds every change again with the same base (P6).
+ */
+public final class ChangeQueue {
+  /** Scans pause at this many changes. Those not yet found stay in the working copy. */
+  private static final int MAX_CHANGE_COUNT = 120_000;
+
+  /** Read failures are reported, and no longer awaited, after this many attempts. */
+  private static final int BLOCKED_FAILURE_COUNT = 4;
+
+  /** What the queue needs from the rest of the folder. */
+  public interface Listener {
+    /** Reports that the index changed at {@code path}, or that its change ended. */
+    void onPathReleased(String path, Lane lane);
+
+    /** Requests another scan of {@code path}, and passes ownership of {@code ticket}. */
+    void onRescanNeeded(String path, Lane lane, Ticket ticket);
+
+    void onRootMissing(IOException error);
+
+    void onCapacityAvailable();
+
+    /** Returns whether the scanner may still find the target of a rename. */
+    boolean isScanning();
+
+    Adoption.Phase getAdoptionPhase();
+  }
+
+  private final FolderContext context;
+  private final Listener listener;
+  private final Spool spool;
+  private final Sealer sealer;
+  private final TransferLimits.TransferQueue<Change> captures;
+  private final RenameTracker renames = new RenameTracker();
+  private final Map<String, Change> changesByPath = new LinkedHashMap<>();
+  private final Map<String, Integer> countByDirectory = new HashMap<>();
+  private int parkedCount;
+  private @Nullable String lastFailure;
+
+  public ChangeQueue(FolderContext context, TransferLimits limits, Spool spool, Listener listener) {
+    this.context = context;
+    this.listener = listener;
+    this.spool = spool;
+    this.sealer = new Sealer(context, this, spool, listener);
+    this.captures = limits.createQueue(new Capturer(context, this, spool, listener)::processBatch);
+  }
+
+  /** Resumes the commits and spooled files of earlier runs. */
+  public void start() {
+    sealer.resendCommits();
+    spool.listPaths().forEach(this::add);
+  }
+
+  /** Nominates a path for a reason other than a scan. */
+  public void add(String path) {
+    Entry entry = context.index().getEntry(path);
+    LocalFile local = entry.local();
+    add(
+        entry,
+        local == null ? null : local.snapshot().stat(),
+        local == null ? null : local.diskName(),
+        Lane.INTERACTIVE,
+        context.localWork().openTicket());
+  }
+
+  /**
+   * Nominates a path, which must not be swap-locked, and takes ownership of {@code ticket}.
+   *
+   * @param stat what the scan saw; null if the path was absent
+   */
+  public void add(
+      Entry entry, @Nullable FileStat stat, @Nullable String diskName, Lane lane, Ticket ticket) {
+    Change change = changesByPath.get(entry.path());
+    boolean isNew = change == null;
+    if (change == null) {
+      change = new Change(entry.path(), lane, context.getMonotonicNanos());
+      changesByPath.put(change.path, change);
+      countByDirectory.merge(PathKeys.getParent(change.path), 1, Integer::sum);
+      renames.noteDeparture(change.path, entry.local(), stat);
+    }
+    if (stat != null) {
+      change.size = stat.size();
+      change.diskName = diskName;
+    } else if (entry.local() != null) {
+      change.diskName = entry.local().diskName();
+    }
+    if (!isNew
+        && (change.state == Change.State.ACTIVE
+            || (change.state == Change.State.AWAITING_PARTNER
+                && change.getDraft().item() == null
+                && stat == null))) {
+      change.rescanTicket = Ticket.merge(change.rescanTicket, ticket);
+      return;
+    }
+    change.ticket = Ticket.merge(change.ticket, ticket);
+    if (stat != null && stat.type() == FileStat.Type.FILE) {
+      findRenameSource(change, stat);
+    }
+    if (change.state != Change.State.QUEUED) {
+      requeue(change);
+    }
+  }
+
+  public boolean contains(String path) {
+    return changesByPath.containsKey(path);
+  }
+
+  /** Returns whether new content waits to be published at {@code path}. */
+  public boolean isModified(String path) {
+    Change change = changesByPath.get(path);
+    return change != null && (change.modification != null || spool.findOldest(path) != null);
+  }
+
+  /** Returns the hash of the new content at {@code path}, if it is known. */
+  public @Nullable Hash findModifiedHash(String path) {
+    Change change = changesByPath.get(path);
+    return change == null || change.modification == null ? null : change.modification.hash();
+  }
+
+  public boolean isFull() {
+    return changesByPath.size() - parkedCount >= MAX_CHANGE_COUNT;
+  }
+
+  /** Returns the number of changes that are not acknowledged, excluding blocked ones. */
+  public long getQueuedCount() {
+    return changesByPath.size() - streamBlocked().count() + sealer.getUnacknowledgedCount();
+  }
+
+  public Stream<DeviceApi.BlockedPath> streamBlocked() {
+    return changesByPath.values().stream()
+        .filter(change -> change.blockedReason != null)
+        .map(change ->
+            new DeviceApi.BlockedPath(change.path, Objects.requireNonNull(change.blockedReason)));
+  }
+
+  public Optional<String> findProblem() {
+    return context.log().findWriteProblem().or(() -> Optional.ofNullable(lastFailure));
+  }
+
+  /** Retries the changes that are stalled or have failed, if the folder can be written. */
+  public void retryWaiting() {
+    if (context.log().findWriteProblem().isEmpty()) {
+      changesByPath.values().stream()
+          .filter(change ->
+              change.state == Change.State.STALLED
+                  || (change.state == Change.State.DELAYED && change.failureCount > 0))
+          .forEach(this::requeue);
+    }
+  }
+
+  boolean hasChildChanges(String directory) {
+    return countByDirectory.containsKey(directory);
+  }
+
+  void requeue(Change change) {
+    setState(change, Change.State.QUEUED);
+    change.draft = null;
+    if (change.rescanTicket != null || change.ticket == null) {
+      change.ticket =
+          Ticket.merge(
+              change.ticket,
+              Objects.requireNonNullElseGet(change.rescanTicket, context.localWork()::openTicket));
+      change.rescanTicket = null;
+    }
+    captures.add(change, change.lane, change.size);
+  }
+
+  /** Captures again after {@code delay}, or at once if the path was nominated meanwhile. */
+  void delay(Change change, Duration delay) {
+    suspend(change, Change.State.DELAYED, delay);
+  }
+
+  /** Waits for the children of a directory. A rename's halves never wait for a parked change. */
+  void park(Change change) {
+    separate(change);
+    suspend(
+        change,
+        Change.State.PARKED,
+        hasChildChanges(change.path) ? null : Backoff.getDelay(change.failureCount++));
+  }
+
+  void stall(Change change) {
+    suspend(change, Change.State.STALLED, null);
+  }
+
+  /** Retries after a failure of the grid. */
+  void retry(Change change, IOException error) {
+    lastFailure = WorkingCopy.describe(error);
+    separate(change);
+    delay(change, Backoff.getDelay(change.failureCount++));
+  }
+
+  /** Retries after a failure to read the path. */
+  void block(Change change, String reason) {
+    separate(change);
+    delay(change, Backoff.getDelay(change.failureCount++));
+    if (change.failureCount >= BLOCKED_FAILURE_COUNT && change.state == Change.State.DELAYED) {
+      change.blockedReason = reason;
+      closeTicket(change);
+    }
+  }
+
+  /** Passes a change with a draft to the sealer, together with the other half of its rename. */
+  void submit(Change change) {
+    Change partner = change.partner;
+    if (partner == null) {
+      setState(change, Change.State.ACTIVE);
+      sealer.add(List.of(change));
+    } else if (partner.state == Change.State.AWAITING_PARTNER) {
+      setState(partner, Change.State.ACTIVE);
+      change.partner = null;
+      partner.partner = null;
+      sealer.add(List.of(change, partner));
+    } else {
+      setState(change, Change.State.AWAITING_PARTNER);
+    }
+  }
+
+  /** Lets the halves of a rename proceed independently. */
+  void separate(Change change) {
+    Change partner = change.partner;
+    if (partner != null) {
+      change.partner = null;
+      partner.partner = null;
+      if (partner.state == Change.State.AWAITING_PARTNER) {
+        submit(partner);
+      }
+    }
+  }
+
+  /** Ends a change, once the index describes what was captured. */
+  void finish(Change change) {
+    separate(change);
+    boolean wasFull = isFull();
+    changesByPath.remove(change.path);
+    lastFailure = null;
+    String parentPath = PathKeys.getParent(change.path);
+    if (countByDirectory.merge(parentPath, -1, Integer::sum) == 0) {
+      countByDirectory.remove(parentPath);
+      Change parent = changesByPath.get(parentPath);
+      if (parent != null && parent.state == Change.State.PARKED) {
+        requeue(parent);
+      }
+    }
+    if (change.rescanTicket != null) {
+      listener.onRescanNeeded(change.path, change.lane, change.rescanTicket);
+    }
+    listener.onPathReleased(change.path, change.lane);
+    closeTicket(change);
+    if (wasFull) {
+      listener.onCapacityAvailable();
+    }
+    if (changesByPath.isEmpty() && !listener.isScanning()) {
+      renames.clear();
+    }
+  }
+
+  /** Schedules the scan that a newly indexed state needs, if it needs one. */
+  void rescanIfNeeded(Change change, @Nullable LocalFile previous, Snapshot snapshot) {
+    if (snapshot.isDirectory() && (previous == null || !previous.isDirectory())) {
+      listener.onRescanNeeded(change.path, change.lane, change.forkTicket());
+    } else if (snapshot.isRacy()) {
+      context
+          .getScheduler()
+          .schedule(
+              WorkingCopy.getTimestampTick(snapshot.stat()).multipliedBy(2),
+              () ->
+                  listener.onRescanNeeded(
+                      change.path, Lane.BULK, context.localWork().openTicket()));
+    }
+  }
+
+  void findRenameSource(Change change, FileStat stat) {
+    RenameTracker.Departure departure = renames.claimDeparture(stat);
+    if (departure == null) {
+      return;
+    }
+    change.renamedFrom = departure.version();
+    Change source = changesByPath.get(departure.path());
+    if (source != null
+        && !source.path.equals(change.path)
+        && source.partner == null
+        && change.partner == null
+        && source.draft == null
+        && source.size == 0) {
+      source.partner = change;
+      change.partner = source;
+    }
+  }
+
+  private void suspend(Change change, Change.State state, @Nullable Duration delay) {
+    if (change.rescanTicket != null) {
+      requeue(change);
+      return;
+    }
+    setState(change, state);
+    change.draft = null;
+    if (delay != null) {
+      change.timer = context.getScheduler().schedule(delay, () -> requeue(change));
+    }
+  }
+
+  void setState(Change change, Change.State state) {
+    if (change.timer != null) {
+      change.timer.cancel();
+      change.timer = null;
+    }
+    parkedCount +=
+        Boolean.compare(state == Change.State.PARKED, change.state == Change.State.PARKED);
+    change.state = state;
+    if (state == Change.State.PARKED) {
+      listener.onCapacityAvailable();
+    }
+  }
+
+  private static void closeTicket(Change change) {
+    if (change.ticket != null) {
+      change.ticket.close();
+      change.ticket = null;
+    }
+  }
+}

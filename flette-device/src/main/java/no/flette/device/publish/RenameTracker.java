@@ -1,0 +1,52 @@
+package no.flette.device.publish;
+
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import no.flette.core.Version;
+import no.flette.device.index.LocalFile;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers files that left their path, so that one that appears elsewhere can reuse its stored
+ * content. A match is only a hint; the content hash decides.
+ */
+final class RenameTracker {
+  private static final int MAX_DEPARTURE_COUNT = 200_000;
+
+  /** A file that is no longer at {@code path}. */
+  record Departure(String path, Version version) {}
+
+  /** The metadata that a rename preserves. */
+  private record FileKey(long inode, long size, long modifiedNanos) {
+    FileKey(FileStat stat) {
+      this(stat.inode(), stat.size(), stat.modifiedNanos());
+    }
+  }
+
+  private SequencedMap<FileKey, Departure> departures = new LinkedHashMap<>();
+
+  /** Records that {@code path} now has the metadata {@code stat}, or is absent. */
+  void noteDeparture(String path, @Nullable LocalFile local, @Nullable FileStat stat) {
+    if (local == null || local.version() == null || !local.snapshot().isFile()) {
+      return;
+    }
+    FileStat oldStat = local.snapshot().stat();
+    if (stat == null || stat.inode() != oldStat.inode()) {
+      departures.putLast(new FileKey(oldStat), new Departure(path, local.version()));
+      if (departures.size() > MAX_DEPARTURE_COUNT) {
+        departures.pollFirstEntry();
+      }
+    }
+  }
+
+  @Nullable Departure claimDeparture(FileStat stat) {
+    return departures.isEmpty() ? null : departures.remove(new FileKey(stat));
+  }
+
+  void clear() {
+    if (!departures.isEmpty()) {
+      departures = new LinkedHashMap<>();
+    }
+  }
+}

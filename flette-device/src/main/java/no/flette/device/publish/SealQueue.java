@@ -1,0 +1,73 @@
+package no.flette.device.publish;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
+import no.flette.core.ServerSet;
+import no.flette.grid.client.Upload;
+import no.flette.platform.Lane;
+
+/** Changes that wait to be sealed, grouped by the servers that hold their content (I4). */
+final class SealQueue {
+  private static final int MAX_CHANGE_COUNT = 1024;
+
+  /** Bounds the content that can travel inside one Prepare request. */
+  private static final long MAX_INLINE_BYTES = 4 << 20;
+
+  private final boolean limitsBytes;
+
+  /** The inner lists are sealed together. Changes without content are under the empty set. */
+  private final SequencedMap<ServerSet, Deque<List<Change>>> unitsByHolders = new LinkedHashMap<>();
+
+  SealQueue(Lane lane) {
+    limitsBytes = lane == Lane.INTERACTIVE;
+  }
+
+  void add(List<Change> unit) {
+    ServerSet holders =
+        unit.stream()
+            .map(change -> change.getDraft().upload())
+            .filter(Objects::nonNull)
+            .map(Upload::getHolders)
+            .findFirst()
+            .orElse(ServerSet.EMPTY);
+    unitsByHolders.computeIfAbsent(holders, _ -> new ArrayDeque<>()).add(unit);
+  }
+
+  boolean isEmpty() {
+    return unitsByHolders.isEmpty();
+  }
+
+  /** Removes the changes of one segment: those without content, and those of the oldest group. */
+  List<Change> takeSegment() {
+    List<Change> changes = new ArrayList<>();
+    drainGroup(ServerSet.EMPTY, changes, MAX_CHANGE_COUNT / 2);
+    unitsByHolders.keySet().stream()
+        .filter(holders -> !holders.equals(ServerSet.EMPTY))
+        .findFirst()
+        .ifPresent(holders -> drainGroup(holders, changes, MAX_CHANGE_COUNT));
+    drainGroup(ServerSet.EMPTY, changes, MAX_CHANGE_COUNT);
+    return changes;
+  }
+
+  private void drainGroup(ServerSet holders, List<Change> changes, int maxCount) {
+    Deque<List<Change>> units = unitsByHolders.remove(holders);
+    if (units == null) {
+      return;
+    }
+    long bytes = 0;
+    while (!units.isEmpty() && changes.size() < maxCount && bytes < MAX_INLINE_BYTES) {
+      for (Change change : units.remove()) {
+        changes.add(change);
+        bytes += limitsBytes ? change.size : 0;
+      }
+    }
+    if (!units.isEmpty()) {
+      unitsByHolders.putLast(holders, units);
+    }
+  }
+}

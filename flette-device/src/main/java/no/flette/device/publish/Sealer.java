@@ -1,0 +1,240 @@
+package no.flette.device.publish;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import no.flette.core.Causality;
+import no.flette.core.CommittedSegment;
+import no.flette.core.DotSet;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.core.SegmentMerge;
+import no.flette.core.Version;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.OutboxCommit;
+import no.flette.device.index.SpooledFile;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Ticket;
+import no.flette.grid.client.FolderLog;
+import no.flette.grid.client.Upload;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
+/** Turns drafts into segments, one at a time, and sees each through to its acknowledgement. */
+final class Sealer {
+  /** Saves go first, but bulk changes get a segment at least this often. */
+  private static final Duration MAX_BULK_WAIT = Duration.ofMillis(200);
+
+  /** One record before sealing. A null item is a delete. */
+  private record Edit(@Nullable Item item, DotSet base) {
+    Edit combine(Edit other) {
+      return new Edit(item != null ? item : other.item, base.union(other.base));
+    }
+  }
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final ChangeQueue queue;
+  private final Spool spool;
+  private final ChangeQueue.Listener listener;
+  private final SealQueue interactive = new SealQueue(Lane.INTERACTIVE);
+  private final SealQueue bulk = new SealQueue(Lane.BULK);
+  private boolean isBusy;
+  private long lastBulkNanos;
+  private long nextCommitSequence;
+  private long unacknowledgedCount;
+
+  Sealer(FolderContext context, ChangeQueue queue, Spool spool, ChangeQueue.Listener listener) {
+    this.context = context;
+    this.index = context.index();
+    this.queue = queue;
+    this.spool = spool;
+    this.listener = listener;
+  }
+
+  void resendCommits() {
+    for (OutboxCommit commit : index.getJournal().listCommits()) {
+      nextCommitSequence = commit.sequence() + 1;
+      unacknowledgedCount += commit.recordCount();
+      sendCommit(commit, context.localWork().openTicket());
+    }
+  }
+
+  long getUnacknowledgedCount() {
+    return unacknowledgedCount;
+  }
+
+  /** Queues changes that must be in the same segment. */
+  void add(List<Change> unit) {
+    (unit.getFirst().lane == Lane.INTERACTIVE ? interactive : bulk).add(unit);
+    if (!isBusy) {
+      isBusy = true;
+      context.getScheduler().execute(this::sealNext);
+    }
+  }
+
+  private void sealNext() {
+    isBusy = !interactive.isEmpty() || !bulk.isEmpty();
+    if (!isBusy) {
+      return;
+    }
+    boolean isBulk =
+        interactive.isEmpty()
+            || (!bulk.isEmpty() && context.hasElapsed(lastBulkNanos, MAX_BULK_WAIT));
+    if (isBulk || bulk.isEmpty()) {
+      lastBulkNanos = context.getMonotonicNanos();
+    }
+    List<Change> changes = (isBulk ? bulk : interactive).takeSegment();
+    Map<String, Edit> edits = new LinkedHashMap<>();
+    changes.forEach(change -> addEdits(change, edits));
+    if (edits.isEmpty()) {
+      changes.forEach(change -> recordChange(change, DotSet.EMPTY, null));
+      context.getScheduler().execute(this::sealNext);
+      return;
+    }
+    DotSet knowledge = index.getKnowledge();
+    long wallMillis = context.environment().clock().getWallMillis();
+    List<LogRecord> records = new ArrayList<>(edits.size());
+    edits.forEach((path, edit) ->
+        records.add(
+            Causality.seal(
+                path,
+                edit.item(),
+                edit.base(),
+                index.getEntry(path).state(),
+                knowledge,
+                wallMillis)));
+    List<Upload> uploads =
+        changes.stream()
+            .map(change -> change.getDraft().upload())
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    context
+        .getScheduler()
+        .observe(
+            context.log().prepare(knowledge, records, uploads),
+            prepared -> persistCommit(prepared, changes, edits),
+            error -> {
+              changes.forEach(change -> queue.retry(change, error));
+              sealNext();
+            });
+  }
+
+  /** The base is what the working copy showed at the path, never what the index merely knows. */
+  private void addEdits(Change change, Map<String, Edit> edits) {
+    Draft draft = change.getDraft();
+    LocalFile local = index.getEntry(change.path).local();
+    DotSet base = DotSet.EMPTY;
+    if (draft.spooled() != null && draft.spooled().rescuedBase() != null) {
+      base = draft.spooled().rescuedBase();
+    } else if (local != null && local.copy() == null) {
+      base = local.base();
+    } else if (local != null && local.copy() != null && !local.copy().isIncoming()) {
+      // Removing a conflict copy deletes its sibling, unless the main file shows that sibling too.
+      LocalFile main = index.getEntry(local.copy().ownerPath()).getMain();
+      addEdit(
+          edits,
+          local.copy().ownerPath(),
+          new Edit(null, main == null ? local.base() : local.base().minus(main.base())));
+    }
+    addEdit(edits, change.path, new Edit(draft.item(), base));
+  }
+
+  private static void addEdit(Map<String, Edit> edits, String path, Edit edit) {
+    if (edit.item() != null || !edit.base().isEmpty()) {
+      edits.merge(path, edit, Edit::combine);
+    }
+  }
+
+  /** Binds the dots: the commit, the merge and the new bases become durable in one transaction. */
+  private void persistCommit(
+      FolderLog.PreparedSegment prepared, List<Change> changes, Map<String, Edit> edits) {
+    CommittedSegment committed = prepared.segment();
+    List<LogRecord> records = committed.segment().records();
+    SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
+    Map<String, @Nullable Version> versionsByPath = new HashMap<>();
+    for (int position = 0; position < records.size(); position++) {
+      versionsByPath.put(records.get(position).path(), merge.getVersion(position));
+    }
+    List<String> mergedPaths = new ArrayList<>();
+    index.merge(committed, mergedPaths::add);
+    Ticket ticket = changes.stream().map(Change::forkTicket).reduce(Ticket::merge).orElseThrow();
+    List<String> spoolPaths =
+        changes.stream()
+            .map(change -> change.getDraft().spooled())
+            .filter(Objects::nonNull)
+            .map(SpooledFile::spoolPath)
+            .toList();
+    Lane lane = changes.getFirst().lane;
+    for (Change change : changes) {
+      Edit edit = edits.get(change.path);
+      recordChange(
+          change, edit == null ? DotSet.EMPTY : edit.base(), versionsByPath.get(change.path));
+    }
+    mergedPaths.forEach(path -> listener.onPathReleased(path, lane));
+    OutboxCommit commit = new OutboxCommit(nextCommitSequence++, prepared.commit(), records.size());
+    index.getJournal().putCommit(commit);
+    unacknowledgedCount += records.size();
+    context.syncIndex(
+        Lane.INTERACTIVE,
+        () -> {
+          sendCommit(commit, ticket);
+          context.discardFiles(spoolPaths);
+          sealNext();
+        });
+  }
+
+  private void recordChange(Change change, DotSet sealedBase, @Nullable Version version) {
+    Draft draft = change.getDraft();
+    SpooledFile spooled = draft.spooled();
+    LocalFile previous = index.getEntry(change.path).local();
+    if (spooled == null || spooled.rescuedBase() == null) {
+      LocalFile next = null;
+      if (version != null && draft.snapshot() != null) {
+        // A conflict that was resolved after sealing has added dots that still need replacing.
+        DotSet unsealedBase =
+            previous == null || previous.copy() != null
+                ? DotSet.EMPTY
+                : previous.base().minus(sealedBase);
+        next =
+            new LocalFile(
+                null,
+                unsealedBase.union(DotSet.of(version.dot())),
+                version,
+                draft.snapshot(),
+                draft.diskName(),
+                !unsealedBase.isEmpty());
+        queue.rescanIfNeeded(change, previous, draft.snapshot());
+      }
+      index.setLocal(change.path, next);
+      if (previous != null && previous.copy() != null) {
+        listener.onPathReleased(previous.copy().ownerPath(), change.lane);
+      }
+    }
+    if (spooled == null) {
+      queue.finish(change);
+    } else {
+      spool.remove(spooled);
+      change.failureCount = 0;
+      queue.requeue(change);
+    }
+  }
+
+  private void sendCommit(OutboxCommit commit, Ticket ticket) {
+    context
+        .getScheduler()
+        .observe(
+            context.log().commit(commit.commit()),
+            _ -> {
+              index.getJournal().removeCommit(commit);
+              unacknowledgedCount -= commit.recordCount();
+              ticket.close();
+            });
+  }
+}

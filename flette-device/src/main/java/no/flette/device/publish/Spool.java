@@ -1,0 +1,137 @@
+package no.flette.device.publish;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.DotSet;
+import no.flette.core.PathKeys;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.index.Snapshot;
+import no.flette.device.index.SpooledFile;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Private copies of content that the working copy may no longer have: saves made offline, and edits
+ * that an install displaced. A path's copies are published in order, before its current state.
+ */
+public final class Spool {
+  /** Beyond this, offline saves are not copied; the newest is always in the working copy. */
+  private static final long MAX_BYTES = 2L << 30;
+
+  private static final int MAX_FILE_COUNT = 20_000;
+
+  /** The spool leaves this much of the disk to the user. */
+  private static final long MIN_USABLE_BYTES = 1L << 30;
+
+  private final FolderContext context;
+  private final Map<String, Deque<SpooledFile>> filesByPath = new LinkedHashMap<>();
+  private long nextSequence;
+  private long totalBytes;
+  private int fileCount;
+
+  public Spool(FolderContext context) {
+    this.context = context;
+    context.index().getJournal().listSpooled().forEach(this::addToMemory);
+  }
+
+  /** Takes ownership of a displaced edit, which was made on top of {@code base}. */
+  public void addRescued(String path, String spoolPath, Snapshot snapshot, DotSet base) {
+    add(new SpooledFile(nextSequence, path, spoolPath, snapshot, null, base));
+  }
+
+  List<String> listPaths() {
+    return List.copyOf(filesByPath.keySet());
+  }
+
+  @Nullable SpooledFile findOldest(String path) {
+    Deque<SpooledFile> files = filesByPath.get(path);
+    return files == null ? null : files.getFirst();
+  }
+
+  /** Removes the oldest copy of its path. The caller deletes the file once that is durable. */
+  void remove(SpooledFile file) {
+    Deque<SpooledFile> files = Objects.requireNonNull(filesByPath.get(file.path()));
+    files.removeFirst();
+    if (files.isEmpty()) {
+      filesByPath.remove(file.path());
+    }
+    totalBytes -= file.snapshot().stat().size();
+    fileCount--;
+    context.index().getJournal().removeSpooled(file);
+  }
+
+  /** Copies the save that {@code capture} describes, if it is new and the budget allows. */
+  CompletableFuture<Void> copySave(Change change, Capture.Present capture, Lane lane) {
+    Deque<SpooledFile> files = filesByPath.get(change.path);
+    boolean isSpooled =
+        files != null
+            && files.getLast().snapshot().matches(capture.stat())
+            && (capture.hash() == null || files.getLast().snapshot().hash().equals(capture.hash()));
+    if (isSpooled
+        || totalBytes + capture.stat().size() > MAX_BYTES
+        || fileCount >= MAX_FILE_COUNT) {
+      return CompletableFuture.completedFuture(null);
+    }
+    String diskName = change.diskName;
+    String diskPath = context.index().getDiskPath(change.path, diskName);
+    String spoolPath =
+        context.privateArea().allocatePath(context.privateArea().chooseDirectory(lane));
+    return FolderContext.recover(
+        context
+            .getScheduler()
+            .offload(lane, () -> copyFile(diskPath, spoolPath, capture))
+            .thenAccept(snapshot ->
+                add(
+                    new SpooledFile(
+                        nextSequence, change.path, spoolPath, snapshot, diskName, null))),
+        _ -> context.discardFiles(List.of(spoolPath)));
+  }
+
+  private Snapshot copyFile(String diskPath, String spoolPath, Capture.Present capture)
+      throws IOException {
+    WorkingCopy workingCopy = context.workingCopy();
+    FileSystem fileSystem = workingCopy.fileSystem();
+    if (fileSystem.getUsableBytes() < MIN_USABLE_BYTES + capture.stat().size()) {
+      throw new IOException("too little disk space to spool " + diskPath);
+    }
+    workingCopy.copyFile(diskPath, spoolPath);
+    Snapshot copy = workingCopy.takeSnapshot(spoolPath);
+    FileStat current = fileSystem.stat(diskPath);
+    Snapshot snapshot =
+        copy == null
+            ? null
+            : new Snapshot(
+                capture.stat(), Objects.requireNonNullElse(capture.hash(), copy.hash()), true);
+    if (copy == null
+        || snapshot == null
+        || current == null
+        || !snapshot.matches(current)
+        || !snapshot.hasContentOf(copy)) {
+      throw new IOException(diskPath + " changed while it was spooled");
+    }
+    fileSystem.sync(
+        List.of(spoolPath, PathKeys.getParent(spoolPath), diskPath, PathKeys.getParent(diskPath)));
+    return snapshot;
+  }
+
+  private void add(SpooledFile file) {
+    addToMemory(file);
+    context.index().getJournal().putSpooled(file);
+  }
+
+  private void addToMemory(SpooledFile file) {
+    filesByPath.computeIfAbsent(file.path(), _ -> new ArrayDeque<>()).addLast(file);
+    nextSequence = file.sequence() + 1;
+    totalBytes += file.snapshot().stat().size();
+    fileCount++;
+  }
+}

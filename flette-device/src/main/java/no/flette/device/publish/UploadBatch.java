@@ -1,0 +1,251 @@
+package no.flette.device.publish;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.Content;
+import no.flette.core.Item;
+import no.flette.core.PathKeys;
+import no.flette.core.ServerSet;
+import no.flette.core.Version;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import no.flette.device.index.SpooledFile;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Workers;
+import no.flette.grid.client.FolderContent;
+import no.flette.grid.client.Upload;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the content of captured changes, and submits their drafts.
+ *
+ * <p>The local files are synced as well. Otherwise a power loss could restore an older or empty
+ * file under an index that names the new version, and that file would be published as an edit.
+ */
+final class UploadBatch {
+  /**
+   * One captured change.
+   *
+   * @param capture null for a delete
+   */
+  record Source(
+      Change change,
+      String diskPath,
+      @Nullable String diskName,
+      Capture.@Nullable Present capture,
+      @Nullable SpooledFile spooled) {
+    Capture.Present getCapture() {
+      return Objects.requireNonNull(capture);
+    }
+  }
+
+  private record Reuse(Source source, Content content) {}
+
+  private final FolderContext context;
+  private final ChangeQueue queue;
+  private final Lane lane;
+  private final Set<String> pathsToSync = new LinkedHashSet<>();
+  private final List<Source> withoutContent = new ArrayList<>();
+  private final List<Source> smallFiles = new ArrayList<>();
+  private final List<Source> largeFiles = new ArrayList<>();
+  private final Map<ServerSet, List<Reuse>> reusesByHolders = new LinkedHashMap<>();
+
+  UploadBatch(FolderContext context, ChangeQueue queue, Lane lane) {
+    this.context = context;
+    this.queue = queue;
+    this.lane = lane;
+  }
+
+  void add(Source source) {
+    addPathsToSync(source);
+    Capture.Present capture = source.capture();
+    if (capture == null
+        || capture.stat().type() != FileStat.Type.FILE
+        || capture.stat().size() == 0) {
+      withoutContent.add(source);
+      return;
+    }
+    Version predecessor = findPredecessor(source.change());
+    if (capture.stat().size() > Content.MAX_CHUNK_BYTES) {
+      largeFiles.add(source);
+    } else if (predecessor != null
+        && predecessor.item() instanceof Item.File file
+        && file.content().hash().equals(capture.hash())) {
+      reusesByHolders
+          .computeIfAbsent(predecessor.holders(), _ -> new ArrayList<>())
+          .add(new Reuse(source, file.content()));
+    } else {
+      smallFiles.add(source);
+    }
+  }
+
+  /** Completes when every change is submitted or scheduled for a retry. */
+  CompletableFuture<Void> start() {
+    if (pathsToSync.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    FolderContent content = context.content();
+    CompletableFuture<Void> synced =
+        Workers.run(context.getScheduler(), lane, () -> context.getFileSystem().sync(pathsToSync));
+    List<CompletableFuture<Void>> futures = new ArrayList<>();
+    futures.add(
+        FolderContext.recover(
+            synced.thenRun(
+                () -> withoutContent.forEach(source -> submit(source, Content.EMPTY, null))),
+            error -> retry(withoutContent, error)));
+    if (!smallFiles.isEmpty()) {
+      List<FolderContent.SmallFile> files =
+          smallFiles.stream()
+              .map(Source::getCapture)
+              .map(capture ->
+                  new FolderContent.SmallFile(
+                      Objects.requireNonNull(capture.bytes()),
+                      Objects.requireNonNull(capture.hash())))
+              .toList();
+      futures.add(submitWhenStored(smallFiles, content.uploadBatch(lane, files), synced));
+    }
+    reusesByHolders.forEach((holders, reuses) -> {
+      // If the grid has lost the content, the retry sends it again.
+      reuses.forEach(reuse -> reuse.source().change().isReuseDisabled = true);
+      futures.add(
+          submitWhenStored(
+              reuses.stream().map(Reuse::source).toList(),
+              content.reuse(lane, reuses.stream().map(Reuse::content).toList(), holders),
+              synced));
+    });
+    largeFiles.forEach(
+        source -> futures.add(submitWhenStored(List.of(source), uploadLargeFile(source), synced)));
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> submitWhenStored(
+      List<Source> sources, CompletableFuture<Upload> stored, CompletableFuture<Void> synced) {
+    return FolderContext.recover(
+        stored.thenAcceptBoth(
+            synced,
+            (upload, _) -> {
+              for (int index = 0; index < sources.size(); index++) {
+                submit(sources.get(index), upload.getContents().get(index), upload);
+              }
+            }),
+        error -> retry(sources, error));
+  }
+
+  private void retry(List<Source> sources, IOException error) {
+    for (Source source : sources) {
+      if (error instanceof java.nio.file.FileSystemException) {
+        queue.block(source.change(), WorkingCopy.describe(error));
+      } else {
+        queue.retry(source.change(), error);
+      }
+    }
+  }
+
+  private CompletableFuture<Upload> uploadLargeFile(Source source) {
+    FileStat stat = source.getCapture().stat();
+    Version predecessor = findPredecessor(source.change());
+    return context.useFile(
+        source.diskPath(),
+        FileSystem.OpenMode.READ,
+        file ->
+            context
+                .content()
+                .uploadFile(file, stat.size(), predecessor)
+                .thenCompose(upload ->
+                    context
+                        .getScheduler()
+                        .offload(
+                            lane,
+                            () -> {
+                              verifyUnchanged(file.stat(), stat, source.diskPath());
+                              return upload;
+                            })));
+  }
+
+  /** A save that renames the file away changes only its ctime, and leaves the bytes consistent. */
+  private void verifyUnchanged(FileStat after, FileStat before, String diskPath)
+      throws IOException {
+    if (after.inode() == before.inode()
+        && after.size() == before.size()
+        && after.modifiedNanos() == before.modifiedNanos()) {
+      FileStat atPath =
+          after.changeNanos() == before.changeNanos()
+              ? null
+              : context.getFileSystem().stat(diskPath);
+      if (atPath == null || atPath.inode() != before.inode()) {
+        return;
+      }
+    }
+    throw new IOException(diskPath + " changed while it was uploaded");
+  }
+
+  private void submit(Source source, Content content, @Nullable Upload upload) {
+    Change change = source.change();
+    Capture.Present capture = source.capture();
+    Item item = null;
+    Snapshot snapshot = null;
+    if (capture != null) {
+      FileStat stat =
+          source.spooled() == null ? capture.stat() : source.spooled().snapshot().stat();
+      item =
+          switch (stat.type()) {
+            case FILE -> new Item.File(content, stat.modifiedNanos(), isExecutable(change, stat));
+            case SYMLINK ->
+                new Item.Symlink(
+                    new String(Objects.requireNonNull(capture.bytes()), StandardCharsets.UTF_8));
+            case DIRECTORY, OTHER -> new Item.Directory();
+          };
+      snapshot =
+          item instanceof Item.Directory
+              ? Snapshot.ofDirectory()
+              : new Snapshot(
+                  stat, Snapshot.getHash(item), capture.isRacy() || source.spooled() != null);
+    }
+    change.draft = new Draft(item, snapshot, source.diskName(), upload, source.spooled());
+    queue.submit(change);
+  }
+
+  /** Keeps the version's bit unless the local one changed, since some file systems have none. */
+  private boolean isExecutable(Change change, FileStat stat) {
+    LocalFile local = context.index().getEntry(change.path).local();
+    if (local != null
+        && local.version() != null
+        && local.version().item() instanceof Item.File file
+        && local.snapshot().stat().isExecutable() == stat.isExecutable()) {
+      return file.isExecutable();
+    }
+    return stat.isExecutable();
+  }
+
+  private @Nullable Version findPredecessor(Change change) {
+    LocalFile local = context.index().getEntry(change.path).local();
+    Version predecessor =
+        change.renamedFrom != null || local == null ? change.renamedFrom : local.version();
+    return !change.isReuseDisabled && predecessor != null && predecessor.item() instanceof Item.File
+        ? predecessor
+        : null;
+  }
+
+  /** Adds the file, its directory, and the directory of each ancestor that has itself changed. */
+  private void addPathsToSync(Source source) {
+    pathsToSync.add(source.diskPath());
+    String path = source.change().path;
+    do {
+      path = PathKeys.getParent(path);
+    } while (pathsToSync.add(context.index().getDiskPath(path))
+        && !path.isEmpty()
+        && queue.contains(path));
+  }
+}

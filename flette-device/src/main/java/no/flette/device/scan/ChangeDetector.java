@@ -1,0 +1,261 @@
+package no.flette.device.scan;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import no.flette.core.PathKeys;
+import no.flette.device.DeviceApi;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import no.flette.device.publish.ChangeQueue;
+import no.flette.device.scan.ScanQueue.Request;
+import no.flette.device.scan.ScanQueue.Scope;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Ticket;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares scan results with the index, and queues each path that may have changed.
+ *
+ * <p>An observation can be stale, so it only nominates a path. The capture reads the path again,
+ * while the installer is excluded, and only that result is published.
+ */
+public final class ChangeDetector {
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(10);
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final ChangeQueue changes;
+  private final Scanner scanner;
+  private final LaneClassifier classifier;
+
+  /** By directory, the children that cannot be synced. Each listing replaces its directory's. */
+  private final NavigableMap<String, Map<String, String>> blockedByDirectory = new TreeMap<>();
+
+  /** The directories that no event reports on, because they are unreadable or have no watch. */
+  private final Set<String> polledDirectories = new TreeSet<>();
+
+  private boolean isRetryScheduled;
+  private @Nullable String watchProblem;
+
+  ChangeDetector(
+      FolderContext context, ChangeQueue changes, Scanner scanner, LaneClassifier classifier) {
+    this.context = context;
+    this.index = context.index();
+    this.changes = changes;
+    this.scanner = scanner;
+    this.classifier = classifier;
+  }
+
+  public Stream<DeviceApi.BlockedPath> streamBlocked() {
+    return blockedByDirectory.values().stream()
+        .flatMap(reasons -> reasons.entrySet().stream())
+        .map(entry -> new DeviceApi.BlockedPath(entry.getKey(), entry.getValue()));
+  }
+
+  public Optional<String> getWatchProblem() {
+    return Optional.ofNullable(watchProblem)
+        .map(problem ->
+            "some directories are polled every "
+                + RETRY_INTERVAL.toSeconds()
+                + " s because they cannot be watched: "
+                + problem);
+  }
+
+  /** Scans the directories whose changes the watcher cannot report. */
+  void pollDirectories() {
+    polledDirectories.forEach(
+        directory -> scanner.scanDirectory(directory, Lane.BULK, context.localWork().openTicket()));
+  }
+
+  void compare(Request request, Observation observation, Lane lane) {
+    String path = request.path();
+    switch (observation) {
+      case Observation.Path(FileStat stat) -> comparePath(path, stat, lane, request.ticket());
+      case Observation.Listing listing -> compareListing(request, listing);
+      case Observation.Unreadable(String reason) -> {
+        if (request.scope() == Scope.PATH) {
+          scanner.scanDirectory(PathKeys.getParent(path), lane, request.ticket().fork());
+        } else {
+          blockedByDirectory.put(path, Map.of(path, reason));
+          startPolling(path);
+        }
+      }
+    }
+    request.ticket().close();
+  }
+
+  /** Queues the indexed children of a directory that is gone. Needs no disk access. */
+  void compareMissingTree(Request request) {
+    forgetDirectory(request.path());
+    classifier.addTree(request.path(), context.getMonotonicNanos());
+    for (Entry child : index.listChildren(request.path())) {
+      if (child.local() != null) {
+        compareAbsent(child, scanner.classify(child.path()), request.ticket());
+      }
+    }
+    request.ticket().close();
+  }
+
+  private void comparePath(String path, @Nullable FileStat stat, Lane lane, Ticket ticket) {
+    if (path.isEmpty()) {
+      return;
+    }
+    String parent = PathKeys.getParent(path);
+    if (!index.isLocalDirectory(parent)) {
+      scanner.scanPath(parent, lane, ticket.fork());
+      return;
+    }
+    Entry entry = index.getEntry(path);
+    boolean hasOtherSpelling = entry.local() != null && entry.local().diskName() != null;
+    if (hasOtherSpelling
+        || blockedByDirectory.containsKey(parent)
+        || (stat != null && DirectoryListing.findProblem(path, stat).isPresent())) {
+      // Only a listing shows all spellings of a name, and only a listing updates what is blocked.
+      scanner.scanDirectory(parent, lane, ticket.fork());
+      if (entry.isLocalDirectory()
+          && stat != null
+          && stat.type() == FileStat.Type.DIRECTORY
+          && !stat.isMountPoint()) {
+        scanner.scanTree(path, lane, ticket.fork());
+      }
+    } else if (stat == null || DirectoryListing.isIgnored(path, stat)) {
+      compareAbsent(entry, lane, ticket);
+    } else {
+      comparePresent(entry, new DirectoryListing.Child(stat, null), true, () -> lane, ticket);
+    }
+  }
+
+  private void compareListing(Request request, Observation.Listing observation) {
+    String directory = request.path();
+    if (!index.isLocalDirectory(directory)) {
+      scanner.scanPath(directory, Lane.BULK, request.ticket().fork());
+      return;
+    }
+    Map<String, Entry> entries = new LinkedHashMap<>();
+    index.listChildren(directory).forEach(entry -> entries.put(entry.path(), entry));
+    DirectoryListing listing =
+        DirectoryListing.classify(
+            directory, observation.entries(), path -> PathKeys.getName(index.getDiskPath(path)));
+    // A directory that was polled may have subdirectories that were never reached.
+    boolean isRecursive =
+        request.scope() == Scope.TREE
+            || (observation.watchProblem() == null && polledDirectories.contains(directory));
+    forgetDirectory(directory);
+    if (!listing.blockedReasons().isEmpty()) {
+      blockedByDirectory.put(directory, listing.blockedReasons());
+    }
+    if (observation.watchProblem() != null) {
+      watchProblem = observation.watchProblem();
+    }
+    if (observation.watchProblem() != null
+        || listing.unknownPaths().stream().anyMatch(entries::containsKey)) {
+      startPolling(directory);
+    }
+    for (Entry entry : entries.values()) {
+      if (entry.local() != null
+          && !listing.children().containsKey(entry.path())
+          && !listing.unknownPaths().contains(entry.path())) {
+        compareAbsent(entry, scanner.classify(entry.path()), request.ticket());
+      }
+    }
+    listing
+        .children()
+        .forEach((path, child) ->
+            comparePresent(
+                entries.getOrDefault(path, Entry.ofEmpty(path)),
+                child,
+                isRecursive,
+                () -> scanner.classify(path),
+                request.ticket()));
+  }
+
+  private void compareAbsent(Entry entry, Lane lane, Ticket ticket) {
+    if (entry.local() == null && !changes.contains(entry.path())) {
+      return;
+    }
+    if (context.swapLocks().isLocked(entry.path())) {
+      scanner.scanPath(entry.path(), lane, ticket.fork());
+      return;
+    }
+    if (entry.isLocalDirectory()) {
+      scanner.scanMissingTree(entry.path(), ticket.fork());
+    }
+    changes.add(entry, null, null, lane, ticket.fork());
+  }
+
+  private void comparePresent(
+      Entry entry,
+      DirectoryListing.Child child,
+      boolean isRecursive,
+      Supplier<Lane> getLane,
+      Ticket ticket) {
+    String path = entry.path();
+    LocalFile local = entry.local();
+    boolean isDirectory = child.stat().type() == FileStat.Type.DIRECTORY;
+    if (context.swapLocks().isLocked(path)) {
+      scanner.scanPath(path, Lane.BULK, ticket.fork());
+      return;
+    }
+    if (isDirectory && local == null && !changes.contains(path)) {
+      // Indexed at once, so that its children need not wait until it is published.
+      index.setLocal(path, LocalFile.ofUnpublished(Snapshot.ofDirectory(), child.diskName()));
+      Lane lane = getLane.get();
+      classifier.addTree(path, context.getMonotonicNanos());
+      changes.add(index.getEntry(path), child.stat(), child.diskName(), lane, ticket.fork());
+      scanner.scanNewTree(path, lane, ticket.fork());
+      return;
+    }
+    boolean isRespelled = local != null && !Objects.equals(local.diskName(), child.diskName());
+    if (local != null && local.isDirectory()) {
+      if (isRespelled) {
+        index.setLocal(path, local.withDiskName(child.diskName()));
+      }
+      if (!isDirectory) {
+        scanner.scanMissingTree(path, ticket.fork());
+      } else if (isRecursive || isRespelled) {
+        scanner.scanTree(path, Lane.BULK, ticket.fork());
+      }
+    }
+    if (local == null
+        || isRespelled
+        || local.isUnpublished()
+        || !local.snapshot().isCurrent(child.stat())
+        || changes.contains(path)) {
+      changes.add(entry, child.stat(), child.diskName(), getLane.get(), ticket.fork());
+    }
+  }
+
+  private void forgetDirectory(String directory) {
+    blockedByDirectory.remove(directory);
+    polledDirectories.remove(directory);
+  }
+
+  private void startPolling(String directory) {
+    polledDirectories.add(directory);
+    if (!isRetryScheduled) {
+      isRetryScheduled = true;
+      context
+          .getScheduler()
+          .schedule(
+              RETRY_INTERVAL,
+              () -> {
+                isRetryScheduled = false;
+                watchProblem = polledDirectories.isEmpty() ? null : watchProblem;
+                pollDirectories();
+              });
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package no.flette.device.scan;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import no.flette.core.IgnoreRules;
+import no.flette.core.PathKeys;
+import no.flette.device.publish.ChangeQueue;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Ticket;
+import no.flette.device.work.Workers;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.Watcher;
+
+/** Turns watch events into scans, and schedules the full scans that cover what events miss. */
+public final class ChangeMonitor implements Closeable {
+  /** A file that is written but never closed is examined after this delay. */
+  private static final Duration WRITE_DELAY = Duration.ofSeconds(1);
+
+  private static final Duration COOKIE_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Writes through a memory mapping or from another machine produce no event. */
+  private static final Duration FULL_SCAN_INTERVAL = Duration.ofHours(4);
+
+  private static final String COOKIE_DIRECTORY = PathKeys.METADATA_DIRECTORY;
+
+  private final FolderContext context;
+  private final Consumer<String> onDirectoryActivity;
+  private final Watcher watcher;
+  private final Scanner scanner;
+  private final Set<String> writtenDiskPaths = new LinkedHashSet<>();
+  private final Map<String, CompletableFuture<Void>> cookies = new HashMap<>();
+  private final boolean hasChangeTime;
+  private boolean isWriteTimerRunning;
+
+  /**
+   * Starts watching. The first scan is up to the caller.
+   *
+   * @param onDirectoryActivity receives a directory in which a file was closed or removed
+   */
+  public ChangeMonitor(
+      FolderContext context, ChangeQueue changes, Consumer<String> onDirectoryActivity)
+      throws IOException {
+    this.context = context;
+    this.onDirectoryActivity = onDirectoryActivity;
+    FileStat marker = context.getFileSystem().stat(context.workingCopy().markerPath());
+    this.hasChangeTime = marker != null && marker.changeNanos() != 0;
+    this.watcher =
+        context
+            .getFileSystem()
+            .watch(context.getScheduler(), events -> events.forEach(this::handleEvent));
+    this.scanner = new Scanner(context, changes, watcher);
+    scheduleFullScan();
+  }
+
+  public Scanner getScanner() {
+    return scanner;
+  }
+
+  /**
+   * Completes when every change made before the call holds a ticket. It creates a file and waits
+   * for that file's event, which the watcher delivers after all earlier events.
+   */
+  public CompletableFuture<Void> flushEvents() {
+    Scheduler scheduler = context.getScheduler();
+    String cookie = context.privateArea().allocatePath(COOKIE_DIRECTORY);
+    CompletableFuture<Void> flushed = new CompletableFuture<>();
+    cookies.put(cookie, flushed);
+    Runnable scanInstead =
+        () -> {
+          if (cookies.containsKey(cookie)) {
+            scanner.scanAll();
+            completeCookie(cookie);
+          }
+        };
+    scheduler.schedule(COOKIE_TIMEOUT, scanInstead);
+    scheduler.observe(
+        Workers.run(
+            scheduler,
+            Lane.INTERACTIVE,
+            () -> {
+              context.workingCopy().verifyRoot();
+              watcher.addDirectory(COOKIE_DIRECTORY);
+              context.getFileSystem().open(cookie, FileSystem.OpenMode.CREATE_NEW).close();
+              context.getFileSystem().deleteFile(cookie);
+            }),
+        _ -> {},
+        _ -> scanInstead.run());
+    return flushed;
+  }
+
+  @Override
+  public void close() throws IOException {
+    watcher.close();
+  }
+
+  private void handleEvent(Watcher.Event event) {
+    String diskPath = event.path();
+    if (event.kind() == Watcher.Kind.OVERFLOW
+        || diskPath.isEmpty()
+        || diskPath.equals(PathKeys.METADATA_DIRECTORY)) {
+      scanner.scanAll();
+    } else if (diskPath.startsWith(COOKIE_DIRECTORY + "/")) {
+      completeCookie(diskPath);
+    } else if (event.kind() == Watcher.Kind.WRITING) {
+      writtenDiskPaths.add(diskPath);
+      if (!isWriteTimerRunning) {
+        isWriteTimerRunning = true;
+        context
+            .getScheduler()
+            .schedule(
+                WRITE_DELAY,
+                () -> {
+                  isWriteTimerRunning = false;
+                  scanWrittenFiles();
+                });
+      }
+    } else {
+      writtenDiskPaths.remove(diskPath);
+      scanDiskPath(diskPath);
+    }
+  }
+
+  private void scanDiskPath(String diskPath) {
+    String path = PathKeys.normalize(diskPath);
+    String name = PathKeys.getName(path);
+    onDirectoryActivity.accept(PathKeys.getParent(path));
+    if (IgnoreRules.classify(name, true) != IgnoreRules.Tier.SYNCED
+        && IgnoreRules.classify(name, false) != IgnoreRules.Tier.SYNCED) {
+      return;
+    }
+    Lane lane = scanner.classify(path);
+    Ticket ticket = context.localWork().openTicket();
+    if (!name.equals(PathKeys.getName(diskPath))) {
+      scanner.scanDirectory(PathKeys.getParent(path), lane, ticket.fork());
+    }
+    if (!hasChangeTime && !context.swapLocks().isLocked(path)) {
+      // Without a change time, only the event shows a write that restored the size and mtime.
+      context.index().markRacy(path);
+    }
+    scanner.scanPath(path, lane, ticket);
+  }
+
+  private void scanWrittenFiles() {
+    writtenDiskPaths.forEach(this::scanDiskPath);
+    writtenDiskPaths.clear();
+  }
+
+  private void completeCookie(String cookie) {
+    CompletableFuture<Void> flushed = cookies.remove(cookie);
+    if (flushed != null) {
+      scanWrittenFiles();
+      scanner.getDetector().pollDirectories();
+      flushed.complete(null);
+    }
+  }
+
+  private void scheduleFullScan() {
+    context
+        .getScheduler()
+        .schedule(
+            FULL_SCAN_INTERVAL,
+            () -> {
+              scanner.scanAll();
+              scheduleFullScan();
+            });
+  }
+}

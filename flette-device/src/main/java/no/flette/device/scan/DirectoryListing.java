@@ -1,0 +1,82 @@
+package no.flette.device.scan;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import no.flette.core.IgnoreRules;
+import no.flette.core.PathKeys;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.platform.fs.DirectoryEntry;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The children of a directory, keyed as the index keys them. Pure.
+ *
+ * @param children the syncable children by path
+ * @param blockedReasons by disk path, the children that are present but cannot be synced
+ * @param unknownPaths indexed paths about which the listing says nothing
+ */
+record DirectoryListing(
+    Map<String, Child> children, Map<String, String> blockedReasons, Set<String> unknownPaths) {
+  /** A syncable child, with its name on disk if that is not in NFC. */
+  record Child(FileStat stat, @Nullable String diskName) {}
+
+  /**
+   * Classifies {@code entries}.
+   *
+   * @param getIndexedName returns the disk name that the index has for a path; of two names with
+   *     the same NFC form, that one is synced
+   */
+  static DirectoryListing classify(
+      String directory, List<DirectoryEntry> entries, UnaryOperator<String> getIndexedName) {
+    DirectoryListing listing =
+        new DirectoryListing(new LinkedHashMap<>(), new LinkedHashMap<>(), new HashSet<>());
+    for (DirectoryEntry entry : entries) {
+      String name = PathKeys.normalize(entry.name());
+      String path = PathKeys.join(directory, name);
+      FileStat stat = entry.stat();
+      if (isIgnored(path, stat)) {
+        continue;
+      }
+      Optional<String> problem =
+          stat == null
+              ? Optional.of("the name is not valid Unicode, or the entry is unreadable")
+              : findProblem(path, stat);
+      if (stat == null || problem.isPresent()) {
+        listing.blockedReasons.put(PathKeys.join(directory, entry.name()), problem.orElseThrow());
+        listing.unknownPaths.add(path);
+        continue;
+      }
+      Child child = new Child(stat, name.equals(entry.name()) ? null : entry.name());
+      Child twin = listing.children.putIfAbsent(path, child);
+      if (twin != null) {
+        Child blocked = child;
+        if (getIndexedName.apply(path).equals(entry.name())) {
+          listing.children.put(path, child);
+          blocked = twin;
+        }
+        listing.blockedReasons.put(
+            PathKeys.join(directory, Objects.requireNonNullElse(blocked.diskName(), name)),
+            "another name in this directory differs only in Unicode normalization; rename one of them");
+      }
+    }
+    return listing;
+  }
+
+  static boolean isIgnored(String path, @Nullable FileStat stat) {
+    return path.equals(PathKeys.METADATA_DIRECTORY)
+        || IgnoreRules.classify(
+                PathKeys.getName(path), stat != null && stat.type() == FileStat.Type.DIRECTORY)
+            != IgnoreRules.Tier.SYNCED;
+  }
+
+  static Optional<String> findProblem(String path, FileStat stat) {
+    return PathKeys.findProblem(path).or(() -> WorkingCopy.findTypeProblem(stat));
+  }
+}

@@ -1,0 +1,77 @@
+package no.flette.device.scan;
+
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import no.flette.core.PathKeys;
+import no.flette.platform.Lane;
+
+/**
+ * Tells an ordinary save from one file of an import, so that the save can overtake the import.
+ *
+ * <p>Each directory has a token bucket, and a newly discovered tree shares one. Changes are
+ * interactive while their bucket has tokens.
+ */
+final class LaneClassifier {
+  private static final double BURST_TOKENS = 48;
+  private static final double TOKENS_PER_SECOND = 48;
+  private static final long NEW_TREE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int MAX_DIRECTORY_COUNT = 16_384;
+
+  private static final class Bucket {
+    double tokens = BURST_TOKENS;
+    long refillNanos;
+    long newTreeEndNanos;
+
+    /** Once empty, a bucket must refill completely, so a long import gets no steady share. */
+    boolean isExhausted;
+
+    Bucket(long nowNanos, long newTreeNanos) {
+      refillNanos = nowNanos;
+      newTreeEndNanos = nowNanos + newTreeNanos;
+    }
+  }
+
+  private final SequencedMap<String, Bucket> bucketsByDirectory = new LinkedHashMap<>();
+
+  /** Counts one change at {@code path} and returns its lane. */
+  Lane classify(String path, long nowNanos) {
+    Bucket bucket = getBucket(PathKeys.getParent(path), nowNanos);
+    bucket.tokens =
+        Math.min(
+            BURST_TOKENS,
+            bucket.tokens + (nowNanos - bucket.refillNanos) * TOKENS_PER_SECOND / 1e9);
+    bucket.refillNanos = nowNanos;
+    bucket.isExhausted = bucket.tokens < (bucket.isExhausted ? BURST_TOKENS : 1);
+    bucket.tokens = Math.max(0, bucket.tokens - 1);
+    return bucket.isExhausted ? Lane.BULK : Lane.INTERACTIVE;
+  }
+
+  /** Notes a directory that appeared or disappeared as a whole. */
+  void addTree(String path, long nowNanos) {
+    Bucket parent = getBucket(PathKeys.getParent(path), nowNanos);
+    if (parent.isExhausted) {
+      parent.newTreeEndNanos = nowNanos + NEW_TREE_NANOS;
+    }
+    putBucket(
+        path,
+        nowNanos - parent.newTreeEndNanos < 0 ? parent : new Bucket(nowNanos, NEW_TREE_NANOS));
+  }
+
+  private Bucket getBucket(String directory, long nowNanos) {
+    Bucket bucket = bucketsByDirectory.get(directory);
+    // A tree stops sharing its bucket once the import that created it has ended.
+    if (bucket == null || nowNanos - bucket.refillNanos > NEW_TREE_NANOS) {
+      bucket = new Bucket(nowNanos, 0);
+    }
+    putBucket(directory, bucket);
+    return bucket;
+  }
+
+  private void putBucket(String directory, Bucket bucket) {
+    bucketsByDirectory.putLast(directory, bucket);
+    if (bucketsByDirectory.size() > MAX_DIRECTORY_COUNT) {
+      bucketsByDirectory.pollFirstEntry();
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package no.flette.device.scan;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import no.flette.core.PathKeys;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.publish.ChangeQueue;
+import no.flette.device.scan.ScanQueue.Request;
+import no.flette.device.scan.ScanQueue.Scope;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Ticket;
+import no.flette.device.work.Workers;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.Watcher;
+import org.jspecify.annotations.Nullable;
+
+/** Schedules reads of the working copy and passes the results to a {@link ChangeDetector}. */
+public final class Scanner {
+  private static final int MAX_BATCH_PATH_COUNT = 512;
+  private static final int MAX_BATCH_DIRECTORY_COUNT = 32;
+  private static final int MAX_BULK_BATCH_COUNT = 3;
+  private static final int MAX_INTERACTIVE_SCAN_COUNT = 256;
+
+  /** Beyond this, a path is covered by a scan of its directory, which bounds the queue. */
+  private static final int MAX_BULK_PATH_COUNT = 16_384;
+
+  private static final Duration ROOT_RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final FolderContext context;
+  private final ChangeQueue changes;
+  private final Watcher watcher;
+  private final ChangeDetector detector;
+  private final LaneClassifier classifier = new LaneClassifier();
+  private final ScanQueue interactive = new ScanQueue();
+  private final ScanQueue bulkPaths = new ScanQueue();
+  private final ScanQueue indexedDirectories = new ScanQueue();
+  private final ScanQueue newDirectories = new ScanQueue();
+
+  /** Vanished directories go first, so that a rename's source is known before its target. */
+  private final ScanQueue missingDirectories = new ScanQueue();
+
+  private int interactiveBatchCount;
+  private int bulkBatchCount;
+  private boolean isPumpScheduled;
+  private @Nullable String rootProblem;
+
+  Scanner(FolderContext context, ChangeQueue changes, Watcher watcher) {
+    this.context = context;
+    this.changes = changes;
+    this.watcher = watcher;
+    this.detector = new ChangeDetector(context, changes, this, classifier);
+  }
+
+  /** Compares one index path with the disk. Takes ownership of {@code ticket}, as all scans do. */
+  public void scanPath(String path, Lane lane, Ticket ticket) {
+    if (context.swapLocks().isLocked(path)) {
+      context.swapLocks().awaitUnlock(path, () -> scanPath(path, lane, ticket));
+    } else if (lane == Lane.BULK
+        && bulkPaths.size() >= MAX_BULK_PATH_COUNT
+        && !context.index().isLocalDirectory(path)) {
+      add(indexedDirectories, PathKeys.getParent(path), Scope.DIRECTORY, lane, ticket);
+    } else {
+      add(bulkPaths, path, Scope.PATH, lane, ticket);
+    }
+  }
+
+  public void scanAll() {
+    scanTree("", Lane.BULK, context.localWork().openTicket());
+  }
+
+  /** Returns whether directories that may hold the targets of renames are still to be listed. */
+  public boolean hasPendingListings() {
+    return bulkBatchCount > 0 || !missingDirectories.isEmpty() || !newDirectories.isEmpty();
+  }
+
+  /** Continues the scans that waited for room in the change queue. */
+  public void resume() {
+    if (!isPumpScheduled) {
+      isPumpScheduled = true;
+      context.getScheduler().execute(this::startBatches);
+    }
+  }
+
+  public Optional<String> getRootProblem() {
+    return Optional.ofNullable(rootProblem);
+  }
+
+  public ChangeDetector getDetector() {
+    return detector;
+  }
+
+  Lane classify(String path) {
+    return classifier.classify(path, context.getMonotonicNanos());
+  }
+
+  void scanDirectory(String path, Lane lane, Ticket ticket) {
+    add(indexedDirectories, path, Scope.DIRECTORY, lane, ticket);
+  }
+
+  void scanTree(String path, Lane lane, Ticket ticket) {
+    add(indexedDirectories, path, Scope.TREE, lane, ticket);
+  }
+
+  void scanNewTree(String path, Lane lane, Ticket ticket) {
+    add(newDirectories, path, Scope.TREE, lane, ticket);
+  }
+
+  void scanMissingTree(String path, Ticket ticket) {
+    add(missingDirectories, path, Scope.TREE, Lane.BULK, ticket);
+  }
+
+  private void add(ScanQueue bulkQueue, String path, Scope scope, Lane lane, Ticket ticket) {
+    boolean isInteractive =
+        lane == Lane.INTERACTIVE
+            && interactive.size() < MAX_INTERACTIVE_SCAN_COUNT
+            && (scope == Scope.PATH || missingDirectories.isEmpty());
+    (isInteractive ? interactive : bulkQueue).add(path, scope, ticket);
+    resume();
+  }
+
+  private void startBatches() {
+    isPumpScheduled = false;
+    if (rootProblem != null) {
+      return;
+    }
+    List<Request> batch = new ArrayList<>();
+    if (!changes.isFull() && !missingDirectories.isEmpty()) {
+      missingDirectories.drainTo(batch, MAX_BATCH_DIRECTORY_COUNT);
+      batch.forEach(detector::compareMissingTree);
+      batch.clear();
+      resume();
+    }
+    if (interactiveBatchCount == 0 && !interactive.isEmpty()) {
+      interactive.drainTo(batch, MAX_BATCH_DIRECTORY_COUNT);
+      startBatch(Lane.INTERACTIVE, batch);
+    }
+    while (bulkBatchCount < MAX_BULK_BATCH_COUNT
+        && !changes.isFull()
+        && missingDirectories.isEmpty()) {
+      List<Request> bulkBatch = new ArrayList<>();
+      indexedDirectories.drainTo(bulkBatch, MAX_BATCH_DIRECTORY_COUNT);
+      newDirectories.drainTo(bulkBatch, MAX_BATCH_DIRECTORY_COUNT);
+      bulkPaths.drainTo(bulkBatch, MAX_BATCH_PATH_COUNT);
+      if (bulkBatch.isEmpty()) {
+        break;
+      }
+      startBatch(Lane.BULK, bulkBatch);
+    }
+  }
+
+  private void startBatch(Lane lane, List<Request> batch) {
+    changeBatchCount(lane, 1);
+    List<String> diskPaths =
+        batch.stream().map(request -> context.index().getDiskPath(request.path())).toList();
+    context
+        .getScheduler()
+        .observe(
+            context.getScheduler().offload(lane, () -> readBatch(batch, diskPaths)),
+            observations -> {
+              changeBatchCount(lane, -1);
+              for (int index = 0; index < batch.size(); index++) {
+                detector.compare(batch.get(index), observations.get(index), lane);
+              }
+              resume();
+            },
+            error -> {
+              changeBatchCount(lane, -1);
+              batch.forEach(request ->
+                  add(
+                      indexedDirectories,
+                      request.path(),
+                      request.scope(),
+                      Lane.BULK,
+                      request.ticket()));
+              reportRootProblem(error);
+            });
+  }
+
+  private List<Observation> readBatch(List<Request> batch, List<String> diskPaths)
+      throws IOException {
+    context.workingCopy().verifyRoot();
+    List<Observation> observations = new ArrayList<>(batch.size());
+    for (int index = 0; index < batch.size(); index++) {
+      observations.add(
+          Observation.read(
+              context.getFileSystem(), watcher, diskPaths.get(index), batch.get(index).scope()));
+    }
+    context.workingCopy().verifyRoot();
+    return observations;
+  }
+
+  private void changeBatchCount(Lane lane, int delta) {
+    if (lane == Lane.INTERACTIVE) {
+      interactiveBatchCount += delta;
+    } else {
+      bulkBatchCount += delta;
+    }
+  }
+
+  /** Suspends scanning until the root marker is back, and then scans everything. */
+  public void reportRootProblem(IOException error) {
+    if (rootProblem == null) {
+      rootProblem = WorkingCopy.describe(error);
+      scanAll();
+      awaitRoot();
+    }
+  }
+
+  private void awaitRoot() {
+    Scheduler scheduler = context.getScheduler();
+    scheduler.schedule(
+        ROOT_RETRY_DELAY,
+        () ->
+            scheduler.observe(
+                Workers.run(scheduler, Lane.INTERACTIVE, context.workingCopy()::verifyRoot),
+                _ -> {
+                  rootProblem = null;
+                  resume();
+                },
+                _ -> awaitRoot()));
+  }
+}

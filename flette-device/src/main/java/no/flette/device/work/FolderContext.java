@@ -1,0 +1,95 @@
+package no.flette.device.work;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import no.flette.device.disk.PrivateArea;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.index.FolderIndex;
+import no.flette.grid.client.FolderContent;
+import no.flette.grid.client.FolderLog;
+import no.flette.platform.Environment;
+import no.flette.platform.Futures;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the components of one running folder share.
+ *
+ * @param localWork tracks local changes from the first hint until acknowledgement
+ * @param remoteWork tracks merged changes until they are in the working copy
+ */
+public record FolderContext(
+    Environment environment,
+    String deviceName,
+    FolderIndex index,
+    WorkingCopy workingCopy,
+    PrivateArea privateArea,
+    SwapLocks swapLocks,
+    FolderLog log,
+    FolderContent content,
+    WorkTracker localWork,
+    WorkTracker remoteWork) {
+  public Scheduler getScheduler() {
+    return environment.scheduler();
+  }
+
+  public FileSystem getFileSystem() {
+    return workingCopy.fileSystem();
+  }
+
+  public long getMonotonicNanos() {
+    return environment.clock().getMonotonicNanos();
+  }
+
+  /** Returns whether {@code duration} has passed since the monotonic time {@code startNanos}. */
+  public boolean hasElapsed(long startNanos, Duration duration) {
+    return getMonotonicNanos() - startNanos >= duration.toNanos();
+  }
+
+  /** Runs {@code onDurable} once the index is on disk. A failure of the index stops the device. */
+  public void syncIndex(Lane lane, Runnable onDurable) {
+    getScheduler().observe(index.getTransactions().sync(lane), _ -> onDurable.run());
+  }
+
+  /** Deletes private files in the background. No durable row may refer to them. */
+  public void discardFiles(List<String> privatePaths) {
+    if (!privatePaths.isEmpty()) {
+      getScheduler()
+          .observe(
+              Workers.run(getScheduler(), Lane.BULK, () -> workingCopy.discardFiles(privatePaths)),
+              _ -> {});
+    }
+  }
+
+  /** Opens a file on a worker, runs {@code action}, and closes the file however that ends. */
+  public <T extends @Nullable Object> CompletableFuture<T> useFile(
+      String path, FileSystem.OpenMode mode, Function<FileHandle, CompletableFuture<T>> action) {
+    return getScheduler()
+        .offload(Lane.BULK, () -> getFileSystem().open(path, mode))
+        .thenCompose(file -> {
+          CompletableFuture<T> result = action.apply(file);
+          return result
+              .handle((_, _) -> file)
+              .thenCompose(_ -> Workers.run(getScheduler(), Lane.BULK, file::close))
+              .thenCompose(_ -> result);
+        });
+  }
+
+  /**
+   * Maps an I/O failure of {@code future} to a call of {@code onFailure}. A defect passes through.
+   */
+  public static CompletableFuture<Void> recover(
+      CompletableFuture<Void> future, Consumer<IOException> onFailure) {
+    return future
+        .handle((_, error) -> Optional.ofNullable(error))
+        .thenAccept(error -> error.map(Futures::requireIoException).ifPresent(onFailure));
+  }
+}

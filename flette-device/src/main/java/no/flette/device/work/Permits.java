@@ -1,0 +1,35 @@
+package no.flette.device.work;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import no.flette.platform.Scheduler;
+
+/** A fair counting semaphore for the event loop. */
+public final class Permits {
+  private final Scheduler scheduler;
+  private final Deque<Runnable> waiters = new ArrayDeque<>();
+  private int availableCount;
+
+  public Permits(Scheduler scheduler, int count) {
+    this.scheduler = scheduler;
+    this.availableCount = count;
+  }
+
+  /** Runs {@code holder} as a new task once it has a permit. */
+  void acquire(Runnable holder) {
+    if (availableCount > 0) {
+      availableCount--;
+      scheduler.execute(holder);
+    } else {
+      waiters.add(holder);
+    }
+  }
+
+  void release() {
+    if (waiters.isEmpty()) {
+      availableCount++;
+    } else {
+      scheduler.execute(waiters.remove());
+    }
+  }
+}

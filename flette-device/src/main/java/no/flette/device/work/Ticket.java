@@ -1,0 +1,34 @@
+package no.flette.device.work;
+
+import org.jspecify.annotations.Nullable;
+
+/** One unit of unfinished work in a {@link WorkTracker}. Closed exactly once. */
+public final class Ticket {
+  private final WorkTracker tracker;
+  private final long generation;
+
+  Ticket(WorkTracker tracker, long generation) {
+    this.tracker = tracker;
+    this.generation = generation;
+    tracker.changeCount(generation, 1);
+  }
+
+  /** Returns a ticket for work that derives from this one, and is awaited by the same callers. */
+  public Ticket fork() {
+    return new Ticket(tracker, generation);
+  }
+
+  public void close() {
+    tracker.changeCount(generation, -1);
+  }
+
+  /** Closes the newer of two tickets for the same work, and returns the older. */
+  public static Ticket merge(@Nullable Ticket first, Ticket second) {
+    if (first == null) {
+      return second;
+    }
+    boolean isFirstOlder = first.generation <= second.generation;
+    (isFirstOlder ? second : first).close();
+    return isFirstOlder ? first : second;
+  }
+}

@@ -1,0 +1,46 @@
+package no.flette.device.work;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import no.flette.platform.Scheduler;
+
+/** Lets a caller wait for the work that exists now, while new work keeps arriving. */
+public final class WorkTracker {
+  private final Scheduler scheduler;
+  private final NavigableMap<Long, Integer> openCountByGeneration = new TreeMap<>();
+  private final NavigableMap<Long, CompletableFuture<Void>> waitersByGeneration = new TreeMap<>();
+  private long generation;
+
+  public WorkTracker(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  public Ticket openTicket() {
+    return new Ticket(this, generation);
+  }
+
+  /** Completes when the tickets open now, and all their forks, are closed. */
+  public CompletableFuture<Void> awaitOpenTickets() {
+    CompletableFuture<Void> waiter = new CompletableFuture<>();
+    waitersByGeneration.put(generation++, waiter);
+    completeWaiters();
+    return waiter;
+  }
+
+  void changeCount(long ticketGeneration, int delta) {
+    if (openCountByGeneration.merge(ticketGeneration, delta, Integer::sum) == 0) {
+      openCountByGeneration.remove(ticketGeneration);
+      completeWaiters();
+    }
+  }
+
+  private void completeWaiters() {
+    long oldest = openCountByGeneration.isEmpty() ? generation : openCountByGeneration.firstKey();
+    while (!waitersByGeneration.isEmpty() && waitersByGeneration.firstKey() < oldest) {
+      CompletableFuture<Void> waiter = waitersByGeneration.pollFirstEntry().getValue();
+      // A new task, because the closing code may be in the middle of an update.
+      scheduler.execute(() -> waiter.complete(null));
+    }
+  }
+}

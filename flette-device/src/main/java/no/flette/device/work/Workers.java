@@ -1,0 +1,27 @@
+package no.flette.device.work;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+
+/** Runs blocking work that has no result. */
+public final class Workers {
+  /** Blocking work. */
+  public interface Action {
+    void run() throws IOException;
+  }
+
+  private Workers() {}
+
+  public static CompletableFuture<Void> run(Scheduler scheduler, Lane lane, Action action) {
+    return scheduler
+        .offload(
+            lane,
+            () -> {
+              action.run();
+              return true;
+            })
+        .thenAccept(_ -> {});
+  }
+}
