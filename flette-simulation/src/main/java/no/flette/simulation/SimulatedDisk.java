@@ -116,6 +116,9 @@ public final class SimulatedDisk implements FileSystem {
       throws IOException {
     Inode newInode = requireMovable(source);
     Inode oldInode = requireMovable(target);
+    if (newInode.isDirectory()) {
+      throw new FileSystemException(source, null, "is a directory");
+    }
     Location sourceLocation = tree.requireVacant(source, newInode);
     Location targetLocation = tree.requireVacant(target, oldInode);
     tree.requireVacant(displaced, null);

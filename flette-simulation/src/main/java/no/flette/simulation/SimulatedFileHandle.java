@@ -3,7 +3,6 @@ package no.flette.simulation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.NonWritableChannelException;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.Watcher;
@@ -52,7 +51,9 @@ final class SimulatedFileHandle implements FileHandle {
   @Override
   public void truncate(long size) throws IOException {
     requireWritable();
-    if (size < inode.data.getSize()) {
+    if (size > inode.data.getSize()) {
+      write(size - 1, ByteBuffer.allocate(1));
+    } else if (size < inode.data.getSize()) {
       tree.usableBytes += inode.data.getSize() - size;
       inode.data.resize((int) size);
       recordWrite();
@@ -114,7 +115,7 @@ final class SimulatedFileHandle implements FileHandle {
   private void requireWritable() throws IOException {
     requireOpen();
     if (!isWritable) {
-      throw new NonWritableChannelException();
+      throw new IOException(inode.getName() + ": the file is not open for writing");
     }
   }
 }

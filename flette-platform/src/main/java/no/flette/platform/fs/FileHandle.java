@@ -12,6 +12,7 @@ public interface FileHandle extends Closeable {
   /** Writes all remaining bytes of {@code data}. After a failure any part may have been written. */
   void write(long position, ByteBuffer data) throws IOException;
 
+  /** Sets the size, extending the file with zeros if it is shorter. */
   void truncate(long size) throws IOException;
 
   FileStat stat() throws IOException;

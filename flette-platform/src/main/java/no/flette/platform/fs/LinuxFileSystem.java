@@ -158,6 +158,9 @@ final class LinuxFileSystem implements FileSystem {
   public boolean isOpenForWriting(String path) throws IOException {
     try (Descriptor file = root.openIfPresent(path, Descriptor.READ_FLAGS)) {
       if (file == null) {
+        if (root.statEntry(path) == null) {
+          throw Errno.createException(-Errno.ENOENT, root.resolvePath(path), null);
+        }
         return false;
       }
       // A writer that opens the file during the lease raises a signal. The default, SIGIO, would

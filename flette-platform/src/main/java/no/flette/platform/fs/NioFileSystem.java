@@ -161,7 +161,8 @@ final class NioFileSystem implements FileSystem {
 
   @Override
   public boolean isOpenForWriting(String path) throws IOException {
-    return hasType(stat(path), FileStat.Type.FILE) && host.isOpenForWriting(root.resolve(path));
+    Path file = resolveEntry(path);
+    return readType(file) == FileStat.Type.FILE && host.isOpenForWriting(file);
   }
 
   @Override

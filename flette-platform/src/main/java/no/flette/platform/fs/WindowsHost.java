@@ -102,10 +102,10 @@ final class WindowsHost implements NioHost {
       callKernel("CloseHandle", handle.value());
       return false;
     }
-    if (handle.errorCode() != ERROR_SHARING_VIOLATION && !isMissing(handle.errorCode())) {
+    if (handle.errorCode() != ERROR_SHARING_VIOLATION) {
       throw createException(handle.errorCode(), file, null);
     }
-    return handle.errorCode() == ERROR_SHARING_VIOLATION;
+    return true;
   }
 
   @Override

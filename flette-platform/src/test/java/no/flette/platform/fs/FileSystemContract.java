@@ -149,7 +149,7 @@ public abstract class FileSystemContract {
     assertMissing(() -> fileSystem.replace("file", path, "displaced"));
     assertMissing(() -> fileSystem.deleteFile(path));
     assertMissing(() -> fileSystem.deleteDirectory(path));
-    assertThat(fileSystem.isOpenForWriting(path)).isFalse();
+    assertMissing(() -> fileSystem.isOpenForWriting(path));
   }
 
   @Test
