@@ -94,11 +94,13 @@ public final class DotSet {
     }
     long[] removed = other.triples;
     Builder builder = new Builder(STRIDE);
+    int start = 0;
     for (int i = 0; i < triples.length; i += STRIDE) {
       long replicaId = triples[i];
       long next = triples[i + 1];
       long last = triples[i + 2];
-      for (int j = other.findFirstNotBefore(replicaId, next);
+      start = other.advanceToFirstNotBefore(start, replicaId, next);
+      for (int j = start;
           j < removed.length && removed[j] == replicaId && removed[j + 1] <= last;
           j += STRIDE) {
         builder.append(replicaId, next, removed[j + 1] - 1);
@@ -128,14 +130,30 @@ public final class DotSet {
     return intervals;
   }
 
+  /**
+   * Equals {@link #findFirstNotBefore} if the result is at least {@code start}. Tries the next two
+   * intervals first, so that a pass over a set with the same replicas takes linear time.
+   */
+  private int advanceToFirstNotBefore(int start, long replicaId, long counter) {
+    for (int index = start; index <= start + STRIDE; index += STRIDE) {
+      if (index == triples.length || !endsBefore(index, replicaId, counter)) {
+        return index;
+      }
+    }
+    return findFirstNotBefore(replicaId, counter);
+  }
+
+  private boolean endsBefore(int index, long replicaId, long counter) {
+    return triples[index] != replicaId ? triples[index] < replicaId : triples[index + 2] < counter;
+  }
+
   /** Returns the array index of the first interval that does not end before the given dot. */
   private int findFirstNotBefore(long replicaId, long counter) {
     int low = 0;
     int high = triples.length / STRIDE;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      int index = middle * STRIDE;
-      if (triples[index] != replicaId ? triples[index] < replicaId : triples[index + 2] < counter) {
+      if (endsBefore(middle * STRIDE, replicaId, counter)) {
         low = middle + 1;
       } else {
         high = middle;

@@ -105,10 +105,11 @@ public final class IgnoreRules {
 
   /** InDesign writes "~PREFIX~RANDOM.idlk", where PREFIX is a prefix of the document's stem. */
   private static boolean isInDesignLockFor(String lock, String stem) {
-    int prefixEnd = lock.lastIndexOf('~');
+    // Either part may contain '~'. The shortest prefix matches the most documents.
+    int prefixEnd = lock.indexOf('~', 2);
     return lock.startsWith("~")
         && lock.endsWith(".idlk")
-        && prefixEnd > 1
+        && prefixEnd >= 0
         && stem.startsWith(lock.substring(1, prefixEnd));
   }
 }
