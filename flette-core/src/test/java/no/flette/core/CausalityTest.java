@@ -1,0 +1,89 @@
+package no.flette.core;
+
+import static no.flette.core.Fixtures.createFile;
+import static no.flette.core.Fixtures.createVersion;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The properties of sealing and merging that {@link CausalityOracleTest} does not observe. */
+class CausalityTest {
+  private static final Item FILE = createFile("content");
+  private static final ServerSet HOLDERS = new ServerSet(List.of(3, 4, 5));
+
+  @ParameterizedTest
+  @CsvSource({
+    "100, 500, 500",
+    "500, 500, 501",
+    "900, 500, 901",
+    "9223372036854775807, 500, 9223372036854775807"
+  })
+  void raisesRankAboveKnownSiblings(long siblingRank, long wallMillis, long expectedRank) {
+    Version sibling = createVersion(1, siblingRank, FILE);
+    PathState state = new PathState(List.of(sibling), DotSet.EMPTY);
+    LogRecord record =
+        Causality.seal("p", FILE, DotSet.EMPTY, state, DotSet.of(sibling.dot()), wallMillis);
+    assertThat(record.rank()).isEqualTo(expectedRank);
+    assertThat(record.timeMillis()).isEqualTo(wallMillis);
+    assertThat(record.survivors()).isEqualTo(DotSet.of(sibling.dot()));
+  }
+
+  @Test
+  void omitsKnownDotsFromExtraContext() {
+    PathState state = new PathState(List.of(), DotSet.ofRange(1, 1, 9));
+    LogRecord record = Causality.seal("p", FILE, DotSet.EMPTY, state, DotSet.ofRange(1, 1, 6), 0);
+    assertThat(record.extraContext()).isEqualTo(DotSet.ofRange(1, 7, 9));
+  }
+
+  @Test
+  void replacesBaseThatKnowledgeLacks() {
+    DotSet base = DotSet.ofRange(1, 4, 4);
+    LogRecord record = Causality.seal("p", FILE, base, PathState.EMPTY, DotSet.EMPTY, 0);
+    assertThat(record.extraContext()).isEqualTo(base);
+  }
+
+  @Test
+  void buildsVersionsFromRecordAndCommit() {
+    SegmentMerge merge = new SegmentMerge(createSegment(DotSet.EMPTY), DotSet.ofRange(2, 1, 3));
+    assertThat(merge.getVersion(0))
+        .isEqualTo(new Version(new Dot(7, 5), "writer", 10, 11, FILE, HOLDERS));
+    assertThat(merge.getVersion(1)).isNull();
+    assertThat(merge.getKnowledge())
+        .isEqualTo(DotSet.ofRange(2, 1, 3).union(DotSet.ofRange(7, 5, 6)));
+  }
+
+  @Test
+  void ignoresKnownRecord() {
+    SegmentMerge merge = new SegmentMerge(createSegment(DotSet.EMPTY), DotSet.ofRange(7, 1, 6));
+    assertThat(merge.apply(0, PathState.EMPTY)).isSameAs(PathState.EMPTY);
+  }
+
+  @Test
+  void storesNothingForDeletedPath() {
+    Version deleted = createVersion(1, 0, FILE);
+    DotSet knowledge = DotSet.of(deleted.dot());
+    SegmentMerge merge = new SegmentMerge(createSegment(knowledge), knowledge);
+    assertThat(merge.apply(1, new PathState(List.of(deleted), DotSet.EMPTY)))
+        .isEqualTo(PathState.EMPTY);
+  }
+
+  @Test
+  void sharesMissingContextBetweenRecords() {
+    SegmentMerge merge =
+        new SegmentMerge(createSegment(DotSet.ofRange(1, 1, 9)), DotSet.ofRange(1, 1, 2));
+    assertThat(merge.apply(0, PathState.EMPTY).pending())
+        .isEqualTo(DotSet.ofRange(1, 3, 9))
+        .isSameAs(merge.apply(1, PathState.EMPTY).pending());
+  }
+
+  private static CommittedSegment createSegment(DotSet context) {
+    List<LogRecord> records =
+        List.of(
+            new LogRecord("created", FILE, 10, 11, DotSet.EMPTY, DotSet.EMPTY),
+            new LogRecord("deleted", null, 10, 10, DotSet.EMPTY, DotSet.EMPTY));
+    return new CommittedSegment(new Segment(new Dot(7, 5), context, records), "writer", HOLDERS);
+  }
+}
