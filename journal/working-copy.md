@@ -1,0 +1,43 @@
+# The upload queue and safe installs
+
+## Problem
+
+An edit's base must be fixed when the edit is made, and the edit must survive days offline and `kill -9`. An install
+must never destroy a save, and a crash in the middle of one must never look like a user's edit.
+
+## The queue
+
+The starting design persisted a queue entry with its base at each capture, and let a base name earlier entries.
+
+| Option | Cost | Outcome |
+|---|---|---|
+| Persist each capture with its base | One more index write per file, an fsync per save, and a dependency graph between entries | Not built |
+| Derive the queue from the working copy and the index | Nothing online; a scan after a restart, which is needed anyway | Chosen |
+
+The base of a local file changes in only two ways: an install, which first checks that the file is unchanged, and the
+commit of that file's own change. So the base in the index *is* the base at capture time, and a scan after any crash
+finds the same edit with the same base. Changes of one path are sealed in order, which replaces the graph. Only what
+the working copy cannot hold gets a row: offline saves that a later save may overwrite, and displaced edits.
+
+A scan result only nominates a path. The capture reads it again while the installer is excluded. That made it
+unnecessary to order scans against installs: a stale scan costs one `stat`.
+
+## Hazards found while designing
+
+- **The writer's own power loss.** An application that does not fsync can lose a save that Flette has acknowledged.
+  The old or empty file then differs from the index and would be published over the acknowledged version. The
+  publisher therefore syncs the source files and their directories before it seals.
+- **Deleting evidence early.** Recovery reads "the staged file is gone" as "the swap happened". Deleting the staged
+  file of a refused swap before the intent's removal is durable would give the user's edit the new version as its base,
+  and lose that version silently. Private files are deleted only after the next index sync.
+- **A resolution as deletes.** If `resolve` deleted the other siblings, two devices that resolve in opposite ways would
+  delete both. It publishes a new version instead.
+- **A rename paired too early.** AutoCAD renames the drawing to `.bak` during a save. Pairing that at once would publish
+  a delete of the drawing, so a rename waits for the same second as a delete.
+- **Half a backup.** A root restored without its index looks like mass reverts and deletes. The root marker gets a new
+  name at each start, and a mismatch is treated as a lost index.
+
+## Nested mounts
+
+A mount point inside a folder is blocked. Staging needs a rename, which cannot cross file systems, so syncing there
+would take a private area and a marker per mount. Sharing the mount as its own folder gives both.
