@@ -14,6 +14,8 @@ import no.flette.platform.net.Address;
 
 /** The links between all nodes, and the faults that can be injected into them. */
 public final class SimulatedNetwork {
+  public static final DelayRange DEFAULT_LATENCY = DelayRange.of(Duration.ofNanos(100_000), Duration.ofMillis(5));
+
   /** Sees each frame before it is sent. It may crash the sender, which suppresses the frame. */
   @FunctionalInterface
   public interface FrameObserver {
@@ -46,7 +48,7 @@ public final class SimulatedNetwork {
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Set<SimulatedNode> isolatedNodes = new HashSet<>();
   private final Map<SimulatedNode, Uplink> uplinks = new HashMap<>();
-  private DelayRange latency = DelayRange.of(Duration.ofNanos(100_000), Duration.ofMillis(5));
+  private DelayRange latency = DEFAULT_LATENCY;
   private long sentBytes;
 
   SimulatedNetwork(SimulatedWorld world, SplittableRandom random) {

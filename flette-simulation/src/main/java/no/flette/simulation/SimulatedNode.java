@@ -21,6 +21,8 @@ import no.flette.platform.store.KeyValueStore;
  * #crash} and {@link #losePower} invalidate them. To restart, get them again and start the program.
  */
 public final class SimulatedNode {
+  public static final DelayRange DEFAULT_WORK_DELAY = DelayRange.of(Duration.ofNanos(10_000), Duration.ofMillis(5));
+
   /** An image of all disks and stores. It can be restored on any node, any number of times. */
   public static final class Snapshot {
     private final Map<String, SimulatedDisk.Snapshot> disks = new TreeMap<>();
@@ -41,7 +43,7 @@ public final class SimulatedNode {
   private FileSystemProfile profile = FileSystemProfile.LINUX;
   private OperationHook operationHook = OperationHook.NONE;
   private Predicate<RuntimeException> isExpectedExit = _ -> false;
-  private DelayRange workDelay = DelayRange.of(Duration.ofNanos(10_000), Duration.ofMillis(5));
+  private DelayRange workDelay = DEFAULT_WORK_DELAY;
   private long wallOffsetMillis;
 
   SimulatedNode(SimulatedWorld world, String name) {
@@ -84,6 +86,10 @@ public final class SimulatedNode {
       return new SimulatedStore(
           owner, storeName, stores.computeIfAbsent(storeName, _ -> new StoreState()));
     };
+  }
+
+  public FileSystemProfile getFileSystemProfile() {
+    return profile;
   }
 
   /** Sets the behavior of disks that are created later. */

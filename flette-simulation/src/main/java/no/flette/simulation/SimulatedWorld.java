@@ -110,6 +110,10 @@ public final class SimulatedWorld {
     traceSink = sink;
   }
 
+  public boolean isTracing() {
+    return traceSink != null;
+  }
+
   /** Adds {@code message} to the digest and to the readable trace. */
   public void trace(String message) {
     updateDigest(message.hashCode());

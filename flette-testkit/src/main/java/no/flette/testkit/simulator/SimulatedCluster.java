@@ -14,7 +14,18 @@ import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.SignatureVerifier;
 import no.flette.simulation.SimulatedWorld;
 
-/** Real servers and devices that share one folder, on one thread in virtual time. */
+/**
+ * Real servers and devices that share one folder, on one thread in virtual time.
+ *
+ * <pre>{@code
+ * SimulatedCluster cluster = SimulatedCluster.start(seed, 12, 2);
+ * cluster.getDevice(0).writeText("plan.dwg", "v1");
+ * cluster.awaitSynced();
+ * assertThat(cluster.getDevice(1).readText("plan.dwg")).isEqualTo("v1");
+ * }</pre>
+ *
+ * <p>To configure nodes or file system profiles first, use the constructor and {@link #startAll}.
+ */
 public final class SimulatedCluster {
   /** The name of the shared folder. */
   public static final String FOLDER = "a";
@@ -66,6 +77,27 @@ public final class SimulatedCluster {
               + ": "
               + servers.stream().filter(server -> !server.isReady()).toList());
     }
+  }
+
+  /** Runs until every running device has published its changes and has those of the others. */
+  public void awaitSynced() throws IOException {
+    List<SimulatedDevice> running = devices.stream().filter(SimulatedDevice::isRunning).toList();
+    for (SimulatedDevice device : running) {
+      device.awaitAcknowledged();
+    }
+    for (SimulatedDevice device : running) {
+      device.awaitSynced();
+    }
+  }
+
+  /** Adds a stopped machine with the identity, working copy and index of {@code original}. */
+  public SimulatedDevice cloneDevice(SimulatedDevice original) {
+    SimulatedDevice clone =
+        new SimulatedDevice(this, original + "-clone" + devices.size(), original.getDeviceName());
+    clone.getNode().setFileSystemProfile(original.getNode().getFileSystemProfile());
+    clone.getNode().restoreSnapshot(original.getNode().takeSnapshot());
+    devices.add(clone);
+    return clone;
   }
 
   public SimulatedWorld getWorld() {

@@ -1,16 +1,100 @@
 package no.flette.testkit.simulator;
 
-import java.io.IOException;
-import no.flette.grid.client.GridClient;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** A simulated machine with a device's identity, which runs a grid client. */
-public final class SimulatedDevice extends SimulatedHost<GridClient> {
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import no.flette.device.Device;
+import no.flette.device.DeviceApi;
+import no.flette.device.DeviceConfig;
+import no.flette.platform.fs.FileStat;
+import no.flette.simulation.SimulatedDisk;
+
+/** A real device daemon on a simulated machine, and its working copy as a user sees it. */
+public final class SimulatedDevice extends SimulatedHost<Device> {
+  static final String WORKING_COPY_DISK = "folder";
+
+  private static final String PRIVATE_DIRECTORY = ".flette";
+
+  private final String deviceName;
+  private DeviceConfig config = DeviceConfig.DEFAULT;
+
   SimulatedDevice(SimulatedCluster cluster, String nodeName, String deviceName) {
     super(cluster, nodeName, ClusterKeys.getIdentity(deviceName));
+    this.deviceName = deviceName;
+  }
+
+  /** Returns the name in the membership, which a clone shares with its original. */
+  public String getDeviceName() {
+    return deviceName;
+  }
+
+  /** Takes effect at the next start. */
+  public void setConfig(DeviceConfig config) {
+    this.config = config;
+  }
+
+  public SimulatedDisk getDisk() {
+    return getNode().getDisk(WORKING_COPY_DISK);
+  }
+
+  /** Saves a file in place without a sync, and creates missing parent directories. */
+  public void writeText(String path, String text) throws IOException {
+    getDisk().writeFile(path, text.getBytes(UTF_8));
+  }
+
+  public String readText(String path) throws IOException {
+    return new String(getDisk().readFile(path), UTF_8);
+  }
+
+  /** Returns every entry of the working copy by path, without the private directory. */
+  public SortedMap<String, FileStat> listEntries() {
+    SortedMap<String, FileStat> entries = getDisk().listRecursively();
+    entries.keySet().removeIf(SimulatedDevice::isPrivatePath);
+    return entries;
+  }
+
+  /** Returns the text of every regular file of the working copy by path. */
+  public SortedMap<String, String> readAllTexts() throws IOException {
+    SortedMap<String, String> texts = new TreeMap<>();
+    for (Map.Entry<String, FileStat> entry : listEntries().entrySet()) {
+      if (entry.getValue().type() == FileStat.Type.FILE) {
+        texts.put(entry.getKey(), readText(entry.getKey()));
+      }
+    }
+    return texts;
+  }
+
+  public DeviceApi.FolderStatus getFolderStatus() {
+    return Objects.requireNonNull(getProgram().getStatus().folders().get(SimulatedCluster.FOLDER));
+  }
+
+  /** Runs the world until every change made so far on this device is acknowledged. */
+  public void awaitAcknowledged() throws IOException {
+    await(getProgram()::awaitAcknowledged);
+  }
+
+  /** Runs the world until this device also has everything that is acknowledged so far. */
+  public void awaitSynced() throws IOException {
+    await(getProgram()::awaitSynced);
+  }
+
+  static boolean isPrivatePath(String path) {
+    return path.equals(PRIVATE_DIRECTORY) || path.startsWith(PRIVATE_DIRECTORY + "/");
   }
 
   @Override
-  GridClient createProgram() throws IOException {
-    return new GridClient(getEnvironment(), getNetwork(), getIdentity(), getMembershipStore());
+  Device createProgram() throws IOException {
+    return Device.start(
+        getEnvironment(),
+        getNetwork(),
+        getIdentity(),
+        getMembershipStore(),
+        getNode().getStores(),
+        Map.of(SimulatedCluster.FOLDER, getNode().getFileSystem(WORKING_COPY_DISK)),
+        config);
   }
 }

@@ -1,0 +1,66 @@
+package no.flette.testkit.simulator;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Creates contents that are unique within a run, and recognizes them byte for byte. */
+final class ContentRegistry {
+  static final int UNKNOWN = -1;
+  static final String SYMLINK_TARGET_PREFIX = "target-";
+  static final String EMPTY_DIRECTORY_PREFIX = "empty-";
+
+  private static final int MIN_BYTES = 32;
+  private static final byte[] NO_BYTES = {};
+
+  private final RandomGenerator random;
+
+  /** Indexed by content ID. ID 0 stands for a delete. */
+  private final List<byte[]> contents = new ArrayList<>(List.of(NO_BYTES));
+
+  ContentRegistry(RandomGenerator random) {
+    this.random = random;
+  }
+
+  /** Returns an ID without bytes, for the target of a symbolic link or a directory's name. */
+  int allocateId() {
+    contents.add(NO_BYTES);
+    return contents.size() - 1;
+  }
+
+  /** Creates a content that is, at random, compressible or not. */
+  int createContent(int size) {
+    byte[] bytes = new byte[Math.max(MIN_BYTES, size)];
+    if (random.nextInt(4) != 0) {
+      random.nextBytes(bytes);
+    }
+    return register(bytes);
+  }
+
+  /** Creates a content that differs from {@code baseId} only in its first bytes. */
+  int deriveContent(int baseId) {
+    byte[] base = contents.get(baseId);
+    return register(Arrays.copyOf(base, Math.max(MIN_BYTES, base.length)));
+  }
+
+  byte[] getBytes(int contentId) {
+    return contents.get(contentId);
+  }
+
+  int identifyBytes(byte[] bytes) {
+    int id = bytes.length < MIN_BYTES ? UNKNOWN : ByteBuffer.wrap(bytes).getInt();
+    return id > 0 && id < contents.size() && Arrays.equals(bytes, contents.get(id)) ? id : UNKNOWN;
+  }
+
+  static int parseId(String text, String prefix) {
+    return text.startsWith(prefix) ? Integer.parseInt(text.substring(prefix.length())) : UNKNOWN;
+  }
+
+  private int register(byte[] bytes) {
+    ByteBuffer.wrap(bytes).putInt(contents.size());
+    contents.add(bytes);
+    return contents.size() - 1;
+  }
+}

@@ -1,0 +1,168 @@
+package no.flette.testkit.simulator;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import no.flette.device.DeviceApi;
+import no.flette.platform.fs.FileStat;
+import no.flette.testkit.simulator.Violation.Invariant;
+import no.flette.testkit.simulator.WorkingCopyReader.Role;
+import no.flette.testkit.simulator.WorkingCopyReader.ShownVersion;
+
+/** Collects what one device claims and shows, and submits it to the oracle. */
+final class DeviceChecks {
+  private final RunContext context;
+  private final Workstation station;
+
+  DeviceChecks(RunContext context, Workstation station) {
+    this.context = context;
+    this.station = station;
+  }
+
+  /** Calls {@code awaitSynced} or {@code awaitAcknowledged}, and checks the claim on completion. */
+  void startWait(boolean isSynced, Runnable onCompletion) {
+    station.runOnDevice(
+        () -> {
+          long callSequence = context.history.advanceSequence();
+          String label = station.name + (isSynced ? " awaitSynced@" : " awaitAcknowledged@");
+          context.world.trace(label + callSequence + " starts");
+          DeviceApi api = station.device.getProgram();
+          CompletableFuture<Void> wait = isSynced ? api.awaitSynced() : api.awaitAcknowledged();
+          station
+              .device
+              .getEnvironment()
+              .scheduler()
+              .observe(
+                  wait,
+                  _ -> {
+                    context.world.trace(label + callSequence + " completes");
+                    RunContext.runAction(() -> completeWait(callSequence, isSynced));
+                    onCompletion.run();
+                  },
+                  error -> context.world.trace(label + callSequence + " fails: " + error));
+        });
+  }
+
+  /** Runs the checks that hold at every instant. */
+  void checkSafety() throws IOException {
+    if (!station.isAccessible()) {
+      return;
+    }
+    // Listing the versions checks that a user saved each of them.
+    listIdleVersions();
+    List<Integer> contentIds = station.reader.listAllContentIds();
+    context.oracle.checkLocalBytesKept(
+        station.name,
+        context.wire.getLastPublishedSequence(station.name),
+        key -> contentIds.contains(key.contentId()) || isKnownElsewhere(key));
+    if (station.device.isRunning()) {
+      for (DeviceApi.Conflict conflict : station.device.getProgram().listConflicts()) {
+        context.oracle.checkConflictIsConcurrent(station.name, identifyBySize(conflict));
+      }
+    }
+  }
+
+  /** Checks a device that has nothing left to do, and returns what all devices must agree on. */
+  Set<String> checkConverged() throws IOException {
+    if (!station.device.isRunning()) {
+      throw new Violation(Invariant.P5_VISIBLE, station.name + " is not running");
+    }
+    DeviceApi.FolderStatus status = station.device.getFolderStatus();
+    if (status.queuedCount() + status.downloadCount() + status.blockedCount() > 0) {
+      throw new Violation(Invariant.P5_VISIBLE, station.name + " is not idle: " + status);
+    }
+    List<ShownVersion> shown = listIdleVersions();
+    context.oracle.checkConverged(station.name, WorkingCopyReader.collectKeys(shown));
+    checkConflictFlags(shown);
+    Set<String> summary = new TreeSet<>();
+    for (ShownVersion version : shown) {
+      if (!summary.add(version.key().toString()) || version.role() == Role.INCOMING_COPY) {
+        throw new Violation(Invariant.P2_REPLACED, station.name + " has surplus " + version);
+      }
+    }
+    for (Map.Entry<String, FileStat> entry : station.device.listEntries().entrySet()) {
+      String prefix = entry.getKey() + "/";
+      if (entry.getValue().type() == FileStat.Type.DIRECTORY
+          && context.applicationPaths.stream().noneMatch(path -> path.startsWith(prefix))) {
+        summary.add(prefix);
+      }
+    }
+    return summary;
+  }
+
+  private void completeWait(long callSequence, boolean isSynced) throws IOException {
+    if (station.inaccessibleSequence > callSequence) {
+      // A wait reports what the device cannot read as blocked, and does not cover it.
+      return;
+    }
+    // Commits sent after the call can hold later changes only if the user made some.
+    long coveredSequence =
+        station.lastActionSequence > callSequence ? callSequence : Long.MAX_VALUE;
+    context.wire.checkAcknowledged(station.name, station.indexResetSequence, coveredSequence);
+    context.acknowledgedCount +=
+        context.history.acknowledge(
+            station.name,
+            write -> write.sequence < callSequence && !wasOpenSince(write.path, callSequence));
+    if (isSynced && station.device.getFolderStatus().blockedCount() == 0) {
+      context.oracle.checkSynced(
+          station.name,
+          WorkingCopyReader.collectKeys(listIdleVersions()),
+          callSequence,
+          path -> station.wasBusySince(path, callSequence));
+      station.isIndexLost = false;
+    }
+  }
+
+  private boolean wasOpenSince(String path, long sequence) {
+    return station.writeHandleSequences.getOrDefault(path, 0L) > sequence;
+  }
+
+  /** A rename or a resolve reuses a content that another write may have put on the grid. */
+  private boolean isKnownElsewhere(VersionKey key) {
+    return context.history.getWrites().stream().filter(w -> w.contentId == key.contentId()).count()
+        > 1;
+  }
+
+  private List<ShownVersion> listIdleVersions() throws IOException {
+    return station.reader.listVersions(path -> !wasOpenSince(path, Long.MAX_VALUE - 1));
+  }
+
+  private void checkConflictFlags(List<ShownVersion> shown) throws IOException {
+    Set<String> expected = new TreeSet<>();
+    for (ShownVersion version : shown) {
+      if (version.role() == Role.CONFLICT_COPY) {
+        expected.add(version.key().path());
+        if (station.disk.stat(version.key().path()) == null) {
+          throw new Violation(
+              Invariant.P3_CONCURRENT_KEPT, station.name + " has only a copy: " + version);
+        }
+      }
+    }
+    Set<String> flagged = new TreeSet<>();
+    station.device.getProgram().listConflicts().forEach(conflict -> flagged.add(conflict.path()));
+    if (!flagged.equals(expected)) {
+      throw new Violation(
+          Invariant.P3_CONCURRENT_KEPT,
+          station.name + " flags " + flagged + " but has conflict copies of " + expected);
+    }
+  }
+
+  /** The files may lag behind the listing, so a sibling is identified by a size that is unique. */
+  private List<VersionKey> identifyBySize(DeviceApi.Conflict conflict) {
+    List<VersionKey> keys = new ArrayList<>();
+    for (DeviceApi.ConflictVersion version : conflict.versions()) {
+      List<Write> candidates =
+          context.history.getWrites(conflict.path()).stream()
+              .filter(write -> context.contents.getBytes(write.contentId).length == version.size())
+              .toList();
+      if (candidates.size() == 1 && version.size() > 0) {
+        keys.add(candidates.getFirst().getKey());
+      }
+    }
+    return keys;
+  }
+}

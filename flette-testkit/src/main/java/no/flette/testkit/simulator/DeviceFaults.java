@@ -1,0 +1,161 @@
+package no.flette.testkit.simulator;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import no.flette.simulation.DelayRange;
+import no.flette.simulation.SimulatedDisk;
+import no.flette.simulation.SimulatedDisk.Action;
+import no.flette.simulation.SimulatedNode;
+import no.flette.simulation.WatcherFaults;
+
+/** The faults of devices, and what each of them excuses in the history. */
+final class DeviceFaults {
+  private static final int MAX_WORKSTATION_COUNT = 6;
+  private static final long FREE_DISK_BYTES = 1L << 40;
+
+  private interface StationAction {
+    void run(Workstation station) throws IOException;
+  }
+
+  private final RunContext context;
+  private final FaultInjector injector;
+
+  DeviceFaults(RunContext context, FaultInjector injector) {
+    this.context = context;
+    this.injector = injector;
+  }
+
+  void addFaults(Map<String, Action> faults) {
+    faults.put("device power loss", () -> chooseStation().losePower());
+    faults.put("device crash at a step", () -> runAtStep(s -> s.device.getNode().crash()));
+    faults.put("device power loss at a step", () -> runAtStep(Workstation::losePower));
+    faults.put("device disk full", () -> fillDisk(chooseStation().disk));
+    faults.put("watcher faults", () -> disturbWatcher(chooseStation().disk));
+    faults.put("device pause command", () -> pauseTraffic(chooseStation()));
+    faults.put("unreadable entry", () -> applyToIdleStation(this::makeEntryUnreadable));
+    faults.put("unmounted root", () -> applyToIdleStation(this::unmountRoot));
+    faults.put("device wipe", () -> applyToIdleStation(this::wipeDevice));
+    faults.put("device index loss", () -> applyToIdleStation(this::loseIndex));
+    faults.put("device rollback", () -> applyToIdleStation(this::scheduleRollback));
+    faults.put("device clone", () -> applyToIdleStation(this::cloneDevice));
+  }
+
+  SimulatedNode chooseNode() {
+    return chooseStation().device.getNode();
+  }
+
+  void fillDisk(SimulatedDisk disk) {
+    disk.setUsableBytes(context.drawChance(0.5) ? 0 : context.random.nextInt(5000));
+    injector.recoverLater(() -> disk.setUsableBytes(FREE_DISK_BYTES));
+  }
+
+  private void runAtStep(StationAction action) {
+    Workstation station = chooseStation();
+    station.supervisor.runAtStep(context.random.nextInt(1, 150), () -> action.run(station));
+  }
+
+  private void disturbWatcher(SimulatedDisk disk) {
+    disk.setWatcherFaults(
+        new WatcherFaults(
+            DelayRange.of(Duration.ZERO, context.sampleDuration(0.01, 10)),
+            context.drawChance(0.5) ? 0.3 : 0,
+            0,
+            context.drawChance(0.3) ? context.random.nextInt(4) : Integer.MAX_VALUE));
+    injector.recoverLater(() -> disk.setWatcherFaults(WatcherFaults.NONE));
+  }
+
+  /** The setting survives restarts and restores, so the healed phase resumes every device. */
+  private void pauseTraffic(Workstation station) {
+    station.setTrafficPaused(true);
+    injector.recoverLater(() -> station.setTrafficPaused(false));
+  }
+
+  private void makeEntryUnreadable(Workstation station) throws IOException {
+    List<String> paths = List.copyOf(station.device.listEntries().keySet());
+    String path = paths.isEmpty() || context.drawChance(0.2) ? "" : context.chooseElement(paths);
+    context.world.trace(station.name + " cannot read '" + path + "'");
+    station.disk.makeUnreadable(path);
+    denyAccess(station, station.disk::makeAllReadable);
+  }
+
+  private void unmountRoot(Workstation station) {
+    denyAccess(station, station.disk.detachRoot());
+  }
+
+  private void denyAccess(Workstation station, Runnable restoreAccess) {
+    context.world.trace(station.name + " loses access to its working copy");
+    station.inaccessibleSequence = Long.MAX_VALUE;
+    injector.recoverLater(
+        () -> {
+          context.world.trace(station.name + " regains access to its working copy");
+          restoreAccess.run();
+          station.inaccessibleSequence = context.history.advanceSequence();
+        });
+  }
+
+  private void wipeDevice(Workstation station) {
+    context.history.listUnacknowledged(station.name).forEach(write -> write.isOptional = true);
+    recordIndexReset(station, false);
+    station.device.getNode().wipe();
+  }
+
+  private void loseIndex(Workstation station) {
+    for (Write write : context.history.listUnacknowledged(station.name)) {
+      History.forgetBase(write);
+      // A queued resolve exists only in the index.
+      write.isOptional |= context.history.findVersions(write.getKey()).size() > 1;
+    }
+    recordIndexReset(station, true);
+    station.device.getNode().wipeStores();
+  }
+
+  private void scheduleRollback(Workstation station) {
+    if (station.isIndexLost) {
+      return;
+    }
+    context.world.trace(station.name + " is backed up");
+    SimulatedNode.Snapshot snapshot = station.device.getNode().takeSnapshot();
+    long snapshotSequence = context.history.advanceSequence();
+    List<Write> queued = context.history.listUnacknowledged(station.name);
+    injector.recoverLater(
+        () -> {
+          if (station.isAccessible()) {
+            station.finishApplications();
+            queued.forEach(write -> write.isRepeatable = true);
+            for (Write write : context.history.listUnacknowledged(station.name)) {
+              write.isOptional |= write.sequence > snapshotSequence;
+            }
+            recordIndexReset(station, false);
+            station.device.getNode().restoreSnapshot(snapshot);
+          }
+        });
+  }
+
+  private void cloneDevice(Workstation station) {
+    if (!station.isIndexLost && context.workstations.size() < MAX_WORKSTATION_COUNT) {
+      context.history.listUnacknowledged(station.name).forEach(write -> write.isRepeatable = true);
+      new Workstation(context, context.cluster.cloneDevice(station.device))
+          .supervisor.setHeld(false);
+    }
+  }
+
+  private void recordIndexReset(Workstation station, boolean isIndexLost) {
+    context.world.trace(station.name + " gets another index; lost " + isIndexLost);
+    station.indexResetSequence = context.history.advanceSequence();
+    station.isIndexLost = isIndexLost;
+  }
+
+  private void applyToIdleStation(StationAction action) throws IOException {
+    Workstation station = chooseStation();
+    if (station.isAccessible()) {
+      station.finishApplications();
+      action.run(station);
+    }
+  }
+
+  private Workstation chooseStation() {
+    return context.chooseElement(context.workstations);
+  }
+}

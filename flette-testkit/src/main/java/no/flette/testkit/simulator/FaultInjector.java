@@ -1,0 +1,242 @@
+package no.flette.testkit.simulator;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import no.flette.simulation.DelayRange;
+import no.flette.simulation.SimulatedDisk.Action;
+import no.flette.simulation.SimulatedNetwork;
+import no.flette.simulation.SimulatedNode;
+
+/**
+ * Injects random faults, and ends them after a random time or at {@link #healAll}.
+ *
+ * <p>Any number of nodes may be down or cut off. At most {@link #MAX_DAMAGED_SERVER_COUNT} servers
+ * ever lose synced data, which is what P1 promises to survive.
+ */
+final class FaultInjector {
+  static final int MAX_DAMAGED_SERVER_COUNT = 7;
+
+  private static final class Recovery {
+    final Action action;
+
+    Recovery(Action action) {
+      this.action = action;
+    }
+  }
+
+  final List<Supervisor> serverSupervisors = new ArrayList<>();
+  final Set<SimulatedServer> damagedServers = new LinkedHashSet<>();
+  private final RunContext context;
+  private final SimulatedNetwork network;
+  private final Map<String, Action> faults = new LinkedHashMap<>();
+  private final List<String> enabledNames = new ArrayList<>();
+  private final List<Recovery> recoveries = new ArrayList<>();
+  private final DeviceFaults deviceFaults;
+
+  FaultInjector(RunContext context) {
+    this.context = context;
+    network = context.world.getNetwork();
+    context.cluster.getServers().forEach(s -> serverSupervisors.add(new Supervisor(context, s)));
+    deviceFaults = new DeviceFaults(context, this);
+    addProcessFaults();
+    addNetworkFaults();
+    addServerFaults();
+    deviceFaults.addFaults(faults);
+    double share = context.chooseElement(List.of(0.1, 0.3, 1.0));
+    faults.keySet().stream().filter(_ -> context.drawChance(share)).forEach(enabledNames::add);
+  }
+
+  void injectFault() throws IOException {
+    if (!enabledNames.isEmpty()) {
+      String name = context.chooseElement(enabledNames);
+      context.world.trace("fault: " + name);
+      context.faultCount++;
+      Objects.requireNonNull(faults.get(name)).run();
+    }
+  }
+
+  /** Ends every temporary fault. Stalled connections, clock offsets and damage remain. */
+  void healAll() throws IOException {
+    listSupervisors().forEach(Supervisor::clearTriggers);
+    while (!recoveries.isEmpty()) {
+      recoveries.removeFirst().action.run();
+    }
+  }
+
+  void recoverLater(Action action) {
+    Recovery recovery = new Recovery(action);
+    recoveries.add(recovery);
+    context.schedule(
+        context.sampleDuration(0.05, 40),
+        () -> {
+          if (recoveries.remove(recovery)) {
+            action.run();
+          }
+        });
+  }
+
+  List<Supervisor> listSupervisors() {
+    List<Supervisor> all = new ArrayList<>(serverSupervisors);
+    context.workstations.forEach(station -> all.add(station.supervisor));
+    return all;
+  }
+
+  private void addProcessFaults() {
+    faults.put("crash", () -> chooseNode().crash());
+    faults.put(
+        "pause",
+        () -> {
+          SimulatedNode node = chooseNode();
+          node.setPaused(true);
+          recoverLater(() -> node.setPaused(false));
+        });
+    faults.put(
+        "clock jump",
+        () -> {
+          Duration offset = context.sampleDuration(0.01, 1e8);
+          chooseNode().shiftWallClock(context.drawChance(0.5) ? offset : offset.negated());
+        });
+    faults.put(
+        "I/O errors",
+        () -> {
+          Supervisor supervisor = chooseSupervisor();
+          supervisor.setErrorProbability(context.chooseElement(List.of(0.005, 0.05, 0.5)));
+          recoverLater(() -> supervisor.setErrorProbability(0));
+        });
+    faults.put(
+        "slow workers",
+        () -> {
+          SimulatedNode node = chooseNode();
+          node.setWorkDelay(DelayRange.of(Duration.ZERO, context.sampleDuration(0.05, 3)));
+          recoverLater(() -> node.setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY));
+        });
+  }
+
+  private void addNetworkFaults() {
+    faults.put("connection resets", () -> network.resetConnections(chooseNode(), drawShare()));
+    faults.put("connection stalls", () -> network.stallConnections(chooseNode(), drawShare()));
+    faults.put("one-way partition", () -> blockLinks(chooseNode(), false));
+    faults.put("partial view", () -> blockLinks(deviceFaults.chooseNode(), true));
+    faults.put(
+        "isolation",
+        () -> {
+          SimulatedHost<?> host = chooseSupervisor().host;
+          host.setIsolated(true);
+          recoverLater(() -> host.setIsolated(false));
+        });
+    faults.put(
+        "high latency",
+        () -> {
+          network.setLatency(DelayRange.of(Duration.ZERO, context.sampleDuration(0.05, 3)));
+          recoverLater(() -> network.setLatency(SimulatedNetwork.DEFAULT_LATENCY));
+        });
+    faults.put(
+        "slow uplink",
+        () -> {
+          SimulatedNode node = chooseNode();
+          network.limitUplink(node, context.random.nextLong(20_000, 2_000_000));
+          recoverLater(() -> network.limitUplink(node, Long.MAX_VALUE));
+        });
+  }
+
+  private void addServerFaults() {
+    faults.put("server power loss", () -> chooseServers().forEach(s -> s.getNode().losePower()));
+    faults.put(
+        "server outage",
+        () -> {
+          for (SimulatedServer server : chooseServers()) {
+            Supervisor supervisor =
+                serverSupervisors.get(context.cluster.getServers().indexOf(server));
+            supervisor.setHeld(true);
+            server.getNode().crash();
+            recoverLater(() -> supervisor.setHeld(false));
+          }
+        });
+    faults.put(
+        "server power loss at a step",
+        () -> {
+          Supervisor supervisor = context.chooseElement(serverSupervisors);
+          supervisor.runAtStep(context.random.nextInt(1, 40), supervisor.host.getNode()::losePower);
+        });
+    faults.put(
+        "server disk full",
+        () -> {
+          SimulatedServer server = context.chooseElement(context.cluster.getServers());
+          deviceFaults.fillDisk(server.getDisk());
+        });
+    faults.put("server wipe", () -> chooseServerToDamage().getNode().wipe());
+    faults.put("server index loss", () -> chooseServerToDamage().getNode().wipeStores());
+    faults.put(
+        "server rollback",
+        () -> {
+          SimulatedNode node = chooseServerToDamage().getNode();
+          SimulatedNode.Snapshot snapshot = node.takeSnapshot();
+          recoverLater(() -> node.restoreSnapshot(snapshot));
+        });
+    faults.put("server corruption", () -> corruptFiles(chooseServerToDamage()));
+  }
+
+  private void corruptFiles(SimulatedServer server) throws IOException {
+    context.world.trace(server + " has corrupt files");
+    for (var entry : server.getDisk().listRecursively().entrySet()) {
+      for (int count = context.random.nextInt(8); count > 0 && entry.getValue().size() > 0; count--) {
+        server.getDisk().corruptFile(entry.getKey());
+      }
+    }
+  }
+
+  private void blockLinks(SimulatedNode node, boolean isSymmetric) {
+    boolean isOutbound = context.drawChance(0.5);
+    List<SimulatedServer> servers = chooseServers();
+    context.world.trace(node + " loses links, outbound " + isOutbound + ", to " + servers);
+    for (SimulatedServer server : servers) {
+      if (isSymmetric || isOutbound) {
+        blockLink(node, server.getNode());
+      }
+      if (isSymmetric || !isOutbound) {
+        blockLink(server.getNode(), node);
+      }
+    }
+  }
+
+  private void blockLink(SimulatedNode sender, SimulatedNode receiver) {
+    network.block(sender, receiver);
+    recoverLater(() -> network.unblock(sender, receiver));
+  }
+
+  private double drawShare() {
+    return context.chooseElement(List.of(0.1, 0.3, 0.7, 1.0));
+  }
+
+  private List<SimulatedServer> chooseServers() {
+    double share = drawShare();
+    return context.cluster.getServers().stream().filter(_ -> context.drawChance(share)).toList();
+  }
+
+  private SimulatedServer chooseServerToDamage() {
+    SimulatedServer server =
+        context.chooseElement(
+            damagedServers.size() < MAX_DAMAGED_SERVER_COUNT
+                ? context.cluster.getServers()
+                : List.copyOf(damagedServers));
+    damagedServers.add(server);
+    return server;
+  }
+
+  private Supervisor chooseSupervisor() {
+    return context.drawChance(0.5)
+        ? context.chooseElement(serverSupervisors)
+        : context.chooseElement(context.workstations).supervisor;
+  }
+
+  private SimulatedNode chooseNode() {
+    return chooseSupervisor().host.getNode();
+  }
+}

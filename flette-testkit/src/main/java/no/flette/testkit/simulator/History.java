@@ -1,0 +1,90 @@
+package no.flette.testkit.simulator;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * The full ancestry of all writes, derived only from what each user saw on disk.
+ *
+ * <p>An edge is certain if the promises require the replacement, and possible if they only allow
+ * it. The history has no dots, vectors or merge rule, and shares no code with the product.
+ */
+final class History {
+  private final List<Write> writes = new ArrayList<>();
+  private final Map<String, List<Write>> writesByPath = new TreeMap<>();
+  private long nextSequence = 1;
+
+  /** Returns a logical time that is later than all earlier writes and acknowledgements. */
+  long advanceSequence() {
+    return nextSequence++;
+  }
+
+  List<Write> getWrites() {
+    return Collections.unmodifiableList(writes);
+  }
+
+  List<Write> getWrites(String path) {
+    return writesByPath.getOrDefault(path, List.of());
+  }
+
+  List<Write> findVersions(VersionKey key) {
+    return getWrites(key.path()).stream().filter(w -> w.contentId == key.contentId()).toList();
+  }
+
+  /** Records a write whose user saw {@code seen}. An edge is certain if its key is unambiguous. */
+  Write addWrite(String machine, VersionKey key, Collection<VersionKey> seen) {
+    Write write = new Write(advanceSequence(), machine, key.path(), key.contentId());
+    for (VersionKey seenKey : seen) {
+      addPossibleParents(write, seenKey);
+      List<Write> candidates = findVersions(seenKey);
+      if (candidates.size() == 1) {
+        write.certainParents.add(candidates.getFirst());
+      }
+    }
+    writes.add(write);
+    writesByPath.computeIfAbsent(key.path(), _ -> new ArrayList<>()).add(write);
+    return write;
+  }
+
+  void addPossibleParents(Write write, VersionKey seen) {
+    for (Write parent : findVersions(seen)) {
+      if (parent.sequence < write.sequence) {
+        parent.possibleChildren.add(write);
+      }
+    }
+  }
+
+  /** Removes a write that had no effect or that another write stands for. */
+  void removeWrite(Write write) {
+    writes.remove(write);
+    getWrites(write.path).remove(write);
+    getWrites(write.path).forEach(other -> other.possibleChildren.remove(write));
+  }
+
+  List<Write> listUnacknowledged(String machine) {
+    return writes.stream().filter(w -> w.machine.equals(machine) && !w.isAcknowledged()).toList();
+  }
+
+  /** Acknowledges the matching writes of {@code machine}, and returns how many there were. */
+  int acknowledge(String machine, Predicate<Write> isCovered) {
+    List<Write> covered =
+        listUnacknowledged(machine).stream().filter(w -> !w.isOptional).filter(isCovered).toList();
+    covered.forEach(write -> write.acknowledgedSequence = advanceSequence());
+    return covered.size();
+  }
+
+  /**
+   * Records that the device lacks the index entry that {@code write} was based on. It then cannot
+   * know what was replaced or deleted, nor whether the content is already published.
+   */
+  static void forgetBase(Write write) {
+    write.certainParents.clear();
+    write.isOptional |= write.isDelete();
+    write.isRepeatable = true;
+  }
+}

@@ -1,0 +1,151 @@
+package no.flette.testkit.simulator;
+
+import java.io.IOException;
+import java.util.List;
+import no.flette.platform.fs.FileStat;
+import no.flette.testkit.simulator.WorkingCopyReader.Role;
+import no.flette.testkit.simulator.WorkingCopyReader.ShownVersion;
+import org.jspecify.annotations.Nullable;
+
+/** Instantaneous changes to a working copy, each recorded with the version that it replaced. */
+final class RecordedEditor {
+  private final RunContext context;
+  private final Workstation station;
+
+  RecordedEditor(RunContext context, Workstation station) {
+    this.context = context;
+    this.station = station;
+  }
+
+  /**
+   * Makes {@code path} usable as a file: deletes a directory at the path and files at its
+   * ancestors, and creates the parents. Returns false and changes nothing if it is in use.
+   */
+  boolean prepareFilePath(String path) throws IOException {
+    if (!canChange(path)) {
+      return false;
+    }
+    if (isDirectory(path)) {
+      deleteEntry(path);
+    }
+    for (int slash = path.indexOf('/'); slash >= 0; slash = path.indexOf('/', slash + 1)) {
+      String ancestor = path.substring(0, slash);
+      if (!isDirectory(ancestor)) {
+        deleteEntry(ancestor);
+        station.disk.createDirectory(ancestor);
+      }
+    }
+    return true;
+  }
+
+  /** Users leave alone what their applications hold, and the incoming copies beside it. */
+  boolean canChange(String path) throws IOException {
+    return !station.isBusy(path)
+        && listTree(path).stream().noneMatch(version -> version.role() == Role.INCOMING_COPY);
+  }
+
+  boolean isDirectory(String path) throws IOException {
+    FileStat stat = station.disk.stat(path);
+    return stat != null && stat.type() == FileStat.Type.DIRECTORY;
+  }
+
+  void writeInPlace(String path, int contentId) throws IOException {
+    ShownVersion seen = station.reader.findVersion(path);
+    if (seen != null && seen.type() == FileStat.Type.SYMLINK) {
+      station.disk.deleteFile(path);
+    }
+    station.disk.writeFile(path, context.contents.getBytes(contentId));
+    recordSave(path, contentId, seen);
+  }
+
+  void writeSymlink(String path) throws IOException {
+    ShownVersion seen = station.reader.findVersion(path);
+    if (seen != null) {
+      station.disk.deleteFile(path);
+    }
+    int contentId = context.contents.allocateId();
+    station.disk.createSymlink(path, ContentRegistry.SYMLINK_TARGET_PREFIX + contentId);
+    recordSave(path, contentId, seen);
+  }
+
+  void createEmptyDirectory(String parentPrefix) throws IOException {
+    int contentId = context.contents.allocateId();
+    String path = parentPrefix + ContentRegistry.EMPTY_DIRECTORY_PREFIX + contentId;
+    station.disk.createDirectory(path);
+    recordSave(path, contentId, null);
+  }
+
+  /** Deletes a file or a tree, if there is one. */
+  void deleteEntry(String path) throws IOException {
+    if (station.disk.stat(path) != null) {
+      List<ShownVersion> deleted = listTree(path);
+      context.world.trace(station.name + " deletes " + path);
+      station.disk.deleteRecursively(path);
+      deleted.forEach(this::recordDelete);
+    }
+  }
+
+  /**
+   * Returns whether moving {@code contentId} to {@code target} is a change that the device must
+   * notice. It is not if it restores, before a scan, the content that the path had at the last one.
+   */
+  boolean isObservableMove(int contentId, String target) throws IOException {
+    ShownVersion current = station.reader.findVersion(target);
+    return (current == null || current.key().contentId() != contentId)
+        && context.history.findVersions(new VersionKey(target, contentId)).stream()
+            .flatMap(version -> version.possibleChildren.stream())
+            .noneMatch(child -> child.machine.equals(station.name));
+  }
+
+  void renameFile(ShownVersion source, String target) throws IOException {
+    recordDelete(source);
+    moveOver(source.diskPath(), target, source.key().contentId());
+  }
+
+  /** Renames {@code source}, which holds {@code contentId}, over {@code target}. */
+  void moveOver(String source, String target, int contentId) throws IOException {
+    ShownVersion seen = station.reader.findVersion(target);
+    context.world.trace(station.name + " renames " + source + " to " + target);
+    station.disk.renameReplacing(source, target);
+    recordSave(target, contentId, seen);
+  }
+
+  void renameDirectory(String source, String target) throws IOException {
+    List<ShownVersion> moved = listTree(source);
+    context.world.trace(station.name + " renames " + source + " to " + target);
+    station.disk.rename(source, target);
+    for (ShownVersion version : moved) {
+      recordDelete(version);
+      String path = target + version.diskPath().substring(source.length());
+      recordSave(path, version.key().contentId(), null);
+    }
+  }
+
+  /** Saving over a conflict copy deletes that sibling and creates an ordinary file. */
+  void recordSave(String diskPath, int contentId, @Nullable ShownVersion seen) {
+    boolean replacesSeen = seen != null && seen.key().path().equals(diskPath);
+    if (seen != null && !replacesSeen) {
+      recordDelete(seen);
+    }
+    recordWrite(
+        new VersionKey(diskPath, contentId),
+        seen != null && replacesSeen ? List.of(seen.key()) : List.of());
+  }
+
+  Write recordDelete(ShownVersion seen) {
+    return recordWrite(new VersionKey(seen.key().path(), Write.NO_CONTENT), List.of(seen.key()));
+  }
+
+  Write recordWrite(VersionKey key, List<VersionKey> seen) {
+    Write write = context.history.addWrite(station.name, key, seen);
+    if (station.isIndexLost) {
+      History.forgetBase(write);
+    }
+    context.world.trace(write + " replaces " + seen);
+    return write;
+  }
+
+  private List<ShownVersion> listTree(String path) throws IOException {
+    return station.reader.listVersions(entry -> (entry + "/").startsWith(path + "/"));
+  }
+}

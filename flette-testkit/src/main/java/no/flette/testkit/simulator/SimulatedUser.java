@@ -1,0 +1,246 @@
+package no.flette.testkit.simulator;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import no.flette.device.DeviceApi;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileStat;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.simulator.ApplicationSaves.OldFile;
+import no.flette.testkit.simulator.WorkingCopyReader.Role;
+import no.flette.testkit.simulator.WorkingCopyReader.ShownVersion;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses and performs one user's random actions. An action without a target does nothing. */
+final class SimulatedUser {
+  private static final int LARGE_FILE_BYTES = 3 << 20;
+
+  /** What a user can do. */
+  enum ActionKind {
+    SAVE_IN_PLACE,
+    SAVE_THROUGH_TEMPORARY_FILE,
+    SAVE_SLOWLY,
+    SAVE_EXISTING_FILE,
+    SAVE_SYMLINK,
+    OPEN_DOCUMENT,
+    DELETE_FILE,
+    RENAME_FILE,
+    CREATE_EMPTY_DIRECTORY,
+    DELETE_DIRECTORY,
+    RENAME_DIRECTORY,
+    CHANGE_CONFLICT_COPY,
+    RESOLVE_CONFLICT,
+    RACE_WITH_DEVICE
+  }
+
+  private interface VersionAction {
+    void run(ShownVersion version) throws IOException;
+  }
+
+  private final RunContext context;
+  private final Workstation station;
+
+  /** The working-copy path that the device accessed last. */
+  private String accessedPath = "";
+
+  SimulatedUser(RunContext context, Workstation station) {
+    this.context = context;
+    this.station = station;
+    station.supervisor.setPathListener(
+        (resource, path) -> {
+          if (resource.equals(SimulatedDevice.WORKING_COPY_DISK)
+              && !path.isEmpty()
+              && !SimulatedDevice.isPrivatePath(path)) {
+            accessedPath = path;
+          }
+        });
+  }
+
+  void performAction(ActionKind kind) throws IOException {
+    if (canAct()) {
+      station.runStep(() -> dispatchAction(kind));
+    }
+  }
+
+  /** Some contents keep the size of the file that they replace, so only timestamps differ. */
+  int createContent(String path) throws IOException {
+    ShownVersion current = station.reader.findVersion(path);
+    if (current != null && context.drawChance(0.2)) {
+      return context.contents.deriveContent(current.key().contentId());
+    }
+    boolean isLarge = context.scenario.hasLargeFiles() && context.drawChance(0.1);
+    return context.contents.createContent(
+        context.random.nextInt(isLarge ? LARGE_FILE_BYTES : context.drawChance(0.05) ? 100_000 : 3000));
+  }
+
+  private boolean canAct() {
+    return station.isAccessible() && !station.isResolving;
+  }
+
+  private void dispatchAction(ActionKind kind) throws IOException {
+    String path = context.chooseElement(context.scenario.paths());
+    switch (kind) {
+      case SAVE_IN_PLACE, SAVE_THROUGH_TEMPORARY_FILE, SAVE_SLOWLY, SAVE_SYMLINK ->
+          saveFile(kind, path);
+      case SAVE_EXISTING_FILE ->
+          applyToFile(Role.MAIN, file -> saveFile(ActionKind.SAVE_IN_PLACE, file.diskPath()));
+      case OPEN_DOCUMENT -> applyToFile(Role.MAIN, this::openDocument);
+      case DELETE_FILE -> applyToFile(Role.MAIN, file -> station.editor.deleteEntry(file.diskPath()));
+      case RENAME_FILE -> applyToFile(Role.MAIN, file -> renameFile(file, path));
+      case CREATE_EMPTY_DIRECTORY -> {
+        String parent = chooseDirectory(directory -> !directory.contains(ContentRegistry.EMPTY_DIRECTORY_PREFIX));
+        station.editor.createEmptyDirectory(parent == null ? "" : parent + "/");
+      }
+      case DELETE_DIRECTORY, RENAME_DIRECTORY -> changeDirectory(kind);
+      case CHANGE_CONFLICT_COPY ->
+          applyToFile(Role.CONFLICT_COPY, copy -> changeConflictCopy(copy, path));
+      case RESOLVE_CONFLICT -> station.runOnDevice(this::resolveConflict);
+      case RACE_WITH_DEVICE ->
+          station.supervisor.runAtStep(context.random.nextInt(1, 80), this::changeAccessedPath);
+    }
+  }
+
+  private void saveFile(ActionKind kind, String path) throws IOException {
+    if (!station.editor.prepareFilePath(path)) {
+      return;
+    }
+    if (kind == ActionKind.SAVE_THROUGH_TEMPORARY_FILE) {
+      OldFile oldFile = context.chooseElement(List.of(OldFile.values()));
+      station.saves.saveThroughTemporaryFile(path, createContent(path), oldFile);
+    } else if (kind == ActionKind.SAVE_SLOWLY) {
+      station.saves.saveSlowlyInPlace(path, createContent(path));
+    } else if (kind == ActionKind.SAVE_SYMLINK
+        && !context.scenario.profiles().contains(FileSystemProfile.WINDOWS)) {
+      station.editor.writeSymlink(path);
+    } else {
+      station.editor.writeInPlace(path, createContent(path));
+    }
+  }
+
+  private void openDocument(ShownVersion file) throws IOException {
+    if (file.type() == FileStat.Type.FILE) {
+      station.saves.openDocument(file);
+    }
+  }
+
+  private void renameFile(ShownVersion file, String target) throws IOException {
+    if (!Oracle.areRelated(file.diskPath(), target)
+        && station.editor.canChange(target)
+        && station.editor.isObservableMove(file.key().contentId(), target)
+        && station.editor.prepareFilePath(target)) {
+      station.editor.renameFile(file, target);
+    }
+  }
+
+  private void changeDirectory(ActionKind kind) throws IOException {
+    boolean isDelete = kind == ActionKind.DELETE_DIRECTORY;
+    String directory = chooseDirectory(path -> isDelete || !path.contains(ContentRegistry.EMPTY_DIRECTORY_PREFIX));
+    if (directory == null || !station.editor.canChange(directory)) {
+      return;
+    }
+    if (isDelete) {
+      station.editor.deleteEntry(directory);
+    } else {
+      station.editor.renameDirectory(directory, "r" + context.contents.allocateId());
+    }
+  }
+
+  private void changeConflictCopy(ShownVersion copy, String otherPath) throws IOException {
+    switch (context.random.nextInt(5)) {
+      case 0 -> saveFile(ActionKind.SAVE_IN_PLACE, copy.diskPath());
+      case 1 -> renameFile(copy, otherPath);
+      case 2 -> renameFile(copy, copy.key().path());
+      default -> station.editor.deleteEntry(copy.diskPath());
+    }
+  }
+
+  /** Runs between two storage operations of the device, on the path that it is working on. */
+  private void changeAccessedPath() throws IOException {
+    String path = accessedPath;
+    if (!canAct() || WorkingCopyReader.isApplicationFile(path) || station.isBusy(path)) {
+      return;
+    }
+    ShownVersion current = path.isEmpty() ? null : station.reader.findVersion(path);
+    if (current == null
+        ? !context.scenario.paths().contains(path)
+        : current.role() != Role.MAIN && current.role() != Role.CONFLICT_COPY) {
+      return;
+    }
+    context.world.trace(station.name + " races with the device at " + path);
+    station.runStep(
+        () -> {
+          switch (context.random.nextInt(4)) {
+            case 0 -> {
+              if (station.editor.canChange(path)) {
+                station.editor.deleteEntry(path);
+              }
+            }
+            case 1 -> saveFile(ActionKind.SAVE_SLOWLY, path);
+            default -> saveFile(ActionKind.SAVE_IN_PLACE, path);
+          }
+        });
+  }
+
+  /** The user waits for the command, so the outcome depends only on what the disk shows. */
+  private void resolveConflict() throws IOException {
+    List<DeviceApi.Conflict> conflicts = station.device.getProgram().listConflicts();
+    if (conflicts.isEmpty() || !canAct() || station.hasRunningApplications()) {
+      return;
+    }
+    DeviceApi.Conflict conflict = context.chooseElement(conflicts);
+    List<ShownVersion> siblings = listSiblings(conflict.path());
+    if (siblings.size() < 2) {
+      return;
+    }
+    ShownVersion kept = context.chooseElement(siblings);
+    context.world.trace(station.name + " resolves " + conflict.path() + " with " + kept.diskPath());
+    station.lastActionSequence = context.history.advanceSequence();
+    Write write =
+        station.editor.recordWrite(kept.key(), siblings.stream().map(ShownVersion::key).toList());
+    write.isOptional = true;
+    station.isResolving = true;
+    Scheduler scheduler = station.device.getEnvironment().scheduler();
+    scheduler.observe(
+        station
+            .device
+            .getProgram()
+            .resolveConflict(SimulatedCluster.FOLDER, conflict.path(), kept.diskPath()),
+        _ -> {
+          context.world.trace(station.name + " queued " + write);
+          station.isResolving = false;
+          write.isOptional = station.isIndexLost;
+        },
+        error -> {
+          context.world.trace(station.name + " refused " + write + ": " + error.getMessage());
+          station.isResolving = false;
+        });
+  }
+
+  private List<ShownVersion> listSiblings(String path) throws IOException {
+    return station.reader.listVersions(_ -> true).stream()
+        .filter(version -> version.key().path().equals(path))
+        .toList();
+  }
+
+  private void applyToFile(Role role, VersionAction action) throws IOException {
+    List<ShownVersion> files =
+        station.reader.listVersions(path -> !station.isBusy(path)).stream()
+            .filter(version -> version.role() == role)
+            .toList();
+    if (!files.isEmpty()) {
+      action.run(context.chooseElement(files));
+    }
+  }
+
+  private @Nullable String chooseDirectory(Predicate<String> isEligible) {
+    List<String> directories =
+        station.device.listEntries().entrySet().stream()
+            .filter(entry -> entry.getValue().type() == FileStat.Type.DIRECTORY)
+            .map(Map.Entry::getKey)
+            .filter(isEligible)
+            .toList();
+    return directories.isEmpty() ? null : context.chooseElement(directories);
+  }
+}

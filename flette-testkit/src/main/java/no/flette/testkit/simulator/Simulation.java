@@ -1,0 +1,263 @@
+package no.flette.testkit.simulator;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import no.flette.server.ServerConfig;
+import no.flette.simulation.SimulatedDisk.Action;
+import no.flette.simulation.SimulatedWorld;
+import no.flette.testkit.simulator.SimulatedUser.ActionKind;
+import no.flette.testkit.simulator.Violation.Invariant;
+import org.jspecify.annotations.Nullable;
+
+/** One seeded run: a phase with faults, an optional durability audit, and a healed phase. */
+public final class Simulation {
+  private static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+  /**
+   * The outcome of a run.
+   *
+   * @param convergenceTime from the end of all faults until all devices agreed
+   * @param failure null if every check passed
+   */
+  public record Result(
+      long seed,
+      long traceDigest,
+      int writeCount,
+      int acknowledgedCount,
+      int faultCount,
+      Duration convergenceTime,
+      @Nullable Throwable failure) {
+    public String getReplayCommand() {
+      return "bin/simulate --seeds 1 --first-seed " + seed + " --trace";
+    }
+  }
+
+  private final RunContext context;
+  private final SimulatedWorld world;
+  private final Scenario scenario;
+  private final FaultInjector faults;
+  private boolean isFaultPhase = true;
+  private Duration convergenceTime = Duration.ZERO;
+
+  private Simulation(RunContext context) {
+    this.context = context;
+    world = context.world;
+    scenario = context.scenario;
+    faults = new FaultInjector(context);
+  }
+
+  /** Runs {@code seed}, and sends a readable trace to {@code traceSink} unless that is null. */
+  public static Result run(long seed, @Nullable Consumer<String> traceSink) {
+    RunContext context = new RunContext(seed);
+    if (traceSink != null) {
+      context.world.setTraceSink(traceSink);
+      FrameTracer.attach(context.world);
+    }
+    Simulation simulation = new Simulation(context);
+    Throwable failure = null;
+    try {
+      simulation.runPhases();
+    } catch (IOException | RuntimeException | AssertionError e) {
+      failure = e;
+      context.workstations.forEach(Workstation::printState);
+    }
+    return new Result(
+        seed,
+        context.world.getTraceDigest(),
+        context.history.getWrites().size(),
+        context.acknowledgedCount,
+        context.faultCount,
+        simulation.convergenceTime,
+        failure);
+  }
+
+  private void runPhases() throws IOException {
+    world.trace(scenario.toString());
+    startNodes();
+    runFaultPhase();
+    if (scenario.hasAudit()) {
+      auditDurability();
+    }
+    runHealedPhase();
+  }
+
+  private void startNodes() throws IOException {
+    if (scenario.hasFastRepair()) {
+      ServerConfig config =
+          ServerConfig.DEFAULT
+              .withRepairAfter(context.sampleDuration(1, 10))
+              .withScrubInterval(context.sampleDuration(3, 20));
+      context.cluster.getServers().forEach(server -> server.setConfig(config));
+    }
+    context.cluster.startServers();
+    for (int index = 0; index < scenario.profiles().size(); index++) {
+      SimulatedDevice device = context.cluster.getDevice(index);
+      device.getNode().setFileSystemProfile(scenario.profiles().get(index));
+      if (context.drawChance(0.1)) {
+        device.getDisk().setTimestampTick(Duration.ofSeconds(1));
+      }
+      new Workstation(context, device).supervisor.setHeld(false);
+    }
+  }
+
+  private void runFaultPhase() throws IOException {
+    List<ActionKind> kinds = new ArrayList<>(List.of(ActionKind.SAVE_IN_PLACE));
+    for (ActionKind kind : ActionKind.values()) {
+      for (int weight = context.random.nextInt(3); weight > 0; weight--) {
+        kinds.add(kind);
+      }
+    }
+    scheduleRandomly(scenario.actionCount(), () -> performAction(context.chooseElement(kinds)));
+    scheduleRandomly(scenario.faultCount(), faults::injectFault);
+    scheduleRandomly(scenario.actionCount() / 2, () -> chooseStation().checks.checkSafety());
+    world.runFor(scenario.duration().multipliedBy(2).dividedBy(3));
+    // An audit is most severe immediately after an acknowledgement.
+    int acknowledgedCount = context.acknowledgedCount;
+    var _ =
+        world.runUntil(
+            () -> scenario.hasAudit() && context.acknowledgedCount > acknowledgedCount,
+            scenario.duration().dividedBy(3));
+    isFaultPhase = false;
+    world.trace("all faults end");
+    faults.healAll();
+    for (Workstation station : context.workstations) {
+      station.finishApplications();
+    }
+  }
+
+  private void performAction(ActionKind kind) throws IOException {
+    Workstation station = chooseStation();
+    station.user.performAction(kind);
+    if (context.drawChance(0.4)) {
+      scheduleInFaultPhase(
+          context.sampleDuration(0.0001, 1),
+          () -> station.checks.startWait(context.drawChance(0.4), () -> {}));
+    }
+  }
+
+  /** Half of the events follow the previous one closely, which makes races common. */
+  private void scheduleRandomly(int count, Action action) {
+    Duration delay = Duration.ZERO;
+    for (int index = 0; index < count; index++) {
+      delay =
+          context.drawChance(0.5)
+              ? delay.plus(context.sampleDuration(0.0002, 1))
+              : Duration.ofNanos(context.random.nextLong(scenario.duration().toNanos()));
+      scheduleInFaultPhase(delay, action);
+    }
+  }
+
+  private void scheduleInFaultPhase(Duration delay, Action action) {
+    context.schedule(
+        delay,
+        () -> {
+          if (isFaultPhase) {
+            action.run();
+          }
+        });
+  }
+
+  /** P1: after a power loss everywhere, a new device reads without the writers and 7 servers. */
+  private void auditDurability() throws IOException {
+    Set<SimulatedServer> lost = chooseLostServers();
+    world.trace("audit without " + lost);
+    for (Supervisor supervisor : faults.listSupervisors()) {
+      supervisor.setHeld(!faults.serverSupervisors.contains(supervisor));
+      supervisor.host.getNode().losePower();
+    }
+    boolean isWiped = context.drawChance(0.5);
+    for (Supervisor supervisor : faults.serverSupervisors) {
+      boolean isLost = lost.stream().anyMatch(supervisor.host::equals);
+      if (isLost && isWiped) {
+        supervisor.host.getNode().wipe();
+      }
+      supervisor.setHeld(isLost);
+    }
+    Workstation reader =
+        new Workstation(context, context.cluster.getDevice(scenario.profiles().size()));
+    reader.supervisor.setHeld(false);
+    waitUntilPasses(
+        () ->
+            context.oracle.checkAcknowledgedReadable(
+                reader.name, WorkingCopyReader.collectKeys(reader.reader.listVersions(_ -> true))));
+  }
+
+  /** Prefers the holders of the newest commit, whose shares have had no time to spread. */
+  private Set<SimulatedServer> chooseLostServers() {
+    List<SimulatedServer> servers = context.cluster.getServers();
+    List<SimulatedServer> candidates = new ArrayList<>(servers);
+    candidates.removeIf(server -> !context.wire.getLatestHolders().contains(server.toString()));
+    Set<SimulatedServer> lost = new LinkedHashSet<>(faults.damagedServers);
+    while (lost.size() < FaultInjector.MAX_DAMAGED_SERVER_COUNT) {
+      candidates.removeAll(lost);
+      lost.add(context.chooseElement(candidates.isEmpty() ? servers : candidates));
+    }
+    return lost;
+  }
+
+  /** Convergence must come unprompted. The waits afterwards show that the state is final. */
+  private void runHealedPhase() throws IOException {
+    world.trace("all nodes start");
+    faults.listSupervisors().forEach(supervisor -> supervisor.setHeld(false));
+    long startNanos = world.getNanos();
+    waitUntilPasses(this::checkConverged);
+    convergenceTime = Duration.ofNanos(world.getNanos() - startNanos);
+    awaitAllDevices(false);
+    awaitAllDevices(true);
+    waitUntilPasses(this::checkConverged);
+  }
+
+  private void checkConverged() throws IOException {
+    context.workstations.forEach(station -> station.setTrafficPaused(false));
+    Workstation first = context.workstations.getFirst();
+    Set<String> expected = first.checks.checkConverged();
+    for (Workstation station : context.workstations.subList(1, context.workstations.size())) {
+      Set<String> actual = station.checks.checkConverged();
+      if (!actual.equals(expected)) {
+        throw new Violation(
+            Invariant.P5_VISIBLE,
+            first.name + " shows " + expected + " but " + station.name + " shows " + actual);
+      }
+    }
+  }
+
+  private void awaitAllDevices(boolean isSynced) {
+    List<Workstation> waiting = new ArrayList<>(context.workstations);
+    for (Workstation station : context.workstations) {
+      station.checks.startWait(isSynced, () -> waiting.remove(station));
+    }
+    if (!world.runUntil(waiting::isEmpty, VISIBILITY_TIMEOUT)) {
+      throw new Violation(
+          Invariant.P5_VISIBLE, "a wait on " + waiting.getFirst().name + " does not complete");
+    }
+  }
+
+  /** Retries {@code check} for 60 s. The checks that hold at every instant get no retry. */
+  private void waitUntilPasses(Action check) throws IOException {
+    long deadlineNanos = world.getNanos() + VISIBILITY_TIMEOUT.toNanos();
+    while (true) {
+      world.runFor(CHECK_INTERVAL);
+      for (Workstation station : context.workstations) {
+        station.checks.checkSafety();
+      }
+      try {
+        check.run();
+        return;
+      } catch (Violation violation) {
+        if (world.getNanos() >= deadlineNanos) {
+          throw violation;
+        }
+      }
+    }
+  }
+
+  private Workstation chooseStation() {
+    return context.chooseElement(context.workstations);
+  }
+}

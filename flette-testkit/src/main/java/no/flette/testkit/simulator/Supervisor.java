@@ -1,0 +1,140 @@
+package no.flette.testkit.simulator;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import no.flette.simulation.OperationHook;
+import no.flette.simulation.OperationHook.Operation;
+import no.flette.simulation.SimulatedDisk.Action;
+import no.flette.simulation.SimulatedNode;
+
+/** Restarts one host after each exit, and fires faults between its storage and network steps. */
+final class Supervisor implements OperationHook {
+  private static final class InjectedIoException extends IOException {
+    final boolean isStoreFailure;
+
+    InjectedIoException(Operation operation, String path) {
+      super("injected I/O error in " + operation + " '" + path + "'");
+      isStoreFailure = operation == Operation.STORE_COMMIT || operation == Operation.STORE_SYNC;
+    }
+  }
+
+  private static final class Trigger {
+    final Action action;
+    int remainingStepCount;
+
+    Trigger(int stepCount, Action action) {
+      this.remainingStepCount = stepCount;
+      this.action = action;
+    }
+  }
+
+  final SimulatedHost<?> host;
+  private final RunContext context;
+  private final SimulatedNode node;
+  private final List<Trigger> triggers = new ArrayList<>();
+  private BiConsumer<String, String> pathListener = (_, _) -> {};
+  private double errorProbability;
+  private boolean isHeld;
+
+  Supervisor(RunContext context, SimulatedHost<?> host) {
+    this.context = context;
+    this.host = host;
+    node = host.getNode();
+    node.setOperationHook(this);
+    node.setExpectedExit(Supervisor::isCausedByStoreFailure);
+    node.addExitListener(() -> scheduleStart(context.sampleDuration(0.001, 8)));
+    context
+        .world
+        .getNetwork()
+        .addFrameObserver(
+            (sender, _, _, _) -> {
+              if (sender.equals(node)) {
+                countStep();
+              }
+            });
+  }
+
+  @Override
+  public void beforeOperation(Operation operation, String resource, String path)
+      throws IOException {
+    pathListener.accept(resource, path);
+    countStep();
+    if (context.world.isTracing()) {
+      context.world.printTrace("    " + node + " " + operation + " " + resource + ":" + path);
+    }
+    if (errorProbability > 0 && context.drawChance(errorProbability)) {
+      IOException error = new InjectedIoException(operation, path);
+      context.world.trace(node + ": " + error.getMessage());
+      throw error;
+    }
+  }
+
+  /** Runs {@code action} just before the host's {@code stepCount}-th next operation or frame. */
+  void runAtStep(int stepCount, Action action) {
+    triggers.add(new Trigger(stepCount, action));
+  }
+
+  /** Sets the receiver of the resource name and path of each storage operation. */
+  void setPathListener(BiConsumer<String, String> listener) {
+    pathListener = listener;
+  }
+
+  void setErrorProbability(double probability) {
+    errorProbability = probability;
+  }
+
+  void clearTriggers() {
+    triggers.clear();
+  }
+
+  /** Keeps a stopped host from starting, or starts it now. */
+  void setHeld(boolean isHeld) {
+    this.isHeld = isHeld;
+    scheduleStart(Duration.ZERO);
+  }
+
+  private void countStep() {
+    if (triggers.isEmpty()) {
+      return;
+    }
+    triggers.forEach(trigger -> trigger.remainingStepCount--);
+    List<Trigger> due = triggers.stream().filter(t -> t.remainingStepCount <= 0).toList();
+    triggers.removeAll(due);
+    due.forEach(trigger -> RunContext.runAction(trigger.action));
+  }
+
+  /** The start is a task of the new process, so that a crash can interrupt it. */
+  private void scheduleStart(Duration delay) {
+    node.getEnvironment()
+        .scheduler()
+        .schedule(
+            delay,
+            () -> {
+              if (!isHeld && !host.isRunning()) {
+                startHost();
+              }
+            });
+  }
+
+  private void startHost() {
+    try {
+      host.start();
+    } catch (IOException e) {
+      context.world.trace(node + " fails to start: " + e.getMessage());
+      node.crash();
+    }
+  }
+
+  /** A node may stop when its database fails, but must survive any failure of a file. */
+  private static boolean isCausedByStoreFailure(RuntimeException error) {
+    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+      if (cause instanceof InjectedIoException injected) {
+        return injected.isStoreFailure;
+      }
+    }
+    return false;
+  }
+}

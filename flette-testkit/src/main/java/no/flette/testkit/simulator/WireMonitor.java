@@ -1,0 +1,148 @@
+package no.flette.testkit.simulator;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import no.flette.core.Hash;
+import no.flette.grid.proto.Commit;
+import no.flette.grid.proto.Frame;
+import no.flette.grid.proto.Request;
+import no.flette.grid.proto.Response;
+import no.flette.simulation.SimulatedNetwork;
+import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.simulator.Violation.Invariant;
+
+/** Checks the write protocol from the frames alone: I2, I3 and the quorum of P1. */
+final class WireMonitor implements SimulatedNetwork.FrameObserver {
+  /** Stated here, and not imported, so that a change of the product's constant is a violation. */
+  private static final int HOLDER_COUNT = 10;
+
+  private record RequestKey(int connectionId, String server, long requestId) {}
+
+  private record DotKey(long replicaId, long counter) {}
+
+  private static final class Segment {
+    final Set<String> preparers = new LinkedHashSet<>();
+    final Set<String> holders = new LinkedHashSet<>();
+    String author = "";
+    String dots = "";
+    long publishedSequence;
+  }
+
+  private final History history;
+  private final Map<ByteString, Segment> segmentsById = new HashMap<>();
+  private final Map<DotKey, Segment> segmentsByDot = new HashMap<>();
+  private final Map<RequestKey, Set<String>> confirmersByRequest = new HashMap<>();
+  private final List<Segment> published = new ArrayList<>();
+
+  WireMonitor(History history) {
+    this.history = history;
+  }
+
+  @Override
+  public void beforeSend(
+      SimulatedNode sender, SimulatedNode receiver, int connectionId, MessageLite message) {
+    observeFrame(sender.getName(), receiver.getName(), connectionId, (Frame) message);
+  }
+
+  void observeFrame(String sender, String receiver, int connectionId, Frame frame) {
+    if (frame.hasRequest()) {
+      RequestKey key = new RequestKey(connectionId, receiver, frame.getRequestId());
+      Request request = frame.getRequest();
+      if (request.hasPrepare()) {
+        byte[] id = Hash.compute(request.getPrepare().getHeader().toByteArray()).toBytes();
+        confirmersByRequest.put(key, getSegment(ByteString.copyFrom(id)).preparers);
+      } else if (request.hasPutCommit()) {
+        confirmersByRequest.put(key, observeCommit(sender, parseCommit(request)).holders);
+      }
+    } else if (frame.hasResponse()) {
+      Set<String> confirmers =
+          confirmersByRequest.remove(new RequestKey(connectionId, sender, frame.getRequestId()));
+      Response response = frame.getResponse();
+      if (confirmers != null
+          && !response.hasFailure()
+          && response.getMissingRanges().getRangesCount() == 0) {
+        confirmers.add(sender);
+      }
+    }
+  }
+
+  /** Checks the commits that {@code machine} first sent between two sequence numbers. */
+  void checkAcknowledged(String machine, long fromSequence, long toSequence) {
+    for (Segment segment : published) {
+      if (segment.author.equals(machine)
+          && segment.publishedSequence > fromSequence
+          && segment.publishedSequence < toSequence
+          && segment.holders.size() < HOLDER_COUNT) {
+        throw new Violation(
+            Invariant.P1_DURABLE,
+            machine + " acknowledged " + segment.dots + " held only by " + segment.holders);
+      }
+    }
+  }
+
+  /** Returns when {@code machine} last published a commit, or 0. */
+  long getLastPublishedSequence(String machine) {
+    return published.reversed().stream()
+        .filter(segment -> segment.author.equals(machine))
+        .mapToLong(segment -> segment.publishedSequence)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** Returns the servers that confirmed the newest commit. */
+  Set<String> getLatestHolders() {
+    return published.isEmpty() ? Set.of() : published.getLast().holders;
+  }
+
+  int getCommitCount() {
+    return published.size();
+  }
+
+  private Segment observeCommit(String sender, Commit commit) {
+    Segment segment = getSegment(commit.getSegmentId());
+    if (segment.publishedSequence != 0) {
+      return segment;
+    }
+    segment.author = sender;
+    segment.publishedSequence = history.advanceSequence();
+    segment.dots =
+        "dots %x:%s+%s"
+            .formatted(commit.getReplicaId(), commit.getFirstCounter(), commit.getRecordCount());
+    published.add(segment);
+    if (segment.preparers.size() < HOLDER_COUNT) {
+      throw new Violation(
+          Invariant.I3_PREPARED_FIRST,
+          sender + " published " + segment.dots + " prepared only by " + segment.preparers);
+    }
+    for (int offset = 0; offset < commit.getRecordCount(); offset++) {
+      DotKey dot = new DotKey(commit.getReplicaId(), commit.getFirstCounter() + offset);
+      Segment other = segmentsByDot.putIfAbsent(dot, segment);
+      if (other != null) {
+        throw new Violation(
+            Invariant.I2_UNIQUE_DOT,
+            sender + " published " + segment.dots + ", overlapping " + other.dots);
+      }
+    }
+    return segment;
+  }
+
+  private Segment getSegment(ByteString segmentId) {
+    return segmentsById.computeIfAbsent(segmentId, _ -> new Segment());
+  }
+
+  private static Commit parseCommit(Request request) {
+    try {
+      return Commit.parseFrom(request.getPutCommit().getCommit().getPayload());
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

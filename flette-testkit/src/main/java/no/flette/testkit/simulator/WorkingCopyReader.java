@@ -1,0 +1,120 @@
+package no.flette.testkit.simulator;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import no.flette.platform.fs.FileStat;
+import no.flette.simulation.SimulatedDisk;
+import no.flette.testkit.simulator.Violation.Invariant;
+import org.jspecify.annotations.Nullable;
+
+/** Identifies the versions in a working copy from file names and bytes, as a user would. */
+final class WorkingCopyReader {
+  static final String TEMPORARY_SUFFIX = ".tmp";
+  static final String LOCK_SUFFIX = "#";
+
+  private static final Pattern COPY_NAME =
+      Pattern.compile("(.*)\\.(conflict|incoming)-d\\d{3}-\\d{8}-\\d{6}-[0-9a-f]{6}([^/]*)");
+
+  /** How a version appears on disk. */
+  enum Role {
+    MAIN,
+    CONFLICT_COPY,
+    INCOMING_COPY,
+    EMPTY_DIRECTORY
+  }
+
+  /** A version and the entry that shows it. */
+  record ShownVersion(String diskPath, VersionKey key, Role role, FileStat.Type type) {}
+
+  private final SimulatedDevice device;
+  private final History history;
+  private final ContentRegistry contents;
+
+  WorkingCopyReader(SimulatedDevice device, History history, ContentRegistry contents) {
+    this.device = device;
+    this.history = history;
+    this.contents = contents;
+  }
+
+  static Set<VersionKey> collectKeys(List<ShownVersion> shown) {
+    return shown.stream().map(ShownVersion::key).collect(Collectors.toSet());
+  }
+
+  static boolean isApplicationFile(String path) {
+    return path.endsWith(TEMPORARY_SUFFIX) || path.endsWith(LOCK_SUFFIX);
+  }
+
+  /** Returns the versions at the disk paths that {@code isIncluded} accepts. */
+  List<ShownVersion> listVersions(Predicate<String> isIncluded) throws IOException {
+    List<ShownVersion> versions = new ArrayList<>();
+    for (Map.Entry<String, FileStat> entry : device.listEntries().entrySet()) {
+      if (isIncluded.test(entry.getKey()) && !isApplicationFile(entry.getKey())) {
+        ShownVersion version = identifyEntry(entry.getKey(), entry.getValue().type());
+        if (version != null) {
+          versions.add(version);
+        }
+      }
+    }
+    return versions;
+  }
+
+  /** Returns null if {@code diskPath} is absent or an ordinary directory. */
+  @Nullable ShownVersion findVersion(String diskPath) throws IOException {
+    FileStat stat = device.getDisk().stat(diskPath);
+    return stat == null ? null : identifyEntry(diskPath, stat.type());
+  }
+
+  /** Returns the IDs of all contents on the disk, including those in the private directory. */
+  List<Integer> listAllContentIds() throws IOException {
+    List<Integer> ids = new ArrayList<>();
+    for (Map.Entry<String, FileStat> entry : device.getDisk().listRecursively().entrySet()) {
+      ids.add(identifyContent(entry.getKey(), entry.getValue().type()));
+    }
+    return ids;
+  }
+
+  private @Nullable ShownVersion identifyEntry(String diskPath, FileStat.Type type)
+      throws IOException {
+    int contentId = identifyContent(diskPath, type);
+    VersionKey key = new VersionKey(diskPath, contentId);
+    boolean isDirectory = type == FileStat.Type.DIRECTORY;
+    if (isDirectory && contentId == ContentRegistry.UNKNOWN) {
+      return null;
+    }
+    if (!history.findVersions(key).isEmpty()) {
+      return new ShownVersion(diskPath, key, isDirectory ? Role.EMPTY_DIRECTORY : Role.MAIN, type);
+    }
+    Matcher copy = COPY_NAME.matcher(diskPath);
+    if (copy.matches()) {
+      VersionKey original = new VersionKey(copy.group(1) + copy.group(3), contentId);
+      if (!history.findVersions(original).isEmpty()) {
+        Role role = copy.group(2).equals("conflict") ? Role.CONFLICT_COPY : Role.INCOMING_COPY;
+        return new ShownVersion(diskPath, original, role, type);
+      }
+    }
+    throw new Violation(
+        Invariant.P6_INTACT,
+        device + " shows " + key + " (" + device.getDisk().stat(diskPath) + "), which no user saved");
+  }
+
+  private int identifyContent(String diskPath, FileStat.Type type) throws IOException {
+    SimulatedDisk disk = device.getDisk();
+    return switch (type) {
+      case FILE -> contents.identifyBytes(disk.readFile(diskPath));
+      case SYMLINK ->
+          ContentRegistry.parseId(
+              disk.readSymlink(diskPath), ContentRegistry.SYMLINK_TARGET_PREFIX);
+      case DIRECTORY, OTHER ->
+          ContentRegistry.parseId(
+              diskPath.substring(diskPath.lastIndexOf('/') + 1),
+              ContentRegistry.EMPTY_DIRECTORY_PREFIX);
+    };
+  }
+}

@@ -1,0 +1,151 @@
+package no.flette.testkit.simulator;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import no.flette.simulation.SimulatedDisk;
+
+/** One device's machine during a run, and the state that its user and its faults share. */
+final class Workstation {
+  final SimulatedDevice device;
+  final String name;
+  final SimulatedDisk disk;
+  final Supervisor supervisor;
+  final WorkingCopyReader reader;
+  final RecordedEditor editor;
+  final ApplicationSaves saves;
+  final DeviceChecks checks;
+  final SimulatedUser user;
+
+  /** By path, when an application last held the file open for writing; the maximum while it does. */
+  final Map<String, Long> writeHandleSequences = new HashMap<>();
+
+  /** When the user last changed anything. */
+  long lastActionSequence;
+
+  /** When the index was last wiped or restored. The device has forgotten older commits. */
+  long indexResetSequence;
+
+  /** When the working copy was last inaccessible; the maximum while it is. */
+  long inaccessibleSequence;
+
+  /** Whether the index was lost and the device has not caught up since. */
+  boolean isIndexLost;
+
+  boolean isResolving;
+
+  private final RunContext context;
+
+  /** By path, when an application last had the document open; the maximum while it does. */
+  private final Map<String, Long> busySequences = new HashMap<>();
+
+  private final List<Continuation> continuations = new ArrayList<>();
+
+  private static final class Continuation {
+    final SimulatedDisk.Action action;
+
+    Continuation(SimulatedDisk.Action action) {
+      this.action = action;
+    }
+  }
+
+  Workstation(RunContext context, SimulatedDevice device) {
+    this.context = context;
+    this.device = device;
+    name = device.toString();
+    disk = device.getDisk();
+    supervisor = new Supervisor(context, device);
+    reader = new WorkingCopyReader(device, context.history, context.contents);
+    editor = new RecordedEditor(context, this);
+    saves = new ApplicationSaves(context, this);
+    checks = new DeviceChecks(context, this);
+    user = new SimulatedUser(context, this);
+    device.getNode().addExitListener(() -> isResolving = false);
+    context.workstations.add(this);
+  }
+
+  boolean isAccessible() {
+    return inaccessibleSequence != Long.MAX_VALUE;
+  }
+
+  boolean isBusy(String path) {
+    return wasBusySince(path, Long.MAX_VALUE - 1);
+  }
+
+  boolean wasBusySince(String path, long sequence) {
+    return busySequences.entrySet().stream()
+        .anyMatch(busy -> busy.getValue() > sequence && Oracle.areRelated(busy.getKey(), path));
+  }
+
+  void setBusy(String path, boolean isBusy) {
+    busySequences.put(path, isBusy ? Long.MAX_VALUE : context.history.advanceSequence());
+  }
+
+  boolean hasRunningApplications() {
+    return !continuations.isEmpty();
+  }
+
+  /** Runs one step of the user. Applications sync what they save. */
+  void runStep(SimulatedDisk.Action action) throws IOException {
+    lastActionSequence = context.history.advanceSequence();
+    disk.runDurably(action);
+  }
+
+  /** Runs the next step of an application after at most {@code maxSeconds}. */
+  void continueLater(double maxSeconds, SimulatedDisk.Action action) {
+    Continuation continuation = new Continuation(action);
+    continuations.add(continuation);
+    context.schedule(
+        context.sampleDuration(0.0001, maxSeconds),
+        () -> {
+          if (continuations.remove(continuation)) {
+            runStep(action);
+          }
+        });
+  }
+
+  /** Completes all saves and closes all documents, so that any torn file is the product's fault. */
+  void finishApplications() throws IOException {
+    while (!continuations.isEmpty()) {
+      runStep(continuations.removeFirst().action);
+    }
+  }
+
+  /** Runs {@code action} on the device's event loop, if the device is running. */
+  void runOnDevice(SimulatedDisk.Action action) {
+    if (device.isRunning()) {
+      device.getEnvironment().scheduler().execute(() -> RunContext.runAction(action));
+    }
+  }
+
+  void setTrafficPaused(boolean isPaused) {
+    runOnDevice(
+        () -> {
+          if (device.getProgram().getStatus().isPaused() != isPaused) {
+            context.world.trace(name + " sets paused to " + isPaused);
+            device
+                .getEnvironment()
+                .scheduler()
+                .observe(device.getProgram().setPaused(isPaused), _ -> {});
+          }
+        });
+  }
+
+  void printState() {
+    context.world.printTrace(name + (device.isRunning() ? ": " + device.getFolderStatus() : ""));
+    disk.listRecursively()
+        .forEach(
+            (path, stat) -> {
+              if (stat.size() > 0 || !SimulatedDevice.isPrivatePath(path)) {
+                context.world.printTrace("  " + path + " " + stat.type() + " " + stat.size());
+              }
+            });
+  }
+
+  void losePower() throws IOException {
+    finishApplications();
+    device.getNode().losePower();
+  }
+}

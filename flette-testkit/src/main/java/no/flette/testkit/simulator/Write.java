@@ -1,0 +1,60 @@
+package no.flette.testkit.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** One save or delete of one path by a simulated user, and its edges in the ancestry graph. */
+final class Write {
+  /** The content ID of a delete. */
+  static final int NO_CONTENT = 0;
+
+  static final long NOT_ACKNOWLEDGED = Long.MAX_VALUE;
+
+  final long sequence;
+  final String machine;
+  final String path;
+  final int contentId;
+
+  /** The versions that this write is known to replace. */
+  final List<Write> certainParents = new ArrayList<>();
+
+  /** The writes that may have replaced this version; a superset of the certain ones. */
+  final List<Write> possibleChildren = new ArrayList<>();
+
+  long acknowledgedSequence = NOT_ACKNOWLEDGED;
+
+  /** Whether the write may never take effect, such as an unacknowledged one on a wiped disk. */
+  boolean isOptional;
+
+  /** Whether a restored or cloned device may publish the write a second time. */
+  boolean isRepeatable;
+
+  Write(long sequence, String machine, String path, int contentId) {
+    this.sequence = sequence;
+    this.machine = machine;
+    this.path = path;
+    this.contentId = contentId;
+  }
+
+  boolean isDelete() {
+    return contentId == NO_CONTENT;
+  }
+
+  boolean isAcknowledged() {
+    return acknowledgedSequence != NOT_ACKNOWLEDGED;
+  }
+
+  VersionKey getKey() {
+    return new VersionKey(path, contentId);
+  }
+
+  boolean hasCertainAncestor(Write other) {
+    return certainParents.stream()
+        .anyMatch(parent -> parent.equals(other) || parent.hasCertainAncestor(other));
+  }
+
+  @Override
+  public String toString() {
+    return "w" + sequence + "(" + machine + ", " + (isDelete() ? "delete " + path : getKey()) + ")";
+  }
+}

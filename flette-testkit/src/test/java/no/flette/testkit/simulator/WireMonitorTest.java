@@ -1,0 +1,65 @@
+package no.flette.testkit.simulator;
+
+import static no.flette.testkit.simulator.OracleTest.assertViolation;
+
+import com.google.protobuf.ByteString;
+import no.flette.core.Hash;
+import no.flette.grid.proto.Commit;
+import no.flette.grid.proto.Frame;
+import no.flette.grid.proto.Prepare;
+import no.flette.grid.proto.PutCommit;
+import no.flette.grid.proto.Request;
+import no.flette.grid.proto.Response;
+import no.flette.grid.proto.Signed;
+import no.flette.testkit.simulator.Violation.Invariant;
+import org.junit.jupiter.api.Test;
+
+class WireMonitorTest {
+  private final WireMonitor monitor = new WireMonitor(new History());
+
+  @Test
+  void commitAfterRepeatedPreparesOnNineServersIsRejected() {
+    prepareSegment("first", 9);
+    prepareSegment("first", 9);
+    assertViolation(Invariant.I3_PREPARED_FIRST, () -> commitSegment("first", 1));
+  }
+
+  @Test
+  void acknowledgementNeedsTenHolders() {
+    prepareSegment("first", 10);
+    commitSegment("first", 9);
+    assertViolation(Invariant.P1_DURABLE, () -> monitor.checkAcknowledged("d", 0, Long.MAX_VALUE));
+    commitSegment("first", 10);
+    monitor.checkAcknowledged("d", 0, Long.MAX_VALUE);
+  }
+
+  @Test
+  void secondSegmentWithSameDotIsRejected() {
+    prepareSegment("first", 10);
+    prepareSegment("second", 10);
+    commitSegment("first", 10);
+    assertViolation(Invariant.I2_UNIQUE_DOT, () -> commitSegment("second", 1));
+  }
+
+  private void prepareSegment(String header, int serverCount) {
+    Prepare.Builder prepare = Prepare.newBuilder().setHeader(ByteString.copyFromUtf8(header));
+    exchangeFrames(Request.newBuilder().setPrepare(prepare), serverCount);
+  }
+
+  private void commitSegment(String header, int serverCount) {
+    byte[] segmentId = Hash.compute(ByteString.copyFromUtf8(header).toByteArray()).toBytes();
+    Commit commit =
+        Commit.newBuilder().setSegmentId(ByteString.copyFrom(segmentId)).setRecordCount(1).build();
+    Signed.Builder signed = Signed.newBuilder().setPayload(commit.toByteString());
+    exchangeFrames(
+        Request.newBuilder().setPutCommit(PutCommit.newBuilder().setCommit(signed)), serverCount);
+  }
+
+  private void exchangeFrames(Request.Builder request, int serverCount) {
+    Frame success = Frame.newBuilder().setResponse(Response.getDefaultInstance()).build();
+    for (int number = 0; number < serverCount; number++) {
+      monitor.observeFrame("d", "s" + number, number, Frame.newBuilder().setRequest(request).build());
+      monitor.observeFrame("s" + number, "d", number, success);
+    }
+  }
+}
