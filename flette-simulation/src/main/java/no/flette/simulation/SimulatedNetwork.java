@@ -14,7 +14,8 @@ import no.flette.platform.net.Address;
 
 /** The links between all nodes, and the faults that can be injected into them. */
 public final class SimulatedNetwork {
-  public static final DelayRange DEFAULT_LATENCY = DelayRange.of(Duration.ofNanos(100_000), Duration.ofMillis(5));
+  public static final DelayRange DEFAULT_LATENCY =
+      DelayRange.of(Duration.ofNanos(100_000), Duration.ofMillis(5));
 
   /** Sees each frame before it is sent. It may crash the sender, which suppresses the frame. */
   @FunctionalInterface

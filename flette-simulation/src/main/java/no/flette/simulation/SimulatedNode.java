@@ -21,7 +21,8 @@ import no.flette.platform.store.KeyValueStore;
  * #crash} and {@link #losePower} invalidate them. To restart, get them again and start the program.
  */
 public final class SimulatedNode {
-  public static final DelayRange DEFAULT_WORK_DELAY = DelayRange.of(Duration.ofNanos(10_000), Duration.ofMillis(5));
+  public static final DelayRange DEFAULT_WORK_DELAY =
+      DelayRange.of(Duration.ofNanos(10_000), Duration.ofMillis(5));
 
   /** An image of all disks and stores. It can be restored on any node, any number of times. */
   public static final class Snapshot {

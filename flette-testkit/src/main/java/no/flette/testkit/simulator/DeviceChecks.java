@@ -25,26 +25,25 @@ final class DeviceChecks {
 
   /** Calls {@code awaitSynced} or {@code awaitAcknowledged}, and checks the claim on completion. */
   void startWait(boolean isSynced, Runnable onCompletion) {
-    station.runOnDevice(
-        () -> {
-          long callSequence = context.history.advanceSequence();
-          String label = station.name + (isSynced ? " awaitSynced@" : " awaitAcknowledged@");
-          context.world.trace(label + callSequence + " starts");
-          DeviceApi api = station.device.getProgram();
-          CompletableFuture<Void> wait = isSynced ? api.awaitSynced() : api.awaitAcknowledged();
-          station
-              .device
-              .getEnvironment()
-              .scheduler()
-              .observe(
-                  wait,
-                  _ -> {
-                    context.world.trace(label + callSequence + " completes");
-                    RunContext.runAction(() -> completeWait(callSequence, isSynced));
-                    onCompletion.run();
-                  },
-                  error -> context.world.trace(label + callSequence + " fails: " + error));
-        });
+    station.runOnDevice(() -> {
+      long callSequence = context.history.advanceSequence();
+      String label = station.name + (isSynced ? " awaitSynced@" : " awaitAcknowledged@");
+      context.world.trace(label + callSequence + " starts");
+      DeviceApi api = station.device.getProgram();
+      CompletableFuture<Void> wait = isSynced ? api.awaitSynced() : api.awaitAcknowledged();
+      station
+          .device
+          .getEnvironment()
+          .scheduler()
+          .observe(
+              wait,
+              _ -> {
+                context.world.trace(label + callSequence + " completes");
+                RunContext.runAction(() -> completeWait(callSequence, isSynced));
+                onCompletion.run();
+              },
+              error -> context.world.trace(label + callSequence + " fails: " + error));
+    });
   }
 
   /** Runs the checks that hold at every instant. */

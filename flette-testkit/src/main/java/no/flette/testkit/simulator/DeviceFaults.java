@@ -87,12 +87,11 @@ final class DeviceFaults {
   private void denyAccess(Workstation station, Runnable restoreAccess) {
     context.world.trace(station.name + " loses access to its working copy");
     station.inaccessibleSequence = Long.MAX_VALUE;
-    injector.recoverLater(
-        () -> {
-          context.world.trace(station.name + " regains access to its working copy");
-          restoreAccess.run();
-          station.inaccessibleSequence = context.history.advanceSequence();
-        });
+    injector.recoverLater(() -> {
+      context.world.trace(station.name + " regains access to its working copy");
+      restoreAccess.run();
+      station.inaccessibleSequence = context.history.advanceSequence();
+    });
   }
 
   private void wipeDevice(Workstation station) {
@@ -119,18 +118,17 @@ final class DeviceFaults {
     SimulatedNode.Snapshot snapshot = station.device.getNode().takeSnapshot();
     long snapshotSequence = context.history.advanceSequence();
     List<Write> queued = context.history.listUnacknowledged(station.name);
-    injector.recoverLater(
-        () -> {
-          if (station.isAccessible()) {
-            station.finishApplications();
-            queued.forEach(write -> write.isRepeatable = true);
-            for (Write write : context.history.listUnacknowledged(station.name)) {
-              write.isOptional |= write.sequence > snapshotSequence;
-            }
-            recordIndexReset(station, false);
-            station.device.getNode().restoreSnapshot(snapshot);
-          }
-        });
+    injector.recoverLater(() -> {
+      if (station.isAccessible()) {
+        station.finishApplications();
+        queued.forEach(write -> write.isRepeatable = true);
+        for (Write write : context.history.listUnacknowledged(station.name)) {
+          write.isOptional |= write.sequence > snapshotSequence;
+        }
+        recordIndexReset(station, false);
+        station.device.getNode().restoreSnapshot(snapshot);
+      }
+    });
   }
 
   private void cloneDevice(Workstation station) {

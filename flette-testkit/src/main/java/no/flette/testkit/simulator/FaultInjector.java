@@ -186,7 +186,9 @@ final class FaultInjector {
   private void corruptFiles(SimulatedServer server) throws IOException {
     context.world.trace(server + " has corrupt files");
     for (var entry : server.getDisk().listRecursively().entrySet()) {
-      for (int count = context.random.nextInt(8); count > 0 && entry.getValue().size() > 0; count--) {
+      for (int count = context.random.nextInt(8);
+          count > 0 && entry.getValue().size() > 0;
+          count--) {
         server.getDisk().corruptFile(entry.getKey());
       }
     }

@@ -10,10 +10,9 @@ final class FrameTracer {
   static void attach(SimulatedWorld world) {
     world
         .getNetwork()
-        .addFrameObserver(
-            (sender, receiver, _, message) ->
-                world.printTrace(
-                    "    " + sender + " > " + receiver + " " + describeFrame((Frame) message)));
+        .addFrameObserver((sender, receiver, _, message) ->
+            world.printTrace(
+                "    " + sender + " > " + receiver + " " + describeFrame((Frame) message)));
   }
 
   private static String describeFrame(Frame frame) {

@@ -25,11 +25,10 @@ public abstract class SimulatedHost<T> {
     this.cluster = cluster;
     this.identity = identity;
     node = cluster.getWorld().addNode(nodeName);
-    node.addExitListener(
-        () -> {
-          program = null;
-          membership = null;
-        });
+    node.addExitListener(() -> {
+      program = null;
+      membership = null;
+    });
   }
 
   abstract T createProgram() throws IOException;
@@ -99,14 +98,13 @@ public abstract class SimulatedHost<T> {
     CompletableFuture<CompletableFuture<R>> started = new CompletableFuture<>();
     getEnvironment()
         .scheduler()
-        .execute(
-            () -> {
-              try {
-                started.complete(operation.call());
-              } catch (Exception e) {
-                started.completeExceptionally(e);
-              }
-            });
+        .execute(() -> {
+          try {
+            started.complete(operation.call());
+          } catch (Exception e) {
+            started.completeExceptionally(e);
+          }
+        });
     return cluster.getWorld().await(cluster.getWorld().await(started));
   }
 

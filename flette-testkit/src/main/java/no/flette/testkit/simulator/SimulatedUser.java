@@ -48,14 +48,13 @@ final class SimulatedUser {
   SimulatedUser(RunContext context, Workstation station) {
     this.context = context;
     this.station = station;
-    station.supervisor.setPathListener(
-        (resource, path) -> {
-          if (resource.equals(SimulatedDevice.WORKING_COPY_DISK)
-              && !path.isEmpty()
-              && !SimulatedDevice.isPrivatePath(path)) {
-            accessedPath = path;
-          }
-        });
+    station.supervisor.setPathListener((resource, path) -> {
+      if (resource.equals(SimulatedDevice.WORKING_COPY_DISK)
+          && !path.isEmpty()
+          && !SimulatedDevice.isPrivatePath(path)) {
+        accessedPath = path;
+      }
+    });
   }
 
   void performAction(ActionKind kind) throws IOException {
@@ -72,7 +71,8 @@ final class SimulatedUser {
     }
     boolean isLarge = context.scenario.hasLargeFiles() && context.drawChance(0.1);
     return context.contents.createContent(
-        context.random.nextInt(isLarge ? LARGE_FILE_BYTES : context.drawChance(0.05) ? 100_000 : 3000));
+        context.random.nextInt(
+            isLarge ? LARGE_FILE_BYTES : context.drawChance(0.05) ? 100_000 : 3000));
   }
 
   private boolean canAct() {
@@ -87,10 +87,13 @@ final class SimulatedUser {
       case SAVE_EXISTING_FILE ->
           applyToFile(Role.MAIN, file -> saveFile(ActionKind.SAVE_IN_PLACE, file.diskPath()));
       case OPEN_DOCUMENT -> applyToFile(Role.MAIN, this::openDocument);
-      case DELETE_FILE -> applyToFile(Role.MAIN, file -> station.editor.deleteEntry(file.diskPath()));
+      case DELETE_FILE ->
+          applyToFile(Role.MAIN, file -> station.editor.deleteEntry(file.diskPath()));
       case RENAME_FILE -> applyToFile(Role.MAIN, file -> renameFile(file, path));
       case CREATE_EMPTY_DIRECTORY -> {
-        String parent = chooseDirectory(directory -> !directory.contains(ContentRegistry.EMPTY_DIRECTORY_PREFIX));
+        String parent =
+            chooseDirectory(
+                directory -> !directory.contains(ContentRegistry.EMPTY_DIRECTORY_PREFIX));
         station.editor.createEmptyDirectory(parent == null ? "" : parent + "/");
       }
       case DELETE_DIRECTORY, RENAME_DIRECTORY -> changeDirectory(kind);
@@ -136,7 +139,8 @@ final class SimulatedUser {
 
   private void changeDirectory(ActionKind kind) throws IOException {
     boolean isDelete = kind == ActionKind.DELETE_DIRECTORY;
-    String directory = chooseDirectory(path -> isDelete || !path.contains(ContentRegistry.EMPTY_DIRECTORY_PREFIX));
+    String directory =
+        chooseDirectory(path -> isDelete || !path.contains(ContentRegistry.EMPTY_DIRECTORY_PREFIX));
     if (directory == null || !station.editor.canChange(directory)) {
       return;
     }
@@ -169,18 +173,17 @@ final class SimulatedUser {
       return;
     }
     context.world.trace(station.name + " races with the device at " + path);
-    station.runStep(
-        () -> {
-          switch (context.random.nextInt(4)) {
-            case 0 -> {
-              if (station.editor.canChange(path)) {
-                station.editor.deleteEntry(path);
-              }
-            }
-            case 1 -> saveFile(ActionKind.SAVE_SLOWLY, path);
-            default -> saveFile(ActionKind.SAVE_IN_PLACE, path);
+    station.runStep(() -> {
+      switch (context.random.nextInt(4)) {
+        case 0 -> {
+          if (station.editor.canChange(path)) {
+            station.editor.deleteEntry(path);
           }
-        });
+        }
+        case 1 -> saveFile(ActionKind.SAVE_SLOWLY, path);
+        default -> saveFile(ActionKind.SAVE_IN_PLACE, path);
+      }
+    });
   }
 
   /** The user waits for the command, so the outcome depends only on what the disk shows. */

@@ -182,10 +182,9 @@ public final class Simulation {
     Workstation reader =
         new Workstation(context, context.cluster.getDevice(scenario.profiles().size()));
     reader.supervisor.setHeld(false);
-    waitUntilPasses(
-        () ->
-            context.oracle.checkAcknowledgedReadable(
-                reader.name, WorkingCopyReader.collectKeys(reader.reader.listVersions(_ -> true))));
+    waitUntilPasses(() ->
+        context.oracle.checkAcknowledgedReadable(
+            reader.name, WorkingCopyReader.collectKeys(reader.reader.listVersions(_ -> true))));
   }
 
   /** Prefers the holders of the newest commit, whose shares have had no time to spread. */

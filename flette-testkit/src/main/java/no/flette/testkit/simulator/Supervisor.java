@@ -49,12 +49,11 @@ final class Supervisor implements OperationHook {
     context
         .world
         .getNetwork()
-        .addFrameObserver(
-            (sender, _, _, _) -> {
-              if (sender.equals(node)) {
-                countStep();
-              }
-            });
+        .addFrameObserver((sender, _, _, _) -> {
+          if (sender.equals(node)) {
+            countStep();
+          }
+        });
   }
 
   @Override

@@ -101,7 +101,12 @@ final class WorkingCopyReader {
     }
     throw new Violation(
         Invariant.P6_INTACT,
-        device + " shows " + key + " (" + device.getDisk().stat(diskPath) + "), which no user saved");
+        device
+            + " shows "
+            + key
+            + " ("
+            + device.getDisk().stat(diskPath)
+            + "), which no user saved");
   }
 
   private int identifyContent(String diskPath, FileStat.Type type) throws IOException {

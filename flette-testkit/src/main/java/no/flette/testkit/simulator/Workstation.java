@@ -19,7 +19,9 @@ final class Workstation {
   final DeviceChecks checks;
   final SimulatedUser user;
 
-  /** By path, when an application last held the file open for writing; the maximum while it does. */
+  /**
+   * By path, when an application last held the file open for writing; the maximum while it does.
+   */
   final Map<String, Long> writeHandleSequences = new HashMap<>();
 
   /** When the user last changed anything. */
@@ -121,27 +123,25 @@ final class Workstation {
   }
 
   void setTrafficPaused(boolean isPaused) {
-    runOnDevice(
-        () -> {
-          if (device.getProgram().getStatus().isPaused() != isPaused) {
-            context.world.trace(name + " sets paused to " + isPaused);
-            device
-                .getEnvironment()
-                .scheduler()
-                .observe(device.getProgram().setPaused(isPaused), _ -> {});
-          }
-        });
+    runOnDevice(() -> {
+      if (device.getProgram().getStatus().isPaused() != isPaused) {
+        context.world.trace(name + " sets paused to " + isPaused);
+        device
+            .getEnvironment()
+            .scheduler()
+            .observe(device.getProgram().setPaused(isPaused), _ -> {});
+      }
+    });
   }
 
   void printState() {
     context.world.printTrace(name + (device.isRunning() ? ": " + device.getFolderStatus() : ""));
     disk.listRecursively()
-        .forEach(
-            (path, stat) -> {
-              if (stat.size() > 0 || !SimulatedDevice.isPrivatePath(path)) {
-                context.world.printTrace("  " + path + " " + stat.type() + " " + stat.size());
-              }
-            });
+        .forEach((path, stat) -> {
+          if (stat.size() > 0 || !SimulatedDevice.isPrivatePath(path)) {
+            context.world.printTrace("  " + path + " " + stat.type() + " " + stat.size());
+          }
+        });
   }
 
   void losePower() throws IOException {

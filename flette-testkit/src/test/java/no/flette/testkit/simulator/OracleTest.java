@@ -32,7 +32,8 @@ class OracleTest {
     addWrite("c", 3, 2);
     addWrite("a", 4, 1);
     oracle.checkConflictIsConcurrent("x", toKeys(3, 4));
-    assertViolation(Invariant.P2_REPLACED, () -> oracle.checkConflictIsConcurrent("x", toKeys(1, 3)));
+    assertViolation(
+        Invariant.P2_REPLACED, () -> oracle.checkConflictIsConcurrent("x", toKeys(1, 3)));
   }
 
   @Test
@@ -90,7 +91,8 @@ class OracleTest {
     history.acknowledge("a", _ -> true);
     long after = history.advanceSequence();
     oracle.checkSynced("x", Set.of(), before, _ -> false);
-    assertViolation(Invariant.P5_VISIBLE, () -> oracle.checkSynced("x", Set.of(), after, _ -> false));
+    assertViolation(
+        Invariant.P5_VISIBLE, () -> oracle.checkSynced("x", Set.of(), after, _ -> false));
   }
 
   @Test
@@ -117,7 +119,8 @@ class OracleTest {
   }
 
   private void assertRejected(Invariant expected, int... shownContentIds) {
-    assertViolation(expected, () -> oracle.checkConverged("x", Set.copyOf(toKeys(shownContentIds))));
+    assertViolation(
+        expected, () -> oracle.checkConverged("x", Set.copyOf(toKeys(shownContentIds))));
   }
 
   private static List<VersionKey> toKeys(int... contentIds) {

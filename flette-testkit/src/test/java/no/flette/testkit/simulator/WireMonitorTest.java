@@ -58,7 +58,8 @@ class WireMonitorTest {
   private void exchangeFrames(Request.Builder request, int serverCount) {
     Frame success = Frame.newBuilder().setResponse(Response.getDefaultInstance()).build();
     for (int number = 0; number < serverCount; number++) {
-      monitor.observeFrame("d", "s" + number, number, Frame.newBuilder().setRequest(request).build());
+      monitor.observeFrame(
+          "d", "s" + number, number, Frame.newBuilder().setRequest(request).build());
       monitor.observeFrame("s" + number, "d", number, success);
     }
   }
