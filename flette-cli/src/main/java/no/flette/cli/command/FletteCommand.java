@@ -24,6 +24,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DemoCommand.class,
       ClusterCommand.class,
       ServerCommand.class,
+      DeviceCommand.class,
       StatusCommand.class,
       WaitCommand.class,
       PauseCommand.class,

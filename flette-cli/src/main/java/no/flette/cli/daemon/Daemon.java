@@ -63,6 +63,8 @@ public final class Daemon implements Closeable {
     Node.Running running = loop.runOperation(() -> node.start(context));
     daemon.resources.push(() ->
         loop.runOperation(() -> {
+          // No task may run on a closed service.
+          eventLoop.close();
           running.service().close();
           return running;
         }));
