@@ -1,0 +1,209 @@
+package no.flette.testkit.grid;
+
+import static no.flette.testkit.grid.TestClient.createRecord;
+import static no.flette.testkit.grid.TestClient.generateBytes;
+import static no.flette.testkit.grid.TestClient.startServers;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import no.flette.core.CommittedSegment;
+import no.flette.core.Item;
+import no.flette.core.ServerSet;
+import no.flette.grid.client.FolderLog.PreparedSegment;
+import no.flette.grid.client.Upload;
+import no.flette.grid.proto.Frame;
+import no.flette.grid.trust.Replica;
+import no.flette.platform.Lane;
+import no.flette.testkit.simulator.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+
+class SegmentReadingTest {
+  private static final byte[] FILE = generateBytes(20_000);
+
+  @Test
+  void threeOfTenServersSufficeWhileSevenArePaused() throws IOException {
+    SimulatedCluster cluster = startServers(10);
+    TestClient reader = new TestClient(cluster, 1);
+    CommittedSegment segment = new TestClient(cluster, 0).save(FILE);
+    cluster.getServers().subList(0, 7).forEach(server -> server.getNode().setPaused(true));
+
+    assertThat(reader.read(segment, 0)).isEqualTo(FILE);
+    // The read was hedged; it did not wait for the connections to time out.
+    assertThat(reader.client.getReachableServerCount()).isEqualTo(10);
+  }
+
+  @Test
+  void wrongSharesAreExcludedByTryingOtherCombinations() throws IOException {
+    SimulatedCluster cluster = startServers(10);
+    TestClient writer = new TestClient(cluster, 0);
+    Upload upload = writer.upload(Lane.INTERACTIVE, FILE, generateBytes(100), generateBytes(200));
+    RawWriter rawWriter = new RawWriter(cluster, 0);
+    for (int number = 0; number < 8; number++) {
+      rawWriter.putWrongShare(number, upload.getContents().get(1).listRanges().getFirst());
+    }
+    for (int number = 3; number < 10; number++) {
+      rawWriter.putWrongShare(number, upload.getContents().get(0).listRanges().getFirst());
+    }
+    CommittedSegment segment = writer.commit(writer.prepare(upload));
+    TestClient reader = new TestClient(cluster, 1);
+
+    List<CompletableFuture<byte[]>> results =
+        reader.content.downloadBatch(
+            Lane.BULK,
+            IntStream.range(0, 3)
+                .mapToObj(index -> TestClient.getVersion(segment, index))
+                .toList());
+
+    assertThat(cluster.getWorld().await(results.get(0))).isEqualTo(FILE);
+    assertThatThrownBy(() -> cluster.getWorld().await(results.get(1)))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("3 intact shares are required");
+    assertThat(cluster.getWorld().await(results.get(2))).isEqualTo(generateBytes(200));
+  }
+
+  @Test
+  void slowDownloadIsNotHedged() throws IOException {
+    SimulatedCluster cluster = startServers(12);
+    TestClient client = new TestClient(cluster, 0);
+    byte[] large = generateBytes(1_000_000);
+    CommittedSegment segment = client.save(large);
+    cluster
+        .getServers()
+        .forEach(server -> cluster.getWorld().getNetwork().limitUplink(server.getNode(), 800_000));
+    long initialBytes = cluster.getWorld().getNetwork().getSentBytes();
+
+    assertThat(client.read(segment, 0)).isEqualTo(large);
+    assertThat(cluster.getWorld().getNetwork().getSentBytes() - initialBytes).isLessThan(1_200_000);
+  }
+
+  @Test
+  void wrongHintFallsBackToEveryServer() throws IOException {
+    SimulatedCluster cluster = startServers(20);
+    TestClient writer = new TestClient(cluster, 0);
+    CommittedSegment segment = writer.save(FILE);
+    ServerSet others =
+        new ServerSet(
+            IntStream.range(0, 20)
+                .boxed()
+                .filter(number -> !segment.holders().numbers().contains(number))
+                .toList());
+
+    assertThat(writer.read(new CommittedSegment(segment.segment(), segment.author(), others), 0))
+        .isEqualTo(FILE);
+  }
+
+  @Test
+  void gapDelaysNoLaterSegment() throws IOException {
+    SimulatedCluster cluster = startServers(12);
+    TestClient writer = new TestClient(cluster, 0);
+    TestClient reader = new TestClient(cluster, 1);
+    PreparedSegment first = writer.prepare(writer.upload(Lane.INTERACTIVE, FILE));
+    CommittedSegment second = writer.save(FILE);
+    reader.awaitBarrier();
+    assertThat(reader.delivered).containsExactly(second);
+
+    writer.commit(first);
+    reader.awaitBarrier();
+    assertThat(reader.delivered).containsExactly(second, first.segment());
+  }
+
+  @Test
+  void unreadableSegmentIsCountedAndRetried() throws IOException {
+    SimulatedCluster cluster = startServers(10);
+    CommittedSegment segment = new TestClient(cluster, 0).save(FILE, generateBytes(1));
+    cluster.getServers().subList(0, 8).forEach(server -> server.getNode().crash());
+    TestClient reader = new TestClient(cluster, 1);
+    CompletableFuture<Void> barrier = reader.log.awaitBarrier();
+    cluster.getWorld().runFor(Duration.ofMinutes(1));
+    assertThat(barrier).isNotDone();
+    assertThat(reader.log.getUnmergedRecordCount()).isEqualTo(2);
+
+    cluster.startServers();
+    cluster.getWorld().await(barrier);
+    assertThat(reader.delivered).containsExactly(segment);
+    assertThat(reader.log.getUnmergedRecordCount()).isZero();
+  }
+
+  @Test
+  void malformedSegmentsBlockNoOtherAndHoldNoCredit() throws IOException {
+    SimulatedCluster cluster = startServers(10);
+    TestClient reader = new TestClient(cluster, 1);
+    RawWriter rawWriter = new RawWriter(cluster, 2);
+    Replica replica = Replica.generate("d002", cluster.getWorld().forkRandom());
+    for (int counter = 1; counter <= 20; counter++) {
+      rawWriter.commitBody(replica, counter, generateBytes(100));
+    }
+
+    CommittedSegment segment = new TestClient(cluster, 0).save(FILE);
+
+    reader.waitUntil(() -> reader.delivered.contains(segment));
+    assertThat(reader.delivered).hasSize(1);
+    assertThat(reader.log.getUnmergedRecordCount()).isEqualTo(20);
+  }
+
+  @Test
+  void catchUpBeyondTheFeedCreditIsInCausalOrder() throws IOException {
+    SimulatedCluster cluster = startServers(12);
+    List<TestClient> writers = List.of(new TestClient(cluster, 0), new TestClient(cluster, 1));
+    int segmentCount = 2500;
+    for (int index = 0; index < segmentCount; index++) {
+      TestClient writer = writers.get(index % 2);
+      writer.commit(
+          writer.prepare(
+              List.of(createRecord("directory" + index, new Item.Directory())), List.of()));
+    }
+
+    TestClient reader = new TestClient(cluster, 2);
+    reader.awaitBarrier();
+
+    assertThat(reader.delivered).hasSize(segmentCount);
+    assertThat(reader.outOfOrderCount).isZero();
+  }
+
+  @Test
+  void barrierRequiresAllButNineFeeds() throws IOException {
+    SimulatedCluster cluster = startServers(20);
+    TestClient reader = new TestClient(cluster, 1);
+    cluster
+        .getServers()
+        .subList(0, 10)
+        .forEach(server ->
+            cluster.getWorld().getNetwork().partition(server.getNode(), reader.host.getNode()));
+    CompletableFuture<Void> barrier = reader.log.awaitBarrier();
+    cluster.getWorld().runFor(Duration.ofMinutes(1));
+    assertThat(barrier).isNotDone();
+
+    cluster.getWorld().getNetwork().unblock(cluster.getServer(0).getNode(), reader.host.getNode());
+    cluster.getWorld().getNetwork().unblock(reader.host.getNode(), cluster.getServer(0).getNode());
+    reader.waitUntil(barrier::isDone);
+    assertThat(barrier).isCompleted();
+  }
+
+  @Test
+  void idleClientSendsOnlyHeartbeats() throws IOException {
+    SimulatedCluster cluster = startServers(10);
+    TestClient reader = new TestClient(cluster, 1);
+    new TestClient(cluster, 0).save(FILE);
+    reader.awaitBarrier();
+    cluster.getWorld().runFor(Duration.ofSeconds(5));
+    List<Frame.BodyCase> sent = new ArrayList<>();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((sender, _, _, message) -> {
+          if (sender.equals(reader.host.getNode())) {
+            sent.add(((Frame) message).getBodyCase());
+          }
+        });
+
+    cluster.getWorld().runFor(Duration.ofMinutes(2));
+
+    assertThat(sent).containsOnly(Frame.BodyCase.HEARTBEAT);
+  }
+}

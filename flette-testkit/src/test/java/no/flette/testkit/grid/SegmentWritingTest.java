@@ -1,0 +1,351 @@
+package no.flette.testkit.grid;
+
+import static no.flette.testkit.grid.TestClient.createRecord;
+import static no.flette.testkit.grid.TestClient.generateBytes;
+import static no.flette.testkit.grid.TestClient.startServers;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import no.flette.core.CommittedSegment;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.core.Segment;
+import no.flette.core.ServerSet;
+import no.flette.grid.client.FolderLog.PreparedSegment;
+import no.flette.grid.client.Upload;
+import no.flette.grid.format.SegmentCodec;
+import no.flette.grid.trust.MembershipEdit;
+import no.flette.platform.Lane;
+import no.flette.simulation.DelayRange;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedServer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class SegmentWritingTest {
+  private static final byte[] FILE = generateBytes(20_000);
+
+  enum Fault {
+    CRASH,
+    PAUSE,
+    SLOW_DISK,
+    FULL_DISK;
+
+    void inject(SimulatedServer server) {
+      switch (this) {
+        case CRASH -> server.getNode().crash();
+        case PAUSE -> server.getNode().setPaused(true);
+        case SLOW_DISK ->
+            server
+                .getNode()
+                .setWorkDelay(DelayRange.of(Duration.ofSeconds(5), Duration.ofSeconds(5)));
+        case FULL_DISK -> server.getDisk().setUsableBytes(0);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void prepareSendsInlineSharesToSubstitutes(Fault fault) throws IOException {
+    SimulatedCluster cluster = startServers(20);
+    TestClient writer = new TestClient(cluster, 0);
+    List<Integer> placement = writer.save(FILE).holders().numbers();
+    List<Integer> failed = placement.subList(0, 7);
+    failed.forEach(number -> fault.inject(cluster.getServer(number)));
+
+    CommittedSegment segment = writer.save(FILE);
+
+    assertThat(segment.holders().numbers()).hasSize(10).doesNotContainAnyElementsOf(failed);
+    crashAllExcept(
+        cluster,
+        segment.holders().numbers().stream()
+            .filter(number -> !placement.contains(number))
+            .limit(3)
+            .toList());
+    assertReadable(cluster, segment);
+  }
+
+  // A server waits for a fourth share to verify what it replicates, so slow holders are not outrun.
+  @ParameterizedTest
+  @EnumSource(names = {"CRASH", "PAUSE", "FULL_DISK"})
+  void prepareReplicatesStoredRangesToSubstitutes(Fault fault) throws IOException {
+    SimulatedCluster cluster = startServers(20);
+    TestClient writer = new TestClient(cluster, 0);
+    Upload stored = writer.upload(Lane.BULK, FILE);
+    List<Integer> failed = stored.getHolders().numbers().subList(0, 7);
+    failed.forEach(number -> fault.inject(cluster.getServer(number)));
+
+    CommittedSegment segment =
+        writer.commit(writer.prepare(stored, writer.upload(Lane.INTERACTIVE, generateBytes(50))));
+
+    assertThat(segment.holders().numbers()).hasSize(10).doesNotContainAnyElementsOf(failed);
+    List<Integer> substitutes = new ArrayList<>(segment.holders().numbers());
+    substitutes.removeAll(stored.getHolders().numbers());
+    crashAllExcept(cluster, substitutes.subList(0, 3));
+    assertReadable(cluster, segment);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void uploadSubstitutesAndThenAvoidsFailedServers(Fault fault) throws IOException {
+    SimulatedCluster cluster = startServers(20);
+    TestClient writer = new TestClient(cluster, 0);
+    List<Integer> failed = writer.save(FILE).holders().numbers().subList(0, 7);
+    failed.forEach(number -> fault.inject(cluster.getServer(number)));
+
+    assertThat(writer.upload(Lane.BULK, FILE).getHolders().numbers())
+        .hasSize(10)
+        .doesNotContainAnyElementsOf(failed);
+    // A deferred upload reports its placement without contacting any server.
+    assertThat(writer.upload(Lane.INTERACTIVE, FILE).getHolders().numbers())
+        .doesNotContainAnyElementsOf(failed);
+  }
+
+  @Test
+  void resumedServerIsUsedAgain() throws IOException {
+    SimulatedCluster cluster = startServers(12);
+    TestClient writer = new TestClient(cluster, 0);
+    ServerSet placement = writer.save(FILE).holders();
+    SimulatedServer paused = cluster.getServer(placement.numbers().getFirst());
+    paused.getNode().setPaused(true);
+    assertThat(writer.save(FILE).holders()).isNotEqualTo(placement);
+
+    paused.getNode().setPaused(false);
+    cluster.getWorld().runFor(Duration.ofSeconds(20));
+    assertThat(writer.save(FILE).holders()).isEqualTo(placement);
+  }
+
+  @Test
+  void saturatedUplinkCausesNoSubstitution() throws IOException {
+    SimulatedCluster cluster = startServers(12);
+    TestClient writer = new TestClient(cluster, 0);
+    ServerSet placement = writer.save(FILE).holders();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setLatency(DelayRange.of(Duration.ofMillis(20), Duration.ofMillis(25)));
+    cluster.getWorld().getNetwork().limitUplink(writer.host.getNode(), 2_500_000);
+    long initialBytes = cluster.getWorld().getNetwork().getSentBytes();
+
+    byte[] large = generateBytes(1 << 20);
+    assertThat(writer.upload(Lane.BULK, large, generateBytes(large.length - 1)).getHolders())
+        .isEqualTo(placement);
+    assertThat(cluster.getWorld().getNetwork().getSentBytes() - initialBytes)
+        .isLessThan(2L * large.length * 11 / 3);
+  }
+
+  @Test
+  void probeQueuedBehindALargeSaveCausesNoSubstitution() throws IOException {
+    SimulatedCluster cluster = startServers(20);
+    TestClient writer = new TestClient(cluster, 0);
+    ServerSet placement = writer.save(FILE).holders();
+    cluster.getWorld().getNetwork().limitUplink(writer.host.getNode(), 2_500_000);
+    long initialBytes = cluster.getWorld().getNetwork().getSentBytes();
+
+    assertThat(writer.save(generateBytes(1_000_000)).holders()).isEqualTo(placement);
+    cluster.getWorld().runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getWorld().getNetwork().getSentBytes() - initialBytes).isLessThan(3_600_000);
+  }
+
+  @Test
+  void uploadsWithDifferentHoldersShareOnePlacement() throws IOException {
+    SimulatedCluster cluster = startServers(20);
+    TestClient writer = new TestClient(cluster, 0);
+    Upload first = writer.upload(Lane.BULK, FILE);
+    cluster.getWorld().runFor(Duration.ofSeconds(61));
+    Upload second = writer.upload(Lane.BULK, generateBytes(30_000));
+    assertThat(second.getHolders()).isNotEqualTo(first.getHolders());
+
+    CommittedSegment segment = writer.commit(writer.prepare(first, second));
+
+    assertThat(segment.holders()).isEqualTo(second.getHolders());
+    List<Integer> replicas = new ArrayList<>(segment.holders().numbers());
+    replicas.removeAll(first.getHolders().numbers());
+    crashAllExcept(cluster, replicas.subList(0, 3));
+    assertReadable(cluster, segment);
+  }
+
+  @Test
+  void nineReachableServersAcknowledgeNothing() throws IOException {
+    SimulatedCluster cluster = startServers(10);
+    TestClient writer = new TestClient(cluster, 0);
+    TestClient reader = new TestClient(cluster, 1);
+    Upload upload = writer.upload(Lane.INTERACTIVE, FILE);
+    PreparedSegment prepared = writer.prepare(upload);
+    cluster.getServer(4).getNode().crash();
+    writer.awaitReachableCount(9);
+
+    assertThat(writer.log.findWriteProblem())
+        .contains("9 of 10 servers are reachable; writing requires 10");
+    assertThatThrownBy(() -> writer.prepare(upload)).hasMessageContaining("9 of 10");
+    CompletableFuture<Void> acknowledged = writer.log.commit(prepared.commit());
+    cluster.getWorld().runFor(Duration.ofMinutes(1));
+    assertThat(acknowledged).isNotDone();
+    assertThat(reader.delivered).containsExactly(prepared.segment());
+
+    cluster.startServers();
+    cluster.getWorld().await(acknowledged);
+    assertThat(writer.log.findWriteProblem()).isEmpty();
+  }
+
+  @Test
+  void commitSurvivesWriterRestartAndLossOfHolders() throws IOException {
+    SimulatedCluster cluster = startServers(16);
+    TestClient writer = new TestClient(cluster, 0);
+    List<PreparedSegment> outstanding = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      outstanding.add(writer.prepare(writer.upload(Lane.INTERACTIVE, FILE)));
+    }
+    List<Integer> holders = outstanding.getFirst().segment().holders().numbers();
+    writer.host.getNode().losePower();
+    cluster.getServer(holders.getFirst()).getNode().wipe();
+    cluster.startServers();
+    holders.subList(1, 7).forEach(number -> cluster.getServer(number).getNode().crash());
+
+    TestClient restarted = new TestClient(cluster, 0);
+    restarted.client.setOnline(false);
+    List<CompletableFuture<Void>> results =
+        outstanding.stream().map(prepared -> restarted.log.commit(prepared.commit())).toList();
+    restarted.client.setOnline(true);
+    cluster.getWorld().await(CompletableFuture.allOf(results.toArray(CompletableFuture[]::new)));
+
+    restarted.awaitBarrier();
+    assertThat(restarted.delivered).hasSize(outstanding.size());
+    List<Integer> survivors =
+        new ArrayList<>(
+            IntStream.range(0, 16)
+                .filter(number -> !holders.contains(number))
+                .limit(2)
+                .boxed()
+                .toList());
+    survivors.add(holders.getFirst());
+    crashAllExcept(cluster, survivors);
+    assertReadable(cluster, outstanding.getLast().segment());
+  }
+
+  @Test
+  void preparedSegmentIsInvisible() throws IOException {
+    SimulatedCluster cluster = startServers(10);
+    TestClient writer = new TestClient(cluster, 0);
+    TestClient reader = new TestClient(cluster, 1);
+    writer.prepare(writer.upload(Lane.INTERACTIVE, FILE));
+    writer.host.getNode().crash();
+
+    reader.awaitBarrier();
+    assertThat(reader.delivered).isEmpty();
+  }
+
+  @Test
+  void replicaEndsOnlyAfterLosingAllConnectionsOrDiscardingASegment() throws IOException {
+    SimulatedCluster cluster = startServers(10);
+    TestClient writer = new TestClient(cluster, 0);
+    Dot first = writer.save(FILE).segment().firstDot();
+    cluster.getServer(0).restart();
+    cluster.getWorld().runFor(Duration.ofSeconds(10));
+    assertThat(writer.save(FILE).segment().firstDot()).isEqualTo(new Dot(first.replicaId(), 2));
+
+    cluster.getWorld().getNetwork().resetConnections(writer.host.getNode(), 1);
+    cluster.getWorld().runFor(Duration.ofSeconds(10));
+    Dot afterReset = writer.save(FILE).segment().firstDot();
+
+    Upload upload = writer.upload(Lane.INTERACTIVE, FILE);
+    cluster.getServer(0).getNode().losePower();
+    assertThatThrownBy(() -> writer.prepare(upload))
+        .hasMessageContaining("only 9 of the required 10");
+    cluster.startServers();
+    writer.awaitReachableCount(10);
+    Dot afterDiscard = writer.save(FILE).segment().firstDot();
+
+    assertThat(List.of(first, afterReset, afterDiscard))
+        .doesNotHaveDuplicates()
+        .allMatch(dot -> dot.counter() == 1);
+  }
+
+  @Test
+  void replicaEndsWhenAnotherProcessWritesToIt() throws IOException {
+    SimulatedCluster cluster = startServers(10);
+    TestClient writer = new TestClient(cluster, 0);
+    Dot first = writer.save(FILE).segment().firstDot();
+    RawWriter clone = new RawWriter(cluster, 0);
+    Segment foreign =
+        new Segment(
+            new Dot(first.replicaId(), 2),
+            DotSet.of(first),
+            List.of(createRecord("directory", new Item.Directory())));
+    clone.commitBody(clone.findReplica(first), 2, SegmentCodec.encode(foreign));
+    writer.awaitBarrier();
+
+    assertThat(writer.delivered).extracting(CommittedSegment::segment).containsExactly(foreign);
+    assertThat(writer.save(FILE).segment().firstDot().replicaId()).isNotEqualTo(first.replicaId());
+  }
+
+  @Test
+  void bodyLargerThanOneChunkIsSplit() throws IOException {
+    SimulatedCluster cluster = startServers(10);
+    TestClient writer = new TestClient(cluster, 0);
+    TestClient reader = new TestClient(cluster, 1);
+    List<LogRecord> records =
+        IntStream.range(0, Segment.MAX_RECORD_COUNT)
+            .mapToObj(index ->
+                createRecord(
+                    "link" + index,
+                    new Item.Symlink(HexFormat.of().formatHex(generateBytes(200 + index % 200)))))
+            .toList();
+
+    CommittedSegment segment = writer.commit(writer.prepare(records, List.of()));
+
+    assertThat(SegmentCodec.encode(segment.segment()).length).isGreaterThan(2 << 20);
+    reader.awaitBarrier();
+    assertThat(reader.delivered).containsExactly(segment);
+  }
+
+  @Test
+  void clientFollowsMembershipChanges() throws IOException {
+    SimulatedCluster cluster = startServers(12);
+    TestClient writer = new TestClient(cluster, 0);
+    TestClient readOnly = new TestClient(cluster, 1);
+    TestClient revoked = new TestClient(cluster, 2);
+    MembershipEdit edit = cluster.getAdministrator().startEdit(cluster.getInitialMembership());
+    edit.removeServer(0);
+    edit.setServerDraining(1, true);
+    edit.grantAccess("d001", TestClient.getFolderId(cluster), false);
+    edit.revokeDevice("d002");
+    revoked.host.await(() -> revoked.host.getMembershipStore().merge(edit.signStatements()));
+    writer.host.await(() -> writer.host.getMembershipStore().merge(edit.signStatements()));
+    readOnly.awaitReachableCount(11);
+
+    CommittedSegment segment = writer.save(FILE);
+
+    assertThat(segment.holders().numbers()).doesNotContain(0, 1);
+    assertThat(readOnly.log.findWriteProblem())
+        .contains("this device has read-only access to folder 'a'");
+    assertThat(revoked.log.findWriteProblem()).contains("device 'd002' is revoked");
+    readOnly.awaitBarrier();
+    assertThat(readOnly.read(segment, 0)).isEqualTo(FILE);
+    assertThat(revoked.delivered).isEmpty();
+  }
+
+  private static void crashAllExcept(SimulatedCluster cluster, List<Integer> survivors) {
+    IntStream.range(0, cluster.getServers().size())
+        .filter(number -> !survivors.contains(number))
+        .forEach(number -> cluster.getServer(number).getNode().crash());
+  }
+
+  /** Asserts that a new reader finds {@code segment} and that its first file is {@link #FILE}. */
+  private static void assertReadable(SimulatedCluster cluster, CommittedSegment segment)
+      throws IOException {
+    TestClient reader = new TestClient(cluster, 1);
+    reader.waitUntil(() -> reader.delivered.contains(segment));
+    assertThat(reader.read(segment, 0)).isEqualTo(FILE);
+  }
+}

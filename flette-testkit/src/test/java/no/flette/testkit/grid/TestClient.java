@@ -1,0 +1,155 @@
+package no.flette.testkit.grid;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import no.flette.core.CommittedSegment;
+import no.flette.core.DotSet;
+import no.flette.core.Hash;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.core.Version;
+import no.flette.grid.FolderId;
+import no.flette.grid.client.FolderContent;
+import no.flette.grid.client.FolderLog;
+import no.flette.grid.client.FolderLog.PreparedSegment;
+import no.flette.grid.client.GridClient;
+import no.flette.grid.client.Upload;
+import no.flette.platform.Lane;
+import no.flette.simulation.SimulatedWorld;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
+
+/** One run of a grid client on a simulated device, with a listener in place of the index. */
+final class TestClient implements FolderLog.Listener {
+  static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  final SimulatedDevice host;
+  final GridClient client;
+  final FolderLog log;
+  final FolderContent content;
+  final List<CommittedSegment> delivered = new ArrayList<>();
+  int outOfOrderCount;
+
+  private final SimulatedWorld world;
+  private DotSet knowledge = DotSet.EMPTY;
+
+  /** Starts a client with empty knowledge and waits until it reaches every running server. */
+  TestClient(SimulatedCluster cluster, int deviceIndex) throws IOException {
+    world = cluster.getWorld();
+    host = cluster.getDevice(deviceIndex);
+    client =
+        new GridClient(
+            host.getEnvironment(),
+            host.getNetwork(),
+            host.getIdentity(),
+            host.getMembershipStore());
+    log = client.openLog(getFolderId(cluster));
+    content = client.openContent(getFolderId(cluster));
+    log.subscribe(this);
+    client.setOnline(true);
+    awaitReachableCount(
+        (int) cluster.getServers().stream().filter(server -> server.isRunning()).count());
+  }
+
+  static SimulatedCluster startServers(int serverCount) throws IOException {
+    SimulatedCluster cluster = new SimulatedCluster(1, serverCount, 3);
+    cluster.startServers();
+    return cluster;
+  }
+
+  static FolderId getFolderId(SimulatedCluster cluster) {
+    return cluster.getInitialMembership().listFolders().getFirst().id();
+  }
+
+  static byte[] generateBytes(int size) {
+    byte[] bytes = new byte[size];
+    new SplittableRandom(size).nextBytes(bytes);
+    return bytes;
+  }
+
+  static LogRecord createRecord(String path, Item item) {
+    return new LogRecord(path, item, 0, 0, DotSet.EMPTY, DotSet.EMPTY);
+  }
+
+  static Version getVersion(CommittedSegment committed, int index) {
+    Item item = committed.segment().records().get(index).item();
+    return new Version(
+        committed.segment().getDot(index), committed.author(), 0, 0, item, committed.holders());
+  }
+
+  @Override
+  public DotSet getKnowledge() {
+    return knowledge;
+  }
+
+  @Override
+  public void onSegment(CommittedSegment committed) {
+    DotSet dots = committed.segment().getDots();
+    assertThat(knowledge.containsAll(dots)).as("%s is delivered twice", dots).isFalse();
+    outOfOrderCount += knowledge.containsAll(committed.segment().context()) ? 0 : 1;
+    knowledge = knowledge.union(dots);
+    delivered.add(committed);
+  }
+
+  @Override
+  public void onConnectivityChange() {}
+
+  void waitUntil(BooleanSupplier condition) {
+    assertThat(world.runUntil(condition, TIMEOUT)).as("condition within %s", TIMEOUT).isTrue();
+  }
+
+  void awaitReachableCount(int expectedCount) {
+    waitUntil(() -> client.getReachableServerCount() == expectedCount);
+  }
+
+  Upload upload(Lane lane, byte[]... files) throws IOException {
+    List<FolderContent.SmallFile> batch = new ArrayList<>();
+    for (byte[] bytes : files) {
+      batch.add(new FolderContent.SmallFile(bytes, Hash.compute(bytes)));
+    }
+    return host.await(() -> content.uploadBatch(lane, batch));
+  }
+
+  /** Prepares one record per content of {@code uploads}. */
+  PreparedSegment prepare(Upload... uploads) throws IOException {
+    List<LogRecord> records = new ArrayList<>();
+    for (Upload upload : uploads) {
+      upload
+          .getContents()
+          .forEach(file ->
+              records.add(createRecord("file" + records.size(), new Item.File(file, 0, false))));
+    }
+    return prepare(records, List.of(uploads));
+  }
+
+  PreparedSegment prepare(List<LogRecord> records, List<Upload> uploads) throws IOException {
+    PreparedSegment prepared = host.await(() -> log.prepare(knowledge, records, uploads));
+    knowledge = knowledge.union(prepared.segment().segment().getDots());
+    return prepared;
+  }
+
+  CommittedSegment commit(PreparedSegment prepared) throws IOException {
+    host.await(() -> log.commit(prepared.commit()));
+    return prepared.segment();
+  }
+
+  /** Uploads, prepares and commits {@code files} as one segment. */
+  CommittedSegment save(byte[]... files) throws IOException {
+    return commit(prepare(upload(Lane.INTERACTIVE, files)));
+  }
+
+  byte[] read(CommittedSegment committed, int index) throws IOException {
+    return host.await(() ->
+        content.downloadBatch(Lane.INTERACTIVE, List.of(getVersion(committed, index))).getFirst());
+  }
+
+  void awaitBarrier() throws IOException {
+    host.await(log::awaitBarrier);
+  }
+}
