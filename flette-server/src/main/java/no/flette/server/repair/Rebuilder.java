@@ -12,6 +12,7 @@ import no.flette.grid.coding.ShareConsensus;
 import no.flette.grid.coding.ShareSlice;
 import no.flette.grid.format.ShareMessages;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.placement.Placement;
 import no.flette.grid.proto.GetShares;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
@@ -39,7 +40,7 @@ public final class Rebuilder {
     HINTED_PEERS(VERIFYING_COUNT, VERIFYING_COUNT),
     ANY_PEERS(DECODING_COUNT, VERIFYING_COUNT),
     // Outvotes wrong shares, and avoids the damage that the earlier reads have revealed.
-    ALL_HOLDERS(DECODING_COUNT, 10);
+    ALL_HOLDERS(DECODING_COUNT, Placement.HOLDER_COUNT);
 
     private final int minSourceCount;
     private final int maxSourceCount;
@@ -90,7 +91,7 @@ public final class Rebuilder {
       return CompletableFuture.completedFuture(missing);
     }
     return SourceProbe.probePeers(
-            scheduler, peers, candidates, folderId, missing, attempt.maxSourceCount)
+            scheduler, peers, lane, candidates, folderId, missing, attempt.maxSourceCount)
         .thenCompose(missingByPeer ->
             CompletableFuture.allOf(
                 RebuildPlan.createPlans(

@@ -64,7 +64,7 @@ final class SegmentRepairer {
 
   /** Starts the next step, if there is one and none is running. */
   void resume() {
-    if (isRunning) {
+    if (isRunning || store.getIndex().isReadOnly()) {
       return;
     }
     if (isRetryDue) {

@@ -13,6 +13,7 @@ import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.CheckRanges;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
+import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,8 +22,9 @@ import org.slf4j.LoggerFactory;
 final class SourceProbe {
   private static final Logger LOGGER = LoggerFactory.getLogger(SourceProbe.class);
 
-  /** After this time, 3 complete sources suffice, so that a paused peer delays no substitution. */
-  private static final Duration SLOW_PEER_TIMEOUT = Duration.ofMillis(250);
+  // After these times 3 complete sources suffice, so that a paused peer blocks no rebuild.
+  private static final Duration INTERACTIVE_TIMEOUT = Duration.ofMillis(250);
+  private static final Duration BULK_TIMEOUT = Duration.ofSeconds(3);
 
   private final Map<Integer, List<PackRange>> missingByPeer = new LinkedHashMap<>();
   private final CompletableFuture<Map<Integer, List<PackRange>>> result = new CompletableFuture<>();
@@ -42,6 +44,7 @@ final class SourceProbe {
   static CompletableFuture<Map<Integer, List<PackRange>>> probePeers(
       Scheduler scheduler,
       Peers peers,
+      Lane lane,
       List<Integer> candidates,
       FolderId folderId,
       List<PackRange> ranges,
@@ -57,7 +60,9 @@ final class SourceProbe {
           response -> probe.addAnswer(peer, response),
           _ -> probe.finishPeer());
     }
-    Scheduler.Timer timer = scheduler.schedule(SLOW_PEER_TIMEOUT, probe::lowerTarget);
+    Scheduler.Timer timer =
+        scheduler.schedule(
+            lane == Lane.BULK ? BULK_TIMEOUT : INTERACTIVE_TIMEOUT, probe::lowerTarget);
     probe.checkCompletion();
     return probe.result.whenComplete((_, _) -> timer.cancel());
   }

@@ -24,13 +24,16 @@ import org.jspecify.annotations.Nullable;
 public final class CommitIndex {
   private final Index index;
   private final int serverNumber;
-  private LogRow head;
+  private LogRow head = LogRow.getDefaultInstance();
 
   CommitIndex(Index index, int serverNumber) {
     this.serverNumber = serverNumber;
     this.index = index;
+  }
+
+  void loadHead() {
     LogRow storedHead = index.getMessage(Table.LOG_HEAD.encodeKey(), LogRow.parser());
-    this.head = storedHead == null ? LogRow.getDefaultInstance() : storedHead;
+    head = storedHead == null ? LogRow.getDefaultInstance() : storedHead;
   }
 
   /** Returns the row of the newest commit; its sequence number is 0 if there is none. */

@@ -78,8 +78,12 @@ final class ExtentReader implements AutoCloseable {
         damages.add(new Damage(extent, block));
       }
     }
-    return damages.size() > damageCount
-        ? ByteString.EMPTY
+    if (damages.size() > damageCount) {
+      return ByteString.EMPTY;
+    }
+    // A small part is copied, so that it does not keep whole blocks in memory.
+    return 2 * part.length() < length
+        ? ByteString.copyFrom(data.array(), start - alignedStart, part.length())
         : UnsafeByteOperations.unsafeWrap(data.array(), start - alignedStart, part.length());
   }
 

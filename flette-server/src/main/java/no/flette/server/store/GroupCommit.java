@@ -43,14 +43,15 @@ final class GroupCommit {
   /** Completes when {@code newEntries} are durable and indexed. */
   CompletableFuture<Void> appendEntries(List<Entry> newEntries) {
     CompletableFuture<Void> result = new CompletableFuture<>();
-    if (newEntries.isEmpty()) {
-      result.complete(null);
-      return result;
-    }
+
     entries.addAll(newEntries);
     waiters.add(result);
     startBatch();
     return result;
+  }
+
+  boolean isIdle() {
+    return !isWriting;
   }
 
   /** Unfinished appends never complete, as after a crash. */

@@ -13,19 +13,48 @@ import java.util.zip.CRC32C;
 import no.flette.platform.store.KeyValueStore;
 import no.flette.platform.store.KeyValueStore.Row;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Checksummed rows in a {@link KeyValueStore}. A corrupt row stops the server, because a wrong row
  * could confirm a share that is not stored. The next start rebuilds the index.
  */
 public final class Index {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Index.class);
+  private static final String STORE_NAME = "index";
   private static final int MAX_KEY_BYTES = 1 + 5 * Long.BYTES;
   private static final int CLEAR_BATCH_ROWS = 4096;
 
-  private final KeyValueStore store;
+  private final KeyValueStore.Factory stores;
+  private KeyValueStore store;
+  private @Nullable IOException failure;
 
-  Index(KeyValueStore store) {
-    this.store = store;
+  Index(KeyValueStore.Factory stores) throws IOException {
+    this.stores = stores;
+    this.store = stores.open(STORE_NAME);
+  }
+
+  /** Returns whether a commit has failed. Writes are then ignored until {@link #reopen}. */
+  public boolean isReadOnly() {
+    return failure != null;
+  }
+
+  void requireWritable() throws IOException {
+    if (failure != null) {
+      throw new IOException("the index cannot be written: " + failure.getMessage(), failure);
+    }
+  }
+
+  /** Returns to the last successful commit. The caller replays the volumes. */
+  void reopen() throws IOException {
+    store.close();
+    store = stores.open(STORE_NAME);
+    failure = null;
+  }
+
+  KeyValueStore getStore() {
+    return store;
   }
 
   public boolean containsKey(byte[] key) {
@@ -57,7 +86,9 @@ public final class Index {
   }
 
   public void deleteKey(byte[] key) {
-    store.delete(key);
+    if (failure == null) {
+      store.delete(key);
+    }
   }
 
   /** Returns at most {@code limit} rows that start with {@code prefix}, from {@code fromKey}. */
@@ -84,26 +115,35 @@ public final class Index {
     return ByteBuffer.wrap(row.value(), 0, verifyRow(row)).getLong();
   }
 
-  /** Ends the current transaction without waiting for the disk. */
+  /** Ends the current transaction without waiting for the disk. A failure keeps reads working. */
   public void commit() {
-    store.commit();
+    if (failure != null) {
+      return;
+    }
+    try {
+      store.commit();
+    } catch (UncheckedIOException e) {
+      failure = e.getCause();
+      LOGGER.error("The index is read-only until the disk has space: {}", e.getMessage());
+    }
   }
 
   /** Deletes every row. {@link Table#FORMAT} goes first, so an interrupted call is repeated. */
-  void clear() {
-    store.delete(Table.FORMAT.encodeKey());
+  void clear() throws IOException {
+    deleteKey(Table.FORMAT.encodeKey());
     List<Row> rows;
     do {
       rows = scanPrefix(new byte[0], new byte[0], CLEAR_BATCH_ROWS);
-      rows.forEach(row -> store.delete(row.key()));
-      store.commit();
+      rows.forEach(row -> deleteKey(row.key()));
+      commit();
+      requireWritable();
     } while (!rows.isEmpty());
   }
 
   /** Marks the index for a rebuild and returns the exception that stops the server. */
   UncheckedIOException invalidate(byte[] key) {
-    store.delete(Table.FORMAT.encodeKey());
-    store.commit();
+    deleteKey(Table.FORMAT.encodeKey());
+    commit();
     return new UncheckedIOException(
         new IOException(
             "index row %s is corrupt or missing; the next start rebuilds the index from the volumes"
@@ -111,6 +151,9 @@ public final class Index {
   }
 
   private void putBytes(byte[] key, byte[] payload) {
+    if (failure != null) {
+      return;
+    }
     int checksum = computeChecksum(key, payload, payload.length);
     store.put(
         key,

@@ -69,6 +69,7 @@ final class RecordIndexer {
 
   /** Indexes a batch that was just made durable. */
   void indexBatch(Lane lane, List<StoredRecord> records) throws IOException {
+    index.requireWritable();
     for (StoredRecord record : records) {
       if (record.metadata().hasShare()) {
         extents.insertExtent(createExtent(record), false);
@@ -79,17 +80,22 @@ final class RecordIndexer {
     commitPosition(lane, records.getLast().volumeId(), records.getLast().getEndPosition());
   }
 
-  /** Indexes the records that follow the indexed position, and returns the last volume ID. */
-  long replayLane(Lane lane) throws IOException {
+  /** Indexes the records that follow the indexed positions. */
+  void replayVolumes() throws IOException {
+    commits.loadHead();
+    // Bulk shares go first, so that a replayed commit finds its references.
+    replayLane(Lane.BULK);
+    replayLane(Lane.INTERACTIVE);
+  }
+
+  private void replayLane(Lane lane) throws IOException {
     VolumePosition indexed = getPosition(lane);
-    long lastVolumeId = 0;
+
     for (long volumeId : Volumes.listIds(fileSystem, lane)) {
       if (volumeId >= indexed.getVolumeId()) {
         replayVolume(lane, volumeId, volumeId == indexed.getVolumeId() ? indexed.getPosition() : 0);
       }
-      lastVolumeId = volumeId;
     }
-    return lastVolumeId;
   }
 
   private void replayVolume(Lane lane, long volumeId, long start) throws IOException {
@@ -170,11 +176,12 @@ final class RecordIndexer {
     return position == null ? VolumePosition.getDefaultInstance() : position;
   }
 
-  private void commitPosition(Lane lane, long volumeId, long position) {
+  private void commitPosition(Lane lane, long volumeId, long position) throws IOException {
     index.putMessage(
         encodePositionKey(lane),
         VolumePosition.newBuilder().setVolumeId(volumeId).setPosition(position).build());
     index.commit();
+    index.requireWritable();
   }
 
   private static byte[] encodePositionKey(Lane lane) {

@@ -3,9 +3,11 @@ package no.flette.server.store;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import no.flette.core.Hash;
 import no.flette.core.PackRange;
 import no.flette.grid.FolderId;
@@ -34,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ShareStore implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShareStore.class);
-  private static final String INDEX_NAME = "index";
+
   private static final int MAX_INTERACTIVE_BYTES = 512 << 10;
 
   // These bound the replay after a power loss.
@@ -43,7 +45,7 @@ public final class ShareStore implements Closeable {
 
   private final Scheduler scheduler;
   private final FileSystem fileSystem;
-  private final KeyValueStore keyValueStore;
+  private final long reservedBytes;
   private final Index index;
   private final RecordIndexer indexer;
   private final GroupCommit bulkQueue;
@@ -65,11 +67,11 @@ public final class ShareStore implements Closeable {
       fileSystem.createDirectory(Volumes.DIRECTORY);
     }
     fileSystem.sync(List.of(""));
-    KeyValueStore keyValueStore = stores.open(INDEX_NAME);
+    Index index = new Index(stores);
     try {
-      return new ShareStore(environment, fileSystem, keyValueStore, serverNumber, reservedBytes);
-    } catch (IOException | RuntimeException failure) {
-      try (keyValueStore) {
+      return new ShareStore(environment, fileSystem, index, serverNumber, reservedBytes);
+    } catch (IOException | UncheckedIOException failure) {
+      try (var _ = index.getStore()) {
         throw failure;
       }
     }
@@ -78,26 +80,18 @@ public final class ShareStore implements Closeable {
   private ShareStore(
       Environment environment,
       FileSystem fileSystem,
-      KeyValueStore keyValueStore,
+      Index index,
       int serverNumber,
       long reservedBytes)
       throws IOException {
     this.scheduler = environment.scheduler();
     this.fileSystem = fileSystem;
-    this.keyValueStore = keyValueStore;
-    this.index = new Index(keyValueStore);
+    this.index = index;
+    this.reservedBytes = reservedBytes;
     this.indexer = new RecordIndexer(fileSystem, index, serverNumber);
-    // Bulk shares are replayed first, so that a replayed commit finds its references.
-    List<GroupCommit> queues = new ArrayList<>();
-    for (Lane lane : List.of(Lane.BULK, Lane.INTERACTIVE)) {
-      long lastVolumeId = indexer.replayLane(lane);
-      VolumeWriter writer =
-          new VolumeWriter(
-              fileSystem, lane, environment.random(), serverNumber, reservedBytes, lastVolumeId);
-      queues.add(new GroupCommit(scheduler, lane, writer, records -> indexBatch(lane, records)));
-    }
-    this.bulkQueue = queues.getFirst();
-    this.interactiveQueue = queues.getLast();
+    indexer.replayVolumes();
+    this.bulkQueue = createQueue(Lane.BULK, environment.random(), serverNumber);
+    this.interactiveQueue = createQueue(Lane.INTERACTIVE, environment.random(), serverNumber);
   }
 
   /** Returns the lane of a transfer. A save of up to 1 MiB has shares of about 350 KiB. */
@@ -133,8 +127,7 @@ public final class ShareStore implements Closeable {
 
   /** Stores the parts of {@code shares} that are missing or damaged. */
   public CompletableFuture<Void> putShares(Lane lane, FolderId folderId, List<ShareData> shares) {
-    return (lane == Lane.BULK ? bulkQueue : interactiveQueue)
-        .appendEntries(createShareEntries(folderId, shares));
+    return appendEntries(lane, createShareEntries(folderId, shares));
   }
 
   /** Stores {@code shares} and pins a segment; in the interactive lane both share one fsync. */
@@ -194,6 +187,7 @@ public final class ShareStore implements Closeable {
   public void syncIndex() {
     unsyncedBytes = 0;
     unsyncedRecordCount = 0;
+    KeyValueStore keyValueStore = index.getStore();
     scheduler.observe(
         scheduler.offload(
             Lane.BULK,
@@ -211,7 +205,7 @@ public final class ShareStore implements Closeable {
     isClosed = true;
     bulkQueue.close();
     interactiveQueue.close();
-    keyValueStore.close();
+    index.getStore().close();
   }
 
   private void recordDamages(List<ExtentReader.Damage> damages) {
@@ -227,7 +221,44 @@ public final class ShareStore implements Closeable {
       List<Entry> shareEntries, RecordMetadata.Builder metadata) {
     List<Entry> entries = new ArrayList<>(shareEntries);
     entries.add(new Entry(metadata.build(), ByteString.EMPTY));
-    return interactiveQueue.appendEntries(entries);
+    return appendEntries(Lane.INTERACTIVE, entries);
+  }
+
+  private CompletableFuture<Void> appendEntries(Lane lane, List<Entry> entries) {
+    if (entries.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    try {
+      if (index.isReadOnly()) {
+        restoreIndex();
+      }
+    } catch (IOException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return (lane == Lane.BULK ? bulkQueue : interactiveQueue).appendEntries(entries);
+  }
+
+  /** Recovers from a disk that another program filled. Any other cause stops the server. */
+  private void restoreIndex() throws IOException {
+    DiskFullException.requireSpace(fileSystem, reservedBytes + 1);
+    if (bulkQueue.isIdle() && interactiveQueue.isIdle()) {
+      try {
+        index.reopen();
+        indexer.replayVolumes();
+      } catch (IOException failure) {
+        scheduler.execute(() -> {
+          throw new UncheckedIOException(failure);
+        });
+        throw failure;
+      }
+    }
+    index.requireWritable();
+  }
+
+  private GroupCommit createQueue(Lane lane, RandomGenerator random, int serverNumber)
+      throws IOException {
+    VolumeWriter writer = new VolumeWriter(fileSystem, lane, random, serverNumber, reservedBytes);
+    return new GroupCommit(scheduler, lane, writer, records -> indexBatch(lane, records));
   }
 
   private List<Entry> createShareEntries(FolderId folderId, List<ShareData> shares) {

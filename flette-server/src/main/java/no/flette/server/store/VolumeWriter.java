@@ -39,20 +39,20 @@ final class VolumeWriter {
       Lane lane,
       RandomGenerator random,
       int serverNumber,
-      long reservedBytes,
-      long lastVolumeId) {
+      long reservedBytes)
+      throws IOException {
     this.fileSystem = fileSystem;
     this.lane = lane;
     this.random = random;
     this.serverNumber = serverNumber;
     this.reservedBytes = reservedBytes;
-    this.volumeId = lastVolumeId;
+    this.volumeId = Volumes.listIds(fileSystem, lane).stream().reduce(0L, Math::max);
   }
 
   /** Makes {@code entries} durable with one fsync. */
   List<StoredRecord> appendBatch(List<Entry> entries) throws IOException {
     long batchBytes = entries.stream().mapToLong(Entry::getSize).sum();
-    requireSpace(batchBytes);
+    DiskFullException.requireSpace(fileSystem, batchBytes + reservedBytes);
     try {
       FileHandle file = volume != null && durableSize < MAX_VOLUME_BYTES ? volume : createVolume();
       List<StoredRecord> records = writeEntries(file, entries);
@@ -64,7 +64,7 @@ final class VolumeWriter {
       return records;
     } catch (IOException failure) {
       abandonVolume(failure);
-      requireSpace(batchBytes);
+      DiskFullException.requireSpace(fileSystem, batchBytes + reservedBytes);
       throw failure;
     }
   }
@@ -74,13 +74,6 @@ final class VolumeWriter {
     volume = null;
     if (file != null) {
       file.close();
-    }
-  }
-
-  private void requireSpace(long batchBytes) throws IOException {
-    long usableBytes = fileSystem.getUsableBytes();
-    if (usableBytes < batchBytes + reservedBytes) {
-      throw new DiskFullException(usableBytes, batchBytes + reservedBytes);
     }
   }
 

@@ -1,0 +1,123 @@
+package no.flette.grid.inspect;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import no.flette.core.ServerSet;
+import no.flette.grid.FolderId;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.inspect.GridStatus.State;
+import no.flette.grid.inspect.InspectionLinks.Answer;
+import no.flette.grid.proto.GetStatus;
+import no.flette.grid.proto.Request;
+import no.flette.grid.proto.ServerStatus;
+import no.flette.grid.trust.DeviceInfo;
+import no.flette.grid.trust.FolderInfo;
+import no.flette.grid.trust.Identity;
+import no.flette.grid.trust.Membership;
+import no.flette.grid.trust.MembershipStore;
+import no.flette.grid.trust.ServerInfo;
+import no.flette.platform.Environment;
+import no.flette.platform.net.Network;
+
+/**
+ * Inspects the grid with the identity of any enrolled node, and needs no folder key. Each call
+ * opens and closes its own connections. Confined to the event loop.
+ */
+public final class GridInspector {
+  private final Environment environment;
+  private final Network network;
+  private final Identity identity;
+  private final MembershipStore membership;
+
+  public GridInspector(
+      Environment environment, Network network, Identity identity, MembershipStore membership) {
+    this.environment = environment;
+    this.network = network;
+    this.identity = identity;
+    this.membership = membership;
+  }
+
+  /** Asks each server for its state and space. The cost does not depend on the stored data. */
+  public CompletableFuture<GridStatus> readStatus() {
+    Request.Builder request = Request.newBuilder().setGetStatus(GetStatus.getDefaultInstance());
+    return runInspection(links -> {
+      List<ServerInfo> servers =
+          links.listNumbers().stream()
+              .flatMap(number -> membership.get().findServer(number).stream())
+              .toList();
+      return links
+          .sendToEach(servers.stream().map(ServerInfo::number).toList(), _ -> request)
+          .thenApply(answers -> createStatus(servers, answers));
+    });
+  }
+
+  /** Reads every share of every segment: of all folders for a server, of its own for a device. */
+  public CompletableFuture<VerifyReport> verifyShares() {
+    return runInspection(links -> {
+      Membership current = membership.get();
+      Optional<DeviceInfo> device = current.findDevice(identity.getFingerprint());
+      List<FolderId> folderIds =
+          current.listFolders().stream()
+              .map(FolderInfo::id)
+              .filter(id -> device.isEmpty() || current.canRead(device.get().name(), id))
+              .toList();
+      int skippedCount = current.listFolders().size() - folderIds.size();
+      return new Verification(environment.scheduler(), links, folderIds, skippedCount).start();
+    });
+  }
+
+  private <T> CompletableFuture<T> runInspection(
+      Function<InspectionLinks, CompletableFuture<T>> inspection) {
+    InspectionLinks links =
+        new InspectionLinks(environment, network, identity.getFingerprint(), membership);
+    return links
+        .connect()
+        .thenCompose(_ -> inspection.apply(links))
+        .whenComplete((_, _) -> links.close());
+  }
+
+  private static GridStatus createStatus(List<ServerInfo> servers, List<Answer> answers) {
+    List<GridStatus.Server> result = new ArrayList<>();
+    for (int index = 0; index < servers.size(); index++) {
+      result.add(describeServer(servers.get(index), answers.get(index)));
+    }
+    return new GridStatus(List.copyOf(result));
+  }
+
+  private static GridStatus.Server describeServer(ServerInfo server, Answer answer) {
+    ServerStatus status = answer.response().getStatus();
+    ServerSet replacedServers;
+    try {
+      replacedServers = WireTypes.toServerSet(status.getReplacedServers());
+    } catch (FormatException failure) {
+      return describeServer(server, InspectionLinks.describeFailure(failure));
+    }
+    return new GridStatus.Server(
+        server.number(),
+        server.address(),
+        answer.isFailure() ? State.UNREACHABLE : getState(server, status),
+        status.getShareBytes(),
+        status.getUsableBytes(),
+        status.getCommitCount(),
+        status.getPendingRepairCount(),
+        replacedServers,
+        answer.failure());
+  }
+
+  private static State getState(ServerInfo server, ServerStatus status) {
+    if (status.getIsRecovering()) {
+      return State.RECOVERING;
+    }
+    if (status.getIsFull()) {
+      return State.FULL;
+    }
+    if (status.getPendingRepairCount() > 0) {
+      return State.REPAIRING;
+    }
+    return server.isDraining() ? State.DRAINING : State.READY;
+  }
+}

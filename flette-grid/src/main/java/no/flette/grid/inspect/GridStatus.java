@@ -1,0 +1,63 @@
+package no.flette.grid.inspect;
+
+import java.util.List;
+import no.flette.core.ServerSet;
+import no.flette.grid.placement.Placement;
+import no.flette.platform.net.Address;
+
+/** What each server reports about itself. */
+public record GridStatus(List<Server> servers) {
+  /** The most important condition of a server. */
+  public enum State {
+    UNREACHABLE,
+    RECOVERING,
+    FULL,
+    REPAIRING,
+    DRAINING,
+    READY
+  }
+
+  /**
+   * One server. The counts of an unreachable one are 0.
+   *
+   * @param pendingRepairCount incomplete segments and damaged extents, capped at 1,000
+   * @param replacedServers the missing servers whose segments this one has taken its part of
+   * @param failure why the server is unreachable; otherwise empty
+   */
+  public record Server(
+      int number,
+      Address address,
+      State state,
+      long shareBytes,
+      long usableBytes,
+      long commitCount,
+      int pendingRepairCount,
+      ServerSet replacedServers,
+      String failure) {}
+
+  /**
+   * Returns a lower bound on the reachable shares of any acknowledged version, given the damage
+   * that the servers know of. Each server that may lack shares costs one; an unreachable one costs
+   * none once substitutes have replaced it.
+   */
+  public int getMinShareCount() {
+    List<Server> reachable =
+        servers.stream().filter(server -> server.state() != State.UNREACHABLE).toList();
+    long incompleteCount =
+        reachable.stream()
+            .filter(server -> server.state() == State.RECOVERING || server.pendingRepairCount() > 0)
+            .count();
+    long unreplacedCount =
+        servers.stream()
+            .filter(server -> server.state() == State.UNREACHABLE)
+            .filter(server -> !isReplaced(server, reachable))
+            .count();
+    long holderCount = Math.min(Placement.HOLDER_COUNT - unreplacedCount, reachable.size());
+    return (int) Math.max(0, holderCount - incompleteCount);
+  }
+
+  private static boolean isReplaced(Server server, List<Server> reachable) {
+    return reachable.stream()
+        .allMatch(other -> other.replacedServers().numbers().contains(server.number()));
+  }
+}

@@ -1,0 +1,50 @@
+package no.flette.grid.inspect;
+
+import java.util.List;
+import no.flette.core.Dot;
+import no.flette.core.ServerSet;
+import no.flette.grid.FolderId;
+import no.flette.grid.placement.Placement;
+
+/**
+ * The result of reading every share of every committed segment.
+ *
+ * @param skippedFolderCount the folders that the inspecting device may not read
+ * @param shareBytes the bytes read from all servers together
+ * @param minShareCount the fewest intact servers of any segment; 10 if there is no segment
+ * @param problems the first {@link #MAX_LISTED_PROBLEM_COUNT} of {@code problemCount}
+ */
+public record VerifyReport(
+    int folderCount,
+    int skippedFolderCount,
+    long segmentCount,
+    long shareBytes,
+    int minShareCount,
+    ServerSet unreachableServers,
+    long problemCount,
+    List<Problem> problems) {
+  public static final int MAX_LISTED_PROBLEM_COUNT = 1000;
+
+  /**
+   * A segment with fewer than 10 intact servers, or with a share that contradicts the others.
+   *
+   * @param intactServers those with the commit and a consistent share of every reference
+   * @param incompleteServers those that should have every reference and could not supply one
+   * @param inconsistentServers those with a share that has valid checksums and wrong bytes
+   */
+  public record Problem(
+      FolderId folderId,
+      String device,
+      Dot firstDot,
+      ServerSet intactServers,
+      ServerSet incompleteServers,
+      ServerSet inconsistentServers) {}
+
+  /**
+   * Returns whether every segment is intact. With 10 servers unreachable that is unknown, since a
+   * segment may be on those alone.
+   */
+  public boolean isClean() {
+    return problemCount == 0 && unreachableServers.numbers().size() < Placement.HOLDER_COUNT;
+  }
+}

@@ -1,0 +1,127 @@
+package no.flette.server;
+
+import static no.flette.server.TestGrid.CONFIG;
+import static no.flette.server.TestGrid.FIRST_TEN;
+import static no.flette.server.TestGrid.listRange;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.DotSet;
+import no.flette.grid.proto.Announcement;
+import no.flette.grid.proto.Response;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FeedTest {
+  private static final List<Integer> FIRST_SERVER = List.of(0);
+
+  private TestGrid grid;
+
+  @BeforeEach
+  void startGrid() throws IOException {
+    grid = TestGrid.start(10, CONFIG);
+  }
+
+  @Test
+  void backlogHasExactlyTheUnknownCommits() throws IOException {
+    List<TestSegment> segments = storeSegments(6);
+    DotSet known = DotSet.EMPTY;
+    for (int index : List.of(0, 1, 3)) {
+      known = known.union(segments.get(index).commit().getDots());
+    }
+
+    grid.reader.subscribe(0, known, 10);
+    grid.world.await(grid.reader.sendBarrier(0));
+
+    assertThat(grid.reader.announcements)
+        .extracting(Announcement::getCommit)
+        .containsExactly(
+            segments.get(2).commit().signed(),
+            segments.get(4).commit().signed(),
+            segments.get(5).commit().signed());
+  }
+
+  @Test
+  void newCommitIsAnnouncedOnceWithItsBodyShare() throws IOException {
+    grid.reader.subscribe(0, DotSet.EMPTY, 10);
+
+    TestSegment segment = grid.writeSegment(5000, FIRST_TEN);
+    grid.writer.call(0, segment.createPutCommit());
+    grid.runForSeconds(5);
+
+    assertThat(grid.reader.announcements).hasSize(1);
+    assertThat(grid.reader.announcements.getFirst().getBodyShare().getData())
+        .isEqualTo(segment.encodeShare(0).getData().substring(0, 100));
+  }
+
+  @Test
+  void subscriberWithoutCreditMissesNothing() throws IOException {
+    grid.crashServers(listRange(1, 10));
+    grid.reader.subscribe(0, DotSet.EMPTY, 1);
+    List<TestSegment> segments = storeSegments(600);
+    CompletableFuture<Response> barrier = grid.reader.sendBarrier(0);
+    grid.runForSeconds(5);
+    assertThat(grid.reader.announcements).hasSize(1);
+    assertThat(barrier).isNotDone();
+
+    grid.reader.addCredit(0, 3);
+    grid.world.await(barrier);
+
+    assertThat(grid.reader.announcements)
+        .extracting(Announcement::getCommit)
+        .isEqualTo(segments.stream().map(segment -> segment.commit().signed()).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void subscriptionDuringConcurrentCommitsMissesNothing(int completedCount) throws IOException {
+    List<TestSegment> segments = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      segments.add(grid.createSegment(100, FIRST_TEN));
+      grid.prepareSegment(segments.getLast(), FIRST_SERVER);
+    }
+    grid.reader.call(0, segments.getFirst().createGetShares());
+    List<CompletableFuture<Response>> commits = new ArrayList<>();
+    for (TestSegment segment : segments.reversed()) {
+      if (commits.size() == completedCount) {
+        commits.add(grid.writer.send(0, segment.createPutCommit()));
+        grid.reader.subscribe(0, DotSet.EMPTY, 100);
+      } else {
+        commits.add(grid.writer.send(0, segment.createPutCommit()));
+        grid.world.runFor(Duration.ofMillis(1));
+      }
+    }
+    grid.waitUntil(() -> commits.stream().allMatch(CompletableFuture::isDone));
+
+    grid.world.await(grid.reader.sendBarrier(0));
+
+    assertThat(segments).allMatch(grid.reader::hasAnnouncement);
+  }
+
+  @Test
+  void revokedAccessEndsTheFeed() throws IOException {
+    storeSegments(1);
+    grid.reader.subscribe(0, DotSet.EMPTY, 10);
+
+    grid.changeMembership(edit -> edit.revokeAccess("reader", grid.folderId));
+    storeSegments(1);
+    grid.runForSeconds(5);
+
+    assertThat(grid.reader.announcements).hasSize(1);
+  }
+
+  private List<TestSegment> storeSegments(int count) throws IOException {
+    List<TestSegment> segments = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      segments.add(grid.createSegment(100, FIRST_TEN));
+      grid.storeSegment(segments.getLast(), FIRST_SERVER);
+    }
+    return segments;
+  }
+}

@@ -1,0 +1,177 @@
+package no.flette.server;
+
+import static no.flette.server.TestGrid.CONFIG;
+import static no.flette.server.TestGrid.FIRST_TEN;
+import static no.flette.server.TestGrid.listRange;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.DotSet;
+import no.flette.grid.inspect.GridStatus;
+import no.flette.grid.inspect.VerifyReport;
+import no.flette.grid.proto.Response;
+import no.flette.simulation.OperationHook.Operation;
+import no.flette.simulation.SimulatedNode;
+import org.junit.jupiter.api.Test;
+
+class RecoveryTest {
+  @Test
+  void newGridComesUpWithSevenServersAbsent() throws IOException {
+    TestGrid grid = new TestGrid(1, 30, CONFIG);
+
+    grid.startServers(listRange(0, 23));
+
+    grid.awaitRecovery(listRange(0, 23));
+  }
+
+  @Test
+  void gridComesUpAfterAPowerLossThatSevenServersDoNotSurvive() throws IOException {
+    TestGrid grid = TestGrid.start(30, CONFIG);
+    List<TestSegment> segments = grid.writeRandomSegments(10);
+    listRange(0, 30).forEach(number -> grid.getNode(number).losePower());
+
+    grid.startServers(listRange(7, 30));
+    grid.awaitRecovery(listRange(7, 30));
+
+    for (TestSegment segment : segments) {
+      assertThat(grid.hasShare(segment.getHolders().getLast(), segment)).isTrue();
+    }
+  }
+
+  @Test
+  void wipedServerAnswersNoBarrierBeforeItHasAQuorumOfIntactPeers() throws IOException {
+    TestGrid grid = TestGrid.start(14, CONFIG);
+    TestSegment segment = grid.writeSegment(1000, FIRST_TEN);
+    grid.crashServers(listRange(1, 10));
+    grid.wipeAndStartServers(List.of(0));
+    grid.reader.subscribe(0, DotSet.EMPTY, 10);
+    CompletableFuture<Response> barrier = grid.reader.sendBarrier(0);
+    grid.runForSeconds(60);
+    assertThat(barrier).isNotDone();
+
+    grid.startServers(List.of(9));
+    grid.world.await(barrier);
+
+    assertThat(grid.reader.hasAnnouncement(segment)).isTrue();
+  }
+
+  @Test
+  void wipedServersAreNoEvidenceForEachOther() throws IOException {
+    TestGrid grid = TestGrid.start(10, CONFIG);
+    grid.writeSegment(1000, FIRST_TEN);
+    grid.crashServers(listRange(7, 10));
+
+    grid.wipeAndStartServers(listRange(0, 7));
+    grid.runForSeconds(60);
+
+    assertThat(listRange(0, 7)).allMatch(number -> grid.getServer(number).isRecovering());
+  }
+
+  @Test
+  void wipedSubstituteRecoversACommitThatDoesNotListIt() throws IOException {
+    TestGrid grid = TestGrid.start(11, CONFIG);
+    grid.crashServers(List.of(0));
+    TestSegment segment = grid.createSegment(1000, FIRST_TEN);
+    grid.storeSegment(segment, listRange(1, 11));
+
+    grid.wipeAndStartServers(List.of(10));
+    grid.reader.subscribe(10, DotSet.EMPTY, 10);
+    grid.world.await(grid.reader.sendBarrier(10));
+
+    assertThat(grid.reader.hasAnnouncement(segment)).isTrue();
+  }
+
+  @Test
+  void rolledBackServerCatchesUpAndItsPeersReadItsNewLog() throws IOException {
+    TestGrid grid = TestGrid.start(10, CONFIG);
+    grid.writeSegment(1000, FIRST_TEN);
+    SimulatedNode.Snapshot snapshot = grid.getNode(0).takeSnapshot();
+    TestSegment lost = grid.writeSegment(1000, FIRST_TEN);
+    TestSegment partial = grid.createSegment(1000, FIRST_TEN);
+    grid.prepareSegment(partial, listRange(1, 10));
+    grid.runForSeconds(5);
+    listRange(1, 10)
+        .forEach(
+            number -> grid.world.getNetwork().partition(grid.getNode(0), grid.getNode(number)));
+
+    grid.getNode(0).restoreSnapshot(snapshot);
+    grid.startServers(List.of(0));
+    grid.storeSegment(partial, List.of(0)); // Takes the sequence number that the peers have read.
+    assertThat(grid.getServer(0).isRecovering()).isTrue();
+    grid.world.getNetwork().heal();
+    grid.runForSeconds(30);
+
+    assertThat(grid.hasShare(0, lost)).isTrue();
+    VerifyReport report = grid.verifyShares();
+    assertThat(report.segmentCount()).isEqualTo(3);
+    assertThat(report.problems()).isEmpty();
+  }
+
+  @Test
+  void restartedServerLearnsARevocationFromItsPeers() throws IOException {
+    TestGrid grid = TestGrid.start(10, CONFIG);
+    TestSegment segment = grid.writeSegment(1000, FIRST_TEN);
+    grid.crashServers(List.of(0));
+    grid.changeMembership(edit -> edit.revokeAccess("reader", grid.folderId));
+
+    grid.startServers(List.of(0));
+    grid.awaitRecovery(List.of(0));
+
+    assertThatThrownBy(() -> grid.hasShare(0, segment)).hasMessageContaining("may not send");
+  }
+
+  @Test
+  void commitThatReachedOneServerIsCompletedWithinSeconds() throws IOException {
+    TestGrid grid = TestGrid.start(12, CONFIG);
+    TestSegment segment = grid.createSegment(1000, FIRST_TEN);
+    grid.prepareSegment(segment, FIRST_TEN);
+    grid.reader.subscribe(9, DotSet.EMPTY, 10);
+
+    grid.writer.call(0, segment.createPutCommit());
+    grid.runForSeconds(3);
+
+    assertThat(grid.reader.hasAnnouncement(segment)).isTrue();
+    assertThat(grid.readStatus().servers())
+        .extracting(GridStatus.Server::commitCount)
+        .containsExactly(1L, 1L, 1L, 1L, 1L, 1L, 1L, 1L, 1L, 1L, 0L, 0L);
+  }
+
+  @Test
+  void idleGridSendsOnlyHeartbeatsAndTouchesNoDisk() throws IOException {
+    TestGrid grid = TestGrid.start(12, CONFIG);
+    grid.writeRandomSegments(20);
+    grid.runForSeconds(30);
+    List<Operation> operations = new ArrayList<>();
+    listRange(0, 12)
+        .forEach(number ->
+            grid.getNode(number).setOperationHook((operation, _, _) -> operations.add(operation)));
+    long startBytes = grid.world.getNetwork().getSentBytes();
+
+    grid.runForSeconds(100);
+
+    int connectionCount = 12 * 11 + 12;
+    int maxHeartbeatBytes = 4;
+    assertThat(operations).isEmpty();
+    assertThat(grid.world.getNetwork().getSentBytes() - startBytes)
+        .isLessThanOrEqualTo(2L * connectionCount * 10 * maxHeartbeatBytes);
+  }
+
+  @Test
+  void closedServerRestartsInTheSameProcess() throws IOException {
+    TestGrid grid = TestGrid.start(10, CONFIG);
+    TestSegment segment = grid.writeSegment(1000, FIRST_TEN);
+    grid.wipeAndStartServers(List.of(0));
+    grid.awaitRecovery(List.of(0));
+
+    grid.getServer(0).close();
+    grid.runForSeconds(10);
+    grid.startServers(List.of(0));
+    grid.runForSeconds(10);
+
+    assertThat(grid.hasShare(0, segment)).isTrue();
+  }
+}

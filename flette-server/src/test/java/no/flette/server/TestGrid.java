@@ -1,0 +1,332 @@
+package no.flette.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import no.flette.core.DotSet;
+import no.flette.grid.FolderId;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.inspect.GridInspector;
+import no.flette.grid.inspect.GridStatus;
+import no.flette.grid.inspect.VerifyReport;
+import no.flette.grid.proto.Announcement;
+import no.flette.grid.proto.Barrier;
+import no.flette.grid.proto.FeedCredit;
+import no.flette.grid.proto.Notification;
+import no.flette.grid.proto.Request;
+import no.flette.grid.proto.Response;
+import no.flette.grid.proto.Subscribe;
+import no.flette.grid.rpc.RpcChannel;
+import no.flette.grid.rpc.ServerLink;
+import no.flette.grid.trust.Administrator;
+import no.flette.grid.trust.Identity;
+import no.flette.grid.trust.Membership;
+import no.flette.grid.trust.MembershipEdit;
+import no.flette.grid.trust.MembershipStore;
+import no.flette.grid.trust.Replica;
+import no.flette.platform.net.Address;
+import no.flette.simulation.SimulatedDisk;
+import no.flette.simulation.SimulatedNode;
+import no.flette.simulation.SimulatedWorld;
+
+/** Simulated servers, and devices that send them single requests. */
+final class TestGrid {
+  static final List<Integer> FIRST_TEN = listRange(0, 10);
+  static final ServerConfig CONFIG = ServerConfig.DEFAULT.withReservedBytes(1 << 20);
+
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final List<Identity> IDENTITIES =
+      IntStream.range(0, 33)
+          .mapToObj(seed -> Identity.generate(new SplittableRandom(seed)))
+          .toList();
+
+  /** A change that the administrator signs. */
+  interface MembershipChange {
+    void apply(MembershipEdit edit) throws IOException;
+  }
+
+  final SimulatedWorld world;
+  final RandomGenerator random;
+  final FolderId folderId;
+  final Device writer;
+  final Device reader;
+  final Device outsider;
+
+  private final ServerConfig config;
+  private final Administrator administrator;
+  private final Membership initialMembership;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final Map<Integer, StorageServer> servers = new TreeMap<>();
+  private final Replica replica;
+  private long lastCounter;
+
+  /** Starts no server. */
+  TestGrid(long seed, int serverCount, ServerConfig config) throws IOException {
+    this.config = config;
+    world = new SimulatedWorld(seed);
+    random = world.forkRandom();
+    administrator = Administrator.generate(random);
+    MembershipEdit edit = administrator.startEdit(administrator.createMembership());
+    for (int number = 0; number < serverCount; number++) {
+      nodes.add(world.addNode("s" + number));
+      edit.addServer(
+          number, new Address("s" + number, 7000), IDENTITIES.get(number).getFingerprint());
+    }
+    folderId = edit.createFolder("a", Duration.ofDays(30), random);
+    edit.addDevice("writer", IDENTITIES.get(30).getPublicIdentity());
+    edit.addDevice("reader", IDENTITIES.get(31).getPublicIdentity());
+    edit.addDevice("outsider", IDENTITIES.get(32).getPublicIdentity());
+    edit.grantAccess("writer", folderId, true);
+    edit.grantAccess("reader", folderId, false);
+    initialMembership = edit.toMembership();
+    writer = new Device("writer", IDENTITIES.get(30));
+    reader = new Device("reader", IDENTITIES.get(31));
+    outsider = new Device("outsider", IDENTITIES.get(32));
+    replica = Replica.generate("writer", random);
+  }
+
+  /** Returns a grid in which every server has recovered. */
+  static TestGrid start(int serverCount, ServerConfig config) throws IOException {
+    TestGrid grid = new TestGrid(1, serverCount, config);
+    grid.startServers(listRange(0, serverCount));
+    grid.awaitRecovery(listRange(0, serverCount));
+    return grid;
+  }
+
+  static List<Integer> listRange(int start, int end) {
+    return IntStream.range(start, end).boxed().toList();
+  }
+
+  SimulatedNode getNode(int number) {
+    return nodes.get(number);
+  }
+
+  SimulatedDisk getDisk(int number) {
+    return nodes.get(number).getDisk("data");
+  }
+
+  StorageServer getServer(int number) {
+    return servers.get(number);
+  }
+
+  void startServers(List<Integer> numbers) throws IOException {
+    for (int number : numbers) {
+      List.of(writer, reader, outsider).forEach(device -> device.disconnect(number));
+      SimulatedNode node = nodes.get(number);
+      Identity identity = IDENTITIES.get(number);
+      servers.put(
+          number,
+          StorageServer.start(
+              node.getEnvironment(),
+              node.getNetwork(identity.getFingerprint()),
+              identity,
+              openMembership(node),
+              node.getFileSystem("data"),
+              node.getStores(),
+              config));
+    }
+  }
+
+  void crashServers(List<Integer> numbers) {
+    numbers.forEach(number -> nodes.get(number).crash());
+  }
+
+  void wipeAndStartServers(List<Integer> numbers) throws IOException {
+    numbers.forEach(number -> nodes.get(number).wipe());
+    startServers(numbers);
+  }
+
+  void awaitRecovery(List<Integer> numbers) {
+    waitUntil(() -> numbers.stream().noneMatch(number -> servers.get(number).isRecovering()));
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    assertThat(world.runUntil(condition, TIMEOUT)).as("condition within " + TIMEOUT).isTrue();
+  }
+
+  void runForSeconds(long seconds) {
+    world.runFor(Duration.ofSeconds(seconds));
+  }
+
+  /** Gives the change to the writer, which passes it to the servers that it is connected to. */
+  void changeMembership(MembershipChange change) throws IOException {
+    MembershipEdit edit = administrator.startEdit(writer.membership.get());
+    change.apply(edit);
+    world.await(writer.membership.merge(edit.signStatements()));
+    runForSeconds(1);
+  }
+
+  TestSegment createSegment(int shareBytes, List<Integer> holders) {
+    return createSegment(++lastCounter, shareBytes, holders);
+  }
+
+  TestSegment createSegment(long counter, int shareBytes, List<Integer> holders) {
+    return TestSegment.create(
+        random, writer.identity, folderId, replica, counter, shareBytes, holders);
+  }
+
+  /** Prepares and commits a new segment on each of {@code holders}. */
+  TestSegment writeSegment(int shareBytes, List<Integer> holders) throws IOException {
+    TestSegment segment = createSegment(shareBytes, holders);
+    storeSegment(segment, holders);
+    return segment;
+  }
+
+  /** Writes segments of varied sizes, each to 10 random servers. */
+  List<TestSegment> writeRandomSegments(int count) throws IOException {
+    List<TestSegment> segments = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      List<Integer> numbers = new ArrayList<>(listRange(0, nodes.size()));
+      Collections.shuffle(numbers, random);
+      segments.add(
+          writeSegment(index == 0 ? 1_200_000 : random.nextInt(1, 40_000), numbers.subList(0, 10)));
+    }
+    return segments;
+  }
+
+  void prepareSegment(TestSegment segment, List<Integer> numbers) throws IOException {
+    for (int number : numbers) {
+      Response response = writer.call(number, segment.createPrepare(segment.encodeShare(number)));
+      assertThat(response.getMissingRanges().getRangesList()).isEmpty();
+    }
+  }
+
+  void storeSegment(TestSegment segment, List<Integer> numbers) throws IOException {
+    prepareSegment(segment, numbers);
+    for (int number : numbers) {
+      writer.call(number, segment.createPutCommit());
+    }
+  }
+
+  /** Returns whether server {@code number} returns exactly its share of {@code segment}. */
+  boolean hasShare(int number, TestSegment segment) throws IOException {
+    return reader
+        .call(number, segment.createGetShares())
+        .getShares()
+        .getShares(0)
+        .equals(segment.encodeShare(number));
+  }
+
+  VerifyReport verifyShares() throws IOException {
+    return world.await(reader.createInspector().verifyShares());
+  }
+
+  GridStatus readStatus() throws IOException {
+    return world.await(reader.createInspector().readStatus());
+  }
+
+  private MembershipStore openMembership(SimulatedNode node) throws IOException {
+    if (node.getDisk("home").stat(MembershipStore.FILE_NAME) == null) {
+      MembershipStore.create(node.getFileSystem("home"), initialMembership);
+    }
+    return MembershipStore.open(node.getEnvironment().scheduler(), node.getFileSystem("home"));
+  }
+
+  /** Connects to each server on first use, and records its announcements. */
+  final class Device implements ServerLink.Listener {
+    final Identity identity;
+    final List<Announcement> announcements = new ArrayList<>();
+
+    private final SimulatedNode node;
+    private final MembershipStore membership;
+    private final Map<Integer, ServerLink> links = new TreeMap<>();
+
+    Device(String name, Identity identity) throws IOException {
+      this.identity = identity;
+      this.node = world.addNode(name);
+      this.membership = openMembership(node);
+    }
+
+    GridInspector createInspector() {
+      return new GridInspector(
+          node.getEnvironment(), node.getNetwork(identity.getFingerprint()), identity, membership);
+    }
+
+    CompletableFuture<Response> send(int number, Request.Builder request) {
+      return connect(number).sendRequest(request.build());
+    }
+
+    Response call(int number, Request.Builder request) throws IOException {
+      return world.await(send(number, request));
+    }
+
+    void subscribe(int number, DotSet known, int credit) throws IOException {
+      announcements.clear();
+      call(
+          number,
+          Request.newBuilder()
+              .setFolderId(folderId.value())
+              .setSubscribe(
+                  Subscribe.newBuilder().setKnown(WireTypes.toProto(known)).setCredit(credit)));
+    }
+
+    void addCredit(int number, int credit) {
+      connect(number)
+          .sendNotification(
+              Notification.newBuilder()
+                  .setFolderId(folderId.value())
+                  .setFeedCredit(FeedCredit.newBuilder().setCredit(credit))
+                  .build());
+    }
+
+    CompletableFuture<Response> sendBarrier(int number) {
+      return send(
+          number,
+          Request.newBuilder()
+              .setFolderId(folderId.value())
+              .setBarrier(Barrier.getDefaultInstance()));
+    }
+
+    boolean hasAnnouncement(TestSegment segment) {
+      return announcements.stream()
+          .anyMatch(announcement -> announcement.getCommit().equals(segment.commit().signed()));
+    }
+
+    /** Discards the connection to an earlier run of a server. */
+    void disconnect(int number) {
+      ServerLink link = links.remove(number);
+      if (link != null) {
+        link.setEnabled(false);
+      }
+    }
+
+    @Override
+    public void onUp(RpcChannel channel) {}
+
+    @Override
+    public void onDown(IOException cause) {}
+
+    @Override
+    public void onNotification(Notification notification) {
+      announcements.addAll(notification.getFeedBatch().getAnnouncementsList());
+    }
+
+    private ServerLink connect(int number) {
+      ServerLink link =
+          links.computeIfAbsent(
+              number,
+              _ ->
+                  new ServerLink(
+                      node.getEnvironment(),
+                      node.getNetwork(identity.getFingerprint()),
+                      identity.getFingerprint(),
+                      membership,
+                      number,
+                      this));
+      link.setEnabled(true);
+      waitUntil(link::isUp);
+      return link;
+    }
+  }
+}
