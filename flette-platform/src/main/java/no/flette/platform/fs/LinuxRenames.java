@@ -2,6 +2,7 @@ package no.flette.platform.fs;
 
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
+import java.text.Normalizer;
 
 /** Renames that never destroy an entry. */
 final class LinuxRenames {
@@ -48,7 +49,12 @@ final class LinuxRenames {
         // Linux ignores a rename between two spellings of one entry.
         var temporary = new Location(source.directory(), source.name() + RESPELLING_SUFFIX);
         renameWithoutReplacing(source, temporary);
-        renameWithoutReplacing(temporary, target);
+        try {
+          renameWithoutReplacing(temporary, target);
+        } catch (IOException e) {
+          renameWithoutReplacing(temporary, source);
+          throw e;
+        }
       }
     }
   }
@@ -56,12 +62,10 @@ final class LinuxRenames {
   /** Returns whether the target is the source itself, in a directory that folds names. */
   private static boolean isRespelling(LinuxRoot root, String sourcePath, String targetPath)
       throws IOException {
-    Statx source = root.statEntry(sourcePath);
-    Statx target = root.statEntry(targetPath);
-    return source != null
-        && target != null
-        && source.inode() == target.inode()
-        && FileOperations.getParent(sourcePath).equals(FileOperations.getParent(targetPath))
+    // FUSE drivers give each spelling its own inode number, so only the names can show this.
+    return Normalizer.normalize(sourcePath, Normalizer.Form.NFC)
+            .equalsIgnoreCase(Normalizer.normalize(targetPath, Normalizer.Form.NFC))
+        && LinuxSpelling.isExact(root, sourcePath)
         && !LinuxSpelling.isExact(root, targetPath);
   }
 

@@ -1,32 +1,51 @@
 package no.flette.platform.fs;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collection;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Implements {@link FileSystem#sync} on Linux. See journal/sync-method.md. */
 final class LinuxSync {
   /** A save stays below this, so it never waits for the dirty data of other files. */
   private static final int MAX_FSYNC_PATHS = 64;
 
+  /** syncfs also writes other programs' dirty data, and concurrent saves queue behind that. */
+  private static final long MAX_SYNCFS_DIRTY_KIB = 128 << 10;
+
+  private static final Pattern DIRTY_LINE = Pattern.compile("\\nDirty: +([0-9]+) kB");
   private static final int SYNC_FILE_RANGE_WRITE = 2;
 
   private LinuxSync() {}
 
   static void syncPaths(LinuxRoot root, Collection<String> paths) throws IOException {
-
     if (paths.size() > MAX_FSYNC_PATHS && root.getMount().type().isNative()) {
-      try (Descriptor directory = root.open("", Descriptor.LIST_FLAGS)) {
-        // syncfs reports the write errors since its descriptor was opened.
-        startWriteback(root, paths);
-        directory.checkResult(Syscall.SYNCFS.invoke(directory.number()));
-        // Ends with a device cache flush, whatever order the file system wrote in.
-        directory.checkResult(Syscall.FSYNC.invoke(directory.number()));
-      }
+      syncLargeBatch(root, paths);
       return;
     }
     if (paths.size() > 1) {
       startWriteback(root, paths);
     }
+    syncEachPath(root, paths);
+  }
+
+  private static void syncLargeBatch(LinuxRoot root, Collection<String> paths) throws IOException {
+    // Opened first, because syncfs reports the write errors since its descriptor was opened.
+    try (Descriptor directory = root.open("", Descriptor.LIST_FLAGS)) {
+      startWriteback(root, paths);
+      if (readDirtyKib() > MAX_SYNCFS_DIRTY_KIB) {
+        syncEachPath(root, paths);
+      } else {
+        directory.checkResult(Syscall.SYNCFS.invoke(directory.number()));
+        // Ends with a device cache flush, whatever order the file system wrote in.
+        directory.checkResult(Syscall.FSYNC.invoke(directory.number()));
+      }
+    }
+  }
+
+  private static void syncEachPath(LinuxRoot root, Collection<String> paths) throws IOException {
     for (String path : paths) {
       try (Descriptor file = root.openIfPresent(path, Descriptor.READ_FLAGS)) {
         if (file != null) {
@@ -34,6 +53,12 @@ final class LinuxSync {
         }
       }
     }
+  }
+
+  /** Returns the system's dirty page cache, which excludes pages already under writeback. */
+  private static long readDirtyKib() throws IOException {
+    Matcher line = DIRTY_LINE.matcher(Files.readString(Path.of("/proc/meminfo")));
+    return line.find() ? Long.parseLong(line.group(1)) : Long.MAX_VALUE;
   }
 
   private static void startWriteback(LinuxRoot root, Collection<String> paths) throws IOException {

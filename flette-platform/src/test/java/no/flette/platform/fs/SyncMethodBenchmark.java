@@ -13,7 +13,8 @@ import no.flette.platform.fs.FileSystem.OpenMode;
 
 /**
  * Times an import under each sync method, and the latency of single saves during it. Arguments: a
- * scratch directory, which is not cleaned up, the file count and the files per batch.
+ * scratch directory, which is not cleaned up, the file count, the files per batch, and the MiB of
+ * unrelated dirty data before each import.
  */
 final class SyncMethodBenchmark {
   private static final int THREAD_COUNT = 4;
@@ -42,10 +43,18 @@ final class SyncMethodBenchmark {
 
   public static void main(String[] arguments) throws Exception {
     new Random(1).nextBytes(CONTENT);
+    Files.createDirectories(Path.of(arguments[0]));
     for (int round = 0; round < ROUND_COUNT; round++) {
       for (Method method : Method.values()) {
+        Path dirtyFile = Path.of(arguments[0], "dirty");
+        try (var output = Files.newOutputStream(dirtyFile)) {
+          for (int index = Integer.parseInt(arguments[3]); index > 0; index--) {
+            output.write(CONTENT);
+          }
+        }
         new SyncMethodBenchmark(Path.of(arguments[0], method + "-" + round), method)
             .measureImport(Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
+        Files.delete(dirtyFile);
       }
     }
   }
@@ -71,12 +80,13 @@ final class SyncMethodBenchmark {
     }
     saveNanos.sort(null);
     System.out.printf(
-        "%-16s import %5.2f s, %4d saves: p50 %6.1f ms, p99 %6.1f ms%n",
+        "%-16s import %5.2f s, %4d saves: p50 %6.1f ms, p99 %6.1f ms, max %6.1f ms%n",
         method,
         (System.nanoTime() - startNanos) / 1e9,
         saveNanos.size(),
         saveNanos.get(saveNanos.size() / 2) / 1e6,
-        saveNanos.get(saveNanos.size() * 99 / 100) / 1e6);
+        saveNanos.get(saveNanos.size() * 99 / 100) / 1e6,
+        saveNanos.getLast() / 1e6);
   }
 
   /** Creates, syncs, renames and stats files with log-normal sizes, and returns the total size. */

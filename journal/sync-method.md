@@ -1,0 +1,57 @@
+# Making many files durable
+
+## Problem
+
+An import installs 50,000 files, and each must be durable before its rename. The key figure is the latency of other saves
+during that import, so the fastest method for the import is not necessarily the best one.
+
+## Measurement
+
+`SyncMethodBenchmark DIRECTORY FILES BATCH DIRTY_MIB`, in the test sources of `flette-platform`. Four threads create, sync,
+rename and stat files of log-normal size (median 4 KiB) in batches of 500. Another thread makes a 4 KiB save (two fsyncs
+and a rename) every 2 ms. The methods alternate for three rounds, and the tables give the range. The machine was a shared
+32-core AMD EPYC virtual machine with Linux 7.3 and load averages from 4 to 49, so only large ratios count. A run has 80
+to 1,000 saves, so in the shortest runs p99 is the maximum.
+
+"Writeback" is `sync_file_range(SYNC_FILE_RANGE_WRITE)` on every file of the batch. It starts the data writes without
+waiting and guarantees nothing by itself.
+
+| Method | ext4, no journal, 20,000 files: import | Save p99 | ext4 with a journal on a loop device, 10,000 files: import | Save p99 |
+|---|---|---|---|---|
+| fsync of each | 3.4-3.5 s | 3-4 ms | 7.5-9.1 s | 8-12 ms |
+| Writeback, fsync of each | 1.9-2.1 s | 8 ms | 1.6-2.2 s | 14-23 ms |
+| syncfs | 1.0-1.1 s | 11-16 ms | 0.7-1.1 s | 15-35 ms |
+| Writeback, syncfs | 1.0-1.3 s | 9 ms | 0.8-1.5 s | 14-38 ms |
+
+Writeback alone makes per-file fsync 1.7 times faster without a journal and 4 to 5 times faster with one. `syncfs` halves
+the time again.
+
+## The wrong first choice
+
+From that table the first implementation used writeback and `syncfs` for every large batch. A second series, with `dd`
+rewriting 400 MiB in the background, had one `syncfs` run with a save p99 of 189 ms: the first, which found a backlog of
+dirty pages. A backlog is the normal case, because an import usually follows a large copy. So the third series wrote
+2 GiB of unrelated data before each run (ext4 without a journal, 10,000 files):
+
+| Method | Import | Save p99 |
+|---|---|---|
+| fsync of each | 2.6-3.1 s | 4-12 ms |
+| Writeback, fsync of each | 1.2-1.9 s | 10-40 ms |
+| syncfs | 1.0-2.1 s | 66-449 ms |
+| Writeback, syncfs | 1.0-1.3 s | 88-307 ms |
+| **Chosen** | 1.0-1.7 s | 10-13 ms |
+
+With a backlog, `syncfs` loses most of its advantage and delays saves about tenfold.
+
+## Decision
+
+- Up to 64 paths: writeback, then an fsync of each.
+- More: writeback, then `syncfs` if `Dirty` in `/proc/meminfo` is at most 128 MiB, and otherwise an fsync of each. The
+  batch's own pages are under writeback by then, so `Dirty` counts only other data.
+- `syncfs` only on local Linux file systems, because FUSE drivers need not implement it.
+
+Both thresholds are estimates and were not tuned. `Dirty` covers all disks, which errs towards fsync. No laptop disk was
+measured. A cache flush costs more there, which favours `syncfs`.
+
+One weakness remains. `syncfs` reports a write error to descriptors opened before the error, and otherwise only to its
+first observer. An error in background writeback before the batch's sync can therefore go to another caller.
