@@ -32,7 +32,7 @@ class RepairTest {
       grid.wipeAndStartServers(wiped);
       grid.awaitRecovery(wiped);
       grid.runForSeconds(20);
-      assertThat(grid.readStatus().getMinShareCount()).isEqualTo(10);
+      assertThat(grid.readStatus().minShareCount()).isEqualTo(10);
     }
 
     assertClean(grid, segments.size());
@@ -51,10 +51,10 @@ class RepairTest {
     long initialBytes = grid.verifyShares().shareBytes();
 
     grid.crashServers(listRange(0, 3));
-    assertThat(grid.readStatus().getMinShareCount()).isEqualTo(7);
+    assertThat(grid.readStatus().minShareCount()).isEqualTo(7);
     assertThat(grid.verifyShares().isClean()).isFalse();
     grid.runForSeconds(80);
-    assertThat(grid.readStatus().getMinShareCount()).isEqualTo(10);
+    assertThat(grid.readStatus().minShareCount()).isEqualTo(10);
     assertThat(assertClean(grid, segments.size()).shareBytes()).isEqualTo(initialBytes);
 
     grid.wipeAndStartServers(listRange(0, 3));
@@ -159,7 +159,7 @@ class RepairTest {
     grid.crashServers(FIRST_TEN);
 
     assertThat(grid.verifyShares().isClean()).isFalse();
-    assertThat(grid.readStatus().getMinShareCount()).isZero();
+    assertThat(grid.readStatus().minShareCount()).isZero();
   }
 
   @Test

@@ -31,6 +31,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ResumeCommand.class,
       ConflictsCommand.class,
       ResolveCommand.class,
+      GridCommand.class,
     })
 public final class FletteCommand {
   @Option(

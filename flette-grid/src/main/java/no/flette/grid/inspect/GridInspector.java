@@ -85,7 +85,7 @@ public final class GridInspector {
     for (int index = 0; index < servers.size(); index++) {
       result.add(describeServer(servers.get(index), answers.get(index)));
     }
-    return new GridStatus(List.copyOf(result));
+    return GridStatus.summarizeServers(result);
   }
 
   private static GridStatus.Server describeServer(ServerInfo server, Answer answer) {

@@ -5,8 +5,13 @@ import no.flette.core.ServerSet;
 import no.flette.grid.placement.Placement;
 import no.flette.platform.net.Address;
 
-/** What each server reports about itself. */
-public record GridStatus(List<Server> servers) {
+/**
+ * What each server reports about itself.
+ *
+ * @param minShareCount a lower bound on the reachable shares of any acknowledged version, given the
+ *     damage that the servers know of
+ */
+public record GridStatus(int minShareCount, List<Server> servers) {
   /** The most important condition of a server. */
   public enum State {
     UNREACHABLE,
@@ -36,11 +41,9 @@ public record GridStatus(List<Server> servers) {
       String failure) {}
 
   /**
-   * Returns a lower bound on the reachable shares of any acknowledged version, given the damage
-   * that the servers know of. Each server that may lack shares costs one; an unreachable one costs
-   * none once substitutes have replaced it.
+   * Each server that may lack shares lowers the bound by one, unless substitutes have replaced it.
    */
-  public int getMinShareCount() {
+  static GridStatus summarizeServers(List<Server> servers) {
     List<Server> reachable =
         servers.stream().filter(server -> server.state() != State.UNREACHABLE).toList();
     long incompleteCount =
@@ -53,7 +56,7 @@ public record GridStatus(List<Server> servers) {
             .filter(server -> !isReplaced(server, reachable))
             .count();
     long holderCount = Math.min(Placement.HOLDER_COUNT - unreplacedCount, reachable.size());
-    return (int) Math.max(0, holderCount - incompleteCount);
+    return new GridStatus((int) Math.max(0, holderCount - incompleteCount), List.copyOf(servers));
   }
 
   private static boolean isReplaced(Server server, List<Server> reachable) {

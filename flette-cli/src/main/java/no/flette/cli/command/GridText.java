@@ -1,0 +1,83 @@
+package no.flette.cli.command;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import no.flette.grid.inspect.GridStatus;
+import no.flette.grid.inspect.VerifyReport;
+
+/** The text output of the grid commands. */
+final class GridText {
+  private static final String ROW_FORMAT = "%6s  %-24s %-11s %12s %12s %10s %8s";
+
+  private GridText() {}
+
+  static List<String> formatStatus(GridStatus status) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        ROW_FORMAT.formatted("SERVER", "ADDRESS", "STATE", "SHARES", "FREE", "COMMITS", "REPAIRS"));
+    status.servers().forEach(server -> lines.add(formatServer(server)));
+    lines.add(
+        "Redundancy: every version has at least %d of 10 shares reachable; 3 are needed."
+            .formatted(status.minShareCount()));
+    return lines;
+  }
+
+  static List<String> formatReport(VerifyReport report) {
+    List<String> lines = new ArrayList<>();
+    report.problems().forEach(problem -> lines.add(formatProblem(problem)));
+    if (report.problemCount() > report.problems().size()) {
+      lines.add("%d more problems".formatted(report.problemCount() - report.problems().size()));
+    }
+    if (!report.unreachableServers().numbers().isEmpty()) {
+      lines.add("Unreachable servers: " + report.unreachableServers().numbers());
+    }
+    if (report.skippedFolderCount() > 0) {
+      lines.add(
+          "Skipped %d folders that this device may not read; a server's home verifies all."
+              .formatted(report.skippedFolderCount()));
+    }
+    lines.add(
+        "Read %s of %d segments in %d folders. Problems: %d. Fewest intact shares: %d."
+            .formatted(
+                formatBytes(report.shareBytes()),
+                report.segmentCount(),
+                report.folderCount(),
+                report.problemCount(),
+                report.minShareCount()));
+    return lines;
+  }
+
+  private static String formatServer(GridStatus.Server server) {
+    String state = server.state().name().toLowerCase(Locale.ROOT);
+    if (server.state() == GridStatus.State.UNREACHABLE) {
+      return "%6d  %-24s %s (%s)"
+          .formatted(server.number(), server.address(), state, server.failure());
+    }
+    return ROW_FORMAT.formatted(
+        server.number(),
+        server.address(),
+        state,
+        formatBytes(server.shareBytes()),
+        formatBytes(server.usableBytes()),
+        server.commitCount(),
+        server.pendingRepairCount());
+  }
+
+  private static String formatProblem(VerifyReport.Problem problem) {
+    return "Segment %s of device %s in folder %s: intact on %s, incomplete on %s, inconsistent on %s"
+        .formatted(
+            problem.firstDot(),
+            problem.device(),
+            problem.folderId(),
+            problem.intactServers().numbers(),
+            problem.incompleteServers().numbers(),
+            problem.inconsistentServers().numbers());
+  }
+
+  private static String formatBytes(long bytes) {
+    return bytes < 1L << 30
+        ? String.format(Locale.ROOT, "%.1f MiB", bytes / (double) (1 << 20))
+        : String.format(Locale.ROOT, "%.1f GiB", bytes / (double) (1 << 30));
+  }
+}
