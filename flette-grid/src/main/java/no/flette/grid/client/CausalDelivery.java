@@ -169,8 +169,9 @@ final class CausalDelivery {
       queued.addAll(item.dots.listIntervals());
     }
     readyBacklog.forEach(item -> queued.addAll(item.dots.listIntervals()));
-    DotSet absent = missing.minus(DotSet.ofIntervals(queued));
-    // If nothing is absent and nothing is ready, faulty contexts form a cycle.
+    DotSet absent =
+        missing.minus(DotSet.ofIntervals(queued)).minus(knowledge.get()).minus(skippedByAll);
+    // If nothing is absent or ready, the awaited dots were merged elsewhere or form a cycle.
     DotSet gap = absent.isEmpty() && readyBacklog.isEmpty() ? missing : absent;
     skippedByAll = skippedByAll.minus(knowledge.get()).union(gap);
     wakeItems(gap);
