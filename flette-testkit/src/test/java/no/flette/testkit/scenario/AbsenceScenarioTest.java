@@ -1,0 +1,135 @@
+package no.flette.testkit.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import no.flette.device.DeviceApi;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
+import no.flette.simulation.OperationHook.Operation;
+import no.flette.simulation.SimulatedDisk;
+import no.flette.simulation.SimulatedNode;
+import no.flette.simulation.WatcherFaults;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
+import no.flette.testkit.simulator.SimulatedServer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Something that a device cannot see is not deleted (I7). */
+class AbsenceScenarioTest extends BaseScenarioTest {
+  private static final Map<String, String> FILES = Map.of("d/a", "a", "d/e/b", "b");
+
+  @BeforeEach
+  void createFiles() throws IOException {
+    alpha.writeText("d/a", "a");
+    writeAndSync(alpha, "d/e/b", "b");
+  }
+
+  @Test
+  void missingRootAtStartPausesTheFolder() throws IOException {
+    Runnable reattach = alpha.getDisk().detachRoot();
+    alpha.restart();
+    runFor(30);
+    assertThat(alpha.getFolderStatus().problems()).anyMatch(problem -> problem.contains("root marker"));
+    assertThat(alpha.getDisk().listRecursively()).isEmpty();
+    reattach.run();
+    assertEverywhere(FILES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "d", "d/e"})
+  void rootThatVanishesDuringAScanDeletesNothing(String directory) throws IOException {
+    List<Runnable> reattach = new ArrayList<>();
+    alpha.getNode().crash();
+    alpha.getNode().setOperationHook((operation, _, path) -> {
+      if (operation == Operation.LIST && path.equals(directory) && reattach.isEmpty()) {
+        reattach.add(alpha.getDisk().detachRoot());
+      }
+    });
+    alpha.start();
+    runFor(30);
+    assertThat(beta.readAllTexts()).isEqualTo(FILES);
+    reattach.getFirst().run();
+    alpha.writeText("d/e/b", "changed");
+    assertEverywhere(Map.of("d/a", "a", "d/e/b", "changed"));
+  }
+
+  @Test
+  void mountOverADirectoryDeletesNothing() throws IOException {
+    alpha.getDisk().setMountPoint("d/e", true);
+    alpha.getDisk().rename("d/e/b", "hidden.tmp");
+    alpha.restart();
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts()).isEqualTo(FILES);
+    assertThat(alpha.getFolderStatus().blocked()).extracting(DeviceApi.BlockedPath::path).containsExactly("d/e");
+  }
+
+  @Test
+  void unreadableDirectoryDeletesNothingAndResumes() throws IOException {
+    alpha.getNode().crash();
+    alpha.writeText("d/e/b", "changed");
+    alpha.getDisk().makeUnreadable("d");
+    alpha.start();
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts()).isEqualTo(FILES);
+    assertThat(alpha.getFolderStatus().blockedCount()).isOne();
+    alpha.getDisk().makeAllReadable();
+    assertEverywhere(Map.of("d/a", "a", "d/e/b", "changed"));
+  }
+
+  @Test
+  void unreadableFileIsKeptElsewhereAndRetried() throws IOException {
+    alpha.writeText("d/a", "changed");
+    alpha.getDisk().makeUnreadable("d/a");
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts()).isEqualTo(FILES);
+    assertThat(alpha.getFolderStatus().blockedCount()).isOne();
+    alpha.getDisk().makeAllReadable();
+    assertEverywhere(Map.of("d/a", "changed", "d/e/b", "b"));
+  }
+
+  @Test
+  void emptyServersDeleteNothing() throws IOException {
+    for (SimulatedServer server : cluster.getServers()) {
+      server.getNode().wipe();
+      server.start();
+    }
+    beta.restart();
+    runFor(120);
+    for (SimulatedDevice device : cluster.getDevices()) {
+      assertThat(device.readAllTexts()).isEqualTo(FILES);
+    }
+  }
+
+  @Test
+  void rootRestoredWithoutItsIndexRevertsNothing() throws IOException {
+    SimulatedDisk.Snapshot backup = alpha.getDisk().takeSnapshot();
+    alpha.restart();
+    beta.writeText("new", "new");
+    writeAndSync(beta, "d/a", "changed");
+    alpha.getNode().crash();
+    alpha.getDisk().restoreSnapshot(backup);
+    alpha.start();
+    assertEverywhere(Map.of("d/a", "changed", "d/e/b", "b", "new", "new"));
+  }
+}

@@ -1,0 +1,170 @@
+package no.flette.testkit.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import no.flette.device.DeviceApi;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
+import no.flette.simulation.OperationHook.Operation;
+import no.flette.simulation.SimulatedDisk;
+import no.flette.simulation.SimulatedNode;
+import no.flette.simulation.WatcherFaults;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
+import no.flette.testkit.simulator.SimulatedServer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConflictScenarioTest extends BaseScenarioTest {
+  @Test
+  void authorsKeepTheirOwnVersionUnderTheName() throws IOException {
+    createConflict("plan.dwg");
+    assertConflictEverywhere("plan.dwg", "from alpha", "from beta");
+    assertThat(alpha.readText("plan.dwg")).isEqualTo("from alpha");
+    assertThat(beta.readText("plan.dwg")).isEqualTo("from beta");
+    assertThat(findPath(alpha, "from beta")).matches("plan\\.conflict-d001-\\d{8}-\\d{6}-\\p{XDigit}{6}\\.dwg");
+    assertThat(gamma.getFolderStatus().fileCount()).isOne();
+  }
+
+  @Test
+  void mergedButNotInstalledVersionIsNotSeen() throws IOException {
+    writeAndSync(alpha, "f", "original");
+    beta.getNode().setOperationHook((operation, _, path) -> {
+      if (operation == Operation.CREATE && path.startsWith(".flette/files/")) {
+        throw new IOException("Input/output error");
+      }
+    });
+    writeAndSync(alpha, "f", "from alpha");
+    writeAndSync(beta, "f", "from beta");
+    beta.getNode().setOperationHook(OperationHook.NONE);
+    assertConflictEverywhere("f", "from alpha", "from beta");
+  }
+
+  @Test
+  void saveOfTheMainFileReplacesOnlyThatSibling() throws IOException {
+    createConflict("f");
+    writeAndSync(alpha, "f", "alpha again");
+    writeAndSync(beta, "f", "beta again");
+    writeAndSync(alpha, "f", "alpha a third time");
+    assertConflictEverywhere("f", "alpha a third time", "beta again");
+  }
+
+  @Test
+  void editOfOneSiblingDoesNotHideTheSameWritersOther() throws IOException {
+    createConflict("f");
+    SimulatedDevice clone = cluster.cloneDevice(beta);
+    cluster.startAll();
+    writeAndSync(gamma, "f", "from gamma");
+    assertThat(clone.readAllTexts()).hasSize(2);
+    String other = containsText(gamma, "from alpha") ? "from alpha" : "from beta";
+    writeAndSync(gamma, "f", "gamma again");
+    assertConflictEverywhere("f", "gamma again", other);
+  }
+
+  @Test
+  void resolveKeepsAnyChosenVersion() throws IOException {
+    createConflict("f");
+    resolveConflict(alpha, "f", findPath(alpha, "from beta"));
+    assertEverywhere(Map.of("f", "from beta"));
+  }
+
+  @Test
+  void resolveWorksOfflineAndSurvivesARestart() throws IOException {
+    createConflict("f");
+    setPaused(alpha, true);
+    resolveConflict(alpha, "f", findPath(alpha, "from beta"));
+    alpha.restart();
+    runFor(2);
+    assertThat(alpha.readAllTexts()).isEqualTo(Map.of("f", "from beta"));
+    alpha.writeText("f", "merged");
+    setPaused(alpha, false);
+    assertEverywhere(Map.of("f", "merged"));
+  }
+
+  @Test
+  void oppositeResolutionsConflictAgain() throws IOException {
+    createConflict("f");
+    setPaused(beta, true);
+    resolveConflict(alpha, "f", "f");
+    resolveConflict(beta, "f", "f");
+    alpha.awaitAcknowledged();
+    setPaused(beta, false);
+    assertConflictEverywhere("f", "from alpha", "from beta");
+  }
+
+  @Test
+  void resolveRefusesAFileThatIsNoVersion() throws IOException {
+    createConflict("f");
+    assertThatThrownBy(() -> resolveConflict(alpha, "f", "other")).hasMessageContaining("other is not a version of f");
+    assertThatThrownBy(() -> resolveConflict(alpha, "other", "other")).hasMessageContaining("no conflict");
+  }
+
+  @Test
+  void deletingACopyDeletesThatSibling() throws IOException {
+    createConflict("f");
+    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+    assertEverywhere(Map.of("f", "from alpha"));
+  }
+
+  @Test
+  void deletingTheMainFilePromotesTheCopy() throws IOException {
+    createConflict("f");
+    alpha.getDisk().deleteFile("f");
+    assertEverywhere(Map.of("f", "from beta"));
+  }
+
+  @Test
+  void movingACopyOverTheMainFileResolves() throws IOException {
+    createConflict("f");
+    alpha.getDisk().renameReplacing(findPath(alpha, "from beta"), "f");
+    assertEverywhere(Map.of("f", "from beta"));
+  }
+
+  @Test
+  void editedCopyBecomesAnOrdinaryFile() throws IOException {
+    createConflict("f");
+    String copyPath = findPath(alpha, "from beta");
+    alpha.writeText(copyPath, "edited copy");
+    assertEverywhere(Map.of("f", "from alpha", copyPath, "edited copy"));
+  }
+
+  @Test
+  void renamedCopyBecomesAnOrdinaryFile() throws IOException {
+    createConflict("f");
+    alpha.getDisk().rename(findPath(alpha, "from beta"), "g");
+    assertEverywhere(Map.of("f", "from alpha", "g", "from beta"));
+  }
+
+  @Test
+  void identicalConcurrentVersionsAreOneFile() throws IOException {
+    setPaused(beta, true);
+    beta.writeText("f", "same");
+    runFor(1);
+    alpha.writeText("f", "same");
+    alpha.awaitAcknowledged();
+    setPaused(beta, false);
+    assertEverywhere(Map.of("f", "same"));
+    gamma.writeText("f", "edited");
+    assertEverywhere(Map.of("f", "edited"));
+  }
+}

@@ -1,0 +1,152 @@
+package no.flette.testkit.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import no.flette.device.DeviceApi;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
+import no.flette.simulation.OperationHook.Operation;
+import no.flette.simulation.SimulatedDisk;
+import no.flette.simulation.SimulatedNode;
+import no.flette.simulation.WatcherFaults;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
+import no.flette.testkit.simulator.SimulatedServer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CrashScenarioTest extends BaseScenarioTest {
+  @Test
+  void fullDiskKeepsOldBytesAndPublishesNothing() throws IOException {
+    writeAndSync(alpha, "f", "old");
+    beta.getDisk().setUsableBytes(0);
+    writeAndSync(alpha, "f", "new");
+    beta.restart();
+    runFor(30);
+    assertThat(beta.readAllTexts()).isEqualTo(Map.of("f", "old"));
+    assertThat(gamma.readAllTexts()).isEqualTo(Map.of("f", "new"));
+    beta.getDisk().setUsableBytes(Long.MAX_VALUE);
+    assertEverywhere(Map.of("f", "new"));
+  }
+
+  @Test
+  void fullStateDiskKeepsOldBytesAndPublishesNothing() throws IOException {
+    writeAndSync(alpha, "f", "old");
+    beta.getNode().setExpectedExit(error -> error instanceof UncheckedIOException);
+    beta.getNode().setOperationHook((operation, _, _) -> {
+      if (operation == Operation.STORE_COMMIT) {
+        throw new IOException("No space left on device");
+      }
+    });
+    alpha.writeText("f", "new");
+    waitUntil(() -> !beta.isRunning());
+    assertThat(beta.readAllTexts()).isEqualTo(Map.of("f", "old"));
+    beta.getNode().setOperationHook(OperationHook.NONE);
+    beta.start();
+    assertEverywhere(Map.of("f", "new"));
+  }
+
+  /** A second edit follows, so an install that is taken for an edit shows as a conflict. */
+  @ParameterizedTest
+  @EnumSource(FileSystemProfile.class)
+  void powerLossAtEveryInstallStepIsNeverAnEdit(FileSystemProfile profile) throws IOException {
+    boolean hasCrashed = true;
+    for (int step = 1; hasCrashed; step++) {
+      startCluster(step, 10, profile);
+      alpha.writeText("deleted", "deleted");
+      writeAndSync(alpha, "f", "first");
+      losePowerAtStep(beta, step);
+      alpha.writeText("f", "second");
+      alpha.writeText("d/new", "new");
+      alpha.getDisk().deleteFile("deleted");
+      runFor(5);
+      hasCrashed = !beta.isRunning();
+      beta.getNode().setOperationHook(OperationHook.NONE);
+      alpha.writeText("f", "third");
+      alpha.getDisk().deleteRecursively("d");
+      alpha.awaitAcknowledged();
+      cluster.startAll();
+      assertEverywhere(Map.of("f", "third"));
+      assertThat(gamma.listEntries()).containsOnlyKeys("f");
+    }
+  }
+
+  @Test
+  void powerLossOfTheWriterNeverRevertsAnAcknowledgedSave() throws IOException {
+    for (int seed = 0; seed < 10; seed++) {
+      startCluster(seed, 10, FileSystemProfile.LINUX);
+      writeAndSync(alpha, "f", "first");
+      alpha.writeText("f", "second");
+      alpha.writeText("d/e/new", "new");
+      alpha.awaitAcknowledged();
+      alpha.getNode().losePower();
+      alpha.start();
+      assertEverywhere(Map.of("f", "second", "d/e/new", "new"));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(value = Operation.class, names = {"REPLACE", "RENAME"})
+  void saveBetweenCheckAndSwapSurvives(Operation swap) throws IOException {
+    writeAndSync(alpha, "f", "original");
+    AtomicBoolean hasSaved = new AtomicBoolean();
+    beta.getNode().setOperationHook((operation, _, path) -> {
+      if (operation == swap && path.equals("f") && !hasSaved.getAndSet(true)) {
+        beta.writeText("f", "racing save");
+      }
+    });
+    if (swap == Operation.REPLACE) {
+      writeAndSync(alpha, "f", "remote");
+      assertConflictEverywhere("f", "remote", "racing save");
+    } else {
+      alpha.getDisk().deleteFile("f");
+      cluster.awaitSynced();
+      assertEverywhere(Map.of("f", "racing save"));
+    }
+  }
+
+  @Test
+  void offlineSavesSurviveARestartAndAreAllPublished() throws IOException {
+    setPaused(alpha, true);
+    for (String text : List.of("first", "second")) {
+      alpha.writeText("f", text);
+      runFor(2);
+    }
+    alpha.restart();
+    runFor(2);
+    assertThat(alpha.getFolderStatus().queuedCount()).isOne();
+    assertThat(beta.readAllTexts()).isEmpty();
+    setPaused(alpha, false);
+    assertEverywhere(Map.of("f", "second"));
+  }
+
+  private static void losePowerAtStep(SimulatedDevice device, int step) {
+    AtomicInteger remaining = new AtomicInteger(step);
+    device.getNode().setOperationHook((operation, _, _) -> {
+      boolean isRead = operation == Operation.STAT || operation == Operation.READ || operation == Operation.OPEN || operation == Operation.LIST;
+      if (!isRead && remaining.decrementAndGet() == 0) {
+        device.getNode().losePower();
+      }
+    });
+  }
+}

@@ -1,0 +1,164 @@
+package no.flette.testkit.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import no.flette.device.DeviceApi;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
+import no.flette.simulation.OperationHook.Operation;
+import no.flette.simulation.SimulatedDisk;
+import no.flette.simulation.SimulatedNode;
+import no.flette.simulation.WatcherFaults;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
+import no.flette.testkit.simulator.SimulatedServer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DetectionScenarioTest extends BaseScenarioTest {
+  @ParameterizedTest
+  @EnumSource(FileSystemProfile.class)
+  void editWithSameSizeAndMtimeIsPublishedOrConflicts(FileSystemProfile profile) throws IOException {
+    startCluster(1, SERVER_COUNT, profile);
+    writeAndSync(alpha, "f", "aaaa");
+    runFor(5);
+    overwriteKeepingMtime(beta, "bbbb");
+    assertEverywhere(Map.of("f", "bbbb"));
+    runFor(5);
+    beta.getNode().crash();
+    overwriteKeepingMtime(beta, "cccc");
+    alpha.writeText("f", "dddd");
+    alpha.awaitAcknowledged();
+    beta.start();
+    cluster.awaitSynced();
+    assertConflictEverywhere("f", "cccc", "dddd");
+  }
+
+  @Test
+  void secondWriteWithinOneTimestampTickIsPublished() throws IOException {
+    alpha.getDisk().setTimestampTick(Duration.ofSeconds(2));
+    runFor(2);
+    alpha.writeText("f", "aaaa");
+    waitUntil(() -> containsText(beta, "aaaa"));
+    alpha.writeText("f", "bbbb");
+    assertEverywhere(Map.of("f", "bbbb"));
+  }
+
+  @Test
+  void fileThatIsStillBeingWrittenIsNotPublished() throws IOException {
+    byte[] content = createRandomBytes(3 << 20, 1);
+    try (FileHandle file = alpha.getDisk().open("f", OpenMode.CREATE_NEW)) {
+      for (int offset = 0; offset < content.length; offset += 1 << 20) {
+        file.write(offset, ByteBuffer.wrap(content, offset, 1 << 20));
+        runFor(4);
+        assertThat(beta.listEntries()).isEmpty();
+      }
+    }
+    cluster.awaitSynced();
+    assertThat(beta.getDisk().readFile("f")).isEqualTo(content);
+  }
+
+  @Test
+  void rewriteDuringAnUploadNeverPublishesAMixture() throws IOException {
+    byte[] first = createRandomBytes(6 << 20, 1);
+    byte[] second = createRandomBytes(6 << 20, 2);
+    AtomicInteger readCount = new AtomicInteger();
+    alpha.getNode().setOperationHook((operation, _, path) -> {
+      if (operation == Operation.READ && path.equals("f") && readCount.incrementAndGet() == 2) {
+        alpha.getDisk().writeFile("f", second);
+      }
+    });
+    alpha.getDisk().writeFile("f", first);
+    waitUntil(() -> !beta.listEntries().isEmpty());
+    assertThat(beta.getDisk().readFile("f")).isEqualTo(second);
+  }
+
+  @Test
+  void burstArrivesDespiteOverflowsAndWatchLimit() throws IOException {
+    alpha.getDisk().setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0.2, 0, 5));
+    for (int index = 0; index < 500; index++) {
+      alpha.writeText("d" + index / 25 + "/f" + index, "text " + index);
+    }
+    waitUntil(() -> beta.getFolderStatus().fileCount() == 500);
+    assertThat(alpha.getFolderStatus().problems()).anyMatch(problem -> problem.contains("cannot be watched"));
+    alpha.writeText("d19/late", "late");
+    waitUntil(() -> beta.getFolderStatus().fileCount() == 501);
+    assertEverywhere(alpha.readAllTexts());
+  }
+
+  @Test
+  void unscannedLocalFileIsNotOverwritten() throws IOException {
+    beta.getDisk().setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 1, Integer.MAX_VALUE));
+    beta.writeText("x", "from beta");
+    alpha.writeText("x", "from alpha");
+    waitUntil(() -> containsText(alpha, "from beta"));
+    assertConflictEverywhere("x", "from alpha", "from beta");
+  }
+
+  @Test
+  void attributesAndEmptyDirectoriesAreSynced() throws IOException {
+    alpha.getDisk().createDirectories("empty/nested");
+    writeAndSync(alpha, "f", "script");
+    try (FileHandle file = alpha.getDisk().open("f", OpenMode.READ_WRITE)) {
+      file.setAttributes(1_234_567_890_123L, true);
+    }
+    assertEverywhere(Map.of("f", "script"));
+    assertThat(beta.listEntries()).containsOnlyKeys("empty", "empty/nested", "f");
+    assertThat(beta.getDisk().stat("f")).extracting(FileStat::modifiedNanos, FileStat::isExecutable).containsExactly(1_234_567_890_123L, true);
+  }
+
+  @Test
+  void directoryRenameTransfersNoContent() throws IOException {
+    for (int index = 0; index < 100; index++) {
+      alpha.getDisk().writeFile("old/d" + index / 10 + "/f" + index, createRandomBytes(100_000, index));
+    }
+    alpha.getDisk().writeFile("old/large", createRandomBytes(5 << 20, -1));
+    cluster.awaitSynced();
+    long sentBytes = cluster.getWorld().getNetwork().getSentBytes();
+    alpha.getDisk().rename("old", "new");
+    cluster.awaitSynced();
+    assertThat(cluster.getWorld().getNetwork().getSentBytes() - sentBytes).isLessThan(2_000_000);
+    assertEverywhere(alpha.readAllTexts());
+    assertThat(beta.listEntries().keySet()).allMatch(path -> path.startsWith("new"));
+  }
+
+  @Test
+  void smallSaveOvertakesAnImport() throws IOException {
+    cluster.getWorld().getNetwork().limitUplink(alpha.getNode(), 1_000_000);
+    for (int index = 0; index < 1000; index++) {
+      alpha.getDisk().writeFile("import/d" + index / 25 + "/f" + index, createRandomBytes(30_000, index));
+    }
+    runFor(5);
+    alpha.writeText("save", "urgent");
+    waitUntil(() -> beta.listEntries().containsKey("save"));
+    assertThat(beta.getFolderStatus().fileCount()).isLessThan(500);
+  }
+
+  private static void overwriteKeepingMtime(SimulatedDevice device, String text) throws IOException {
+    try (FileHandle file = device.getDisk().open("f", OpenMode.READ_WRITE)) {
+      long modifiedNanos = file.stat().modifiedNanos();
+      file.write(0, ByteBuffer.wrap(text.getBytes(UTF_8)));
+      file.setAttributes(modifiedNanos, false);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package no.flette.testkit.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import no.flette.device.DeviceApi;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
+import no.flette.simulation.OperationHook.Operation;
+import no.flette.simulation.SimulatedDisk;
+import no.flette.simulation.SimulatedNode;
+import no.flette.simulation.WatcherFaults;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
+import no.flette.testkit.simulator.SimulatedServer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DirectoryScenarioTest extends BaseScenarioTest {
+  @Test
+  void directoryAgainstEditedFileKeepsBoth() throws IOException {
+    writeAndSync(alpha, "p", "original");
+    setPaused(beta, true);
+    beta.writeText("p", "edited");
+    alpha.getDisk().deleteFile("p");
+    alpha.writeText("p/child", "child");
+    alpha.awaitAcknowledged();
+    setPaused(beta, false);
+    assertConflictEverywhere("p", "child", "edited");
+    gamma.getDisk().deleteRecursively("p");
+    assertEverywhere(Map.of("p", "edited"));
+  }
+
+  @Test
+  void typeChangesWithoutConcurrencyFlagNothing() throws IOException {
+    writeAndSync(alpha, "p/q/child", "child");
+    alpha.getDisk().deleteRecursively("p");
+    alpha.writeText("p", "file");
+    assertThat(cluster.getWorld().runUntil(() -> beta.getFolderStatus().conflictCount() > 0, Duration.ofSeconds(20))).isFalse();
+    assertEverywhere(Map.of("p", "file"));
+    alpha.getDisk().deleteFile("p");
+    alpha.writeText("p/child", "child");
+    assertThat(cluster.getWorld().runUntil(() -> beta.getFolderStatus().conflictCount() > 0, Duration.ofSeconds(20))).isFalse();
+    assertEverywhere(Map.of("p/child", "child"));
+  }
+
+  @Test
+  void newChildSurvivesTheDeleteOfItsDirectory() throws IOException {
+    writeAndSync(alpha, "d/e/old", "old");
+    setPaused(beta, true);
+    beta.writeText("d/e/new", "new");
+    alpha.getDisk().deleteRecursively("d");
+    alpha.awaitAcknowledged();
+    setPaused(beta, false);
+    assertEverywhere(Map.of("d/e/new", "new"));
+    gamma.getDisk().deleteFile("d/e/new");
+    assertEverywhere(Map.of());
+    assertThat(beta.listEntries()).isEmpty();
+  }
+
+  @Test
+  void newChildSurvivesTheRenameOfItsDirectory() throws IOException {
+    writeAndSync(alpha, "d/old", "old");
+    setPaused(beta, true);
+    beta.writeText("d/new", "new");
+    alpha.getDisk().rename("d", "e");
+    alpha.awaitAcknowledged();
+    setPaused(beta, false);
+    assertEverywhere(Map.of("d/new", "new", "e/old", "old"));
+  }
+
+  @Test
+  void junkDoesNotKeepADirectory() throws IOException {
+    writeAndSync(alpha, "d/f", "f");
+    beta.writeText("d/.DS_Store", "junk");
+    alpha.getDisk().deleteRecursively("d");
+    assertEverywhere(Map.of());
+    assertThat(beta.listEntries()).isEmpty();
+  }
+
+  @Test
+  void ignoredWorkKeepsADirectoryOnlyLocally() throws IOException {
+    writeAndSync(alpha, "d/f", "f");
+    beta.writeText("d/rescue.sv$", "only copy");
+    alpha.getDisk().deleteRecursively("d");
+    cluster.awaitSynced();
+    beta.restart();
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts()).isEqualTo(Map.of("d/rescue.sv$", "only copy"));
+    assertThat(alpha.listEntries()).isEmpty();
+    beta.getDisk().deleteFile("d/rescue.sv$");
+    waitUntil(() -> beta.listEntries().isEmpty());
+  }
+}

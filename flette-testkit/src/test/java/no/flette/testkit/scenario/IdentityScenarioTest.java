@@ -1,0 +1,111 @@
+package no.flette.testkit.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import no.flette.device.DeviceApi;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
+import no.flette.simulation.OperationHook.Operation;
+import no.flette.simulation.SimulatedDisk;
+import no.flette.simulation.SimulatedNode;
+import no.flette.simulation.WatcherFaults;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
+import no.flette.testkit.simulator.SimulatedServer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class IdentityScenarioTest extends BaseScenarioTest {
+  @Test
+  void lostIndexKeepsEditsAndRevivesNothing() throws IOException {
+    for (String path : List.of("same", "stale", "d/deleted", "edited")) {
+      writeAndSync(alpha, path, path);
+    }
+    gamma.getNode().wipeStores();
+    gamma.writeText("edited", "offline edit");
+    alpha.writeText("stale", "updated");
+    alpha.getDisk().deleteRecursively("d");
+    alpha.awaitAcknowledged();
+    gamma.start();
+    assertConflictEverywhere("edited", "same", "updated", "edited", "offline edit");
+    assertThat(alpha.listEntries()).doesNotContainKey("d");
+  }
+
+  @Test
+  void lostIndexRecognizesConflictCopies() throws IOException {
+    createConflict("f");
+    gamma.getNode().wipeStores();
+    gamma.start();
+    assertConflictEverywhere("f", "from alpha", "from beta");
+    gamma.getNode().wipeStores();
+    resolveConflict(alpha, "f", "f");
+    alpha.awaitAcknowledged();
+    gamma.start();
+    assertEverywhere(Map.of("f", "from alpha"));
+  }
+
+  @Test
+  void clonesKeepBothEdits() throws IOException {
+    writeAndSync(alpha, "f", "original");
+    SimulatedDevice clone = cluster.cloneDevice(alpha);
+    clone.writeText("f", "from the clone");
+    alpha.writeText("f", "from the original");
+    alpha.awaitAcknowledged();
+    cluster.startAll();
+    assertConflictEverywhere("f", "from the clone", "from the original");
+  }
+
+  @Test
+  void restoredBackupReusesNoDot() throws IOException {
+    writeAndSync(alpha, "f", "first");
+    SimulatedNode.Snapshot backup = alpha.getNode().takeSnapshot();
+    writeAndSync(alpha, "after", "after the backup");
+    alpha.getNode().restoreSnapshot(backup);
+    alpha.writeText("restored", "after the restore");
+    alpha.start();
+    assertEverywhere(Map.of("f", "first", "after", "after the backup", "restored", "after the restore"));
+  }
+
+  @Test
+  void deletesOfARetiredDeviceHoldAgainstAReturningOne() throws IOException {
+    alpha.writeText("d/a", "a");
+    writeAndSync(alpha, "d/b", "b");
+    setPaused(beta, true);
+    gamma.getDisk().deleteRecursively("d");
+    gamma.awaitAcknowledged();
+    beta.writeText("d/b", "offline edit");
+    gamma.getNode().wipe();
+    gamma.start();
+    setPaused(beta, false);
+    assertEverywhere(Map.of("d/b", "offline edit"));
+  }
+
+  @Test
+  void versionHeardAgainDuringItsDownloadIsNoConflict() throws IOException {
+    byte[] content = createRandomBytes(6 << 20, 1);
+    alpha.getDisk().writeFile("f", content);
+    waitUntil(() -> gamma.getFolderStatus().downloadCount() > 0);
+    cluster.getWorld().getNetwork().resetConnections(gamma.getNode(), 1);
+    assertEverywhere(alpha.readAllTexts());
+  }
+}
