@@ -362,6 +362,8 @@ public final class Installer {
       task.hasUnsyncedChildren = true;
       planOperations(task);
     } else {
+      // The source of a case-only rename is what takes the name, so it must not wait any longer.
+      tasks.wakeDependents(task);
       boolean isPersistent = ++task.failureCount >= BLOCKED_FAILURE_COUNT;
       task.problem =
           !isPersistent || failure.kind() == Kind.OBSOLETE

@@ -179,7 +179,7 @@ final class TaskTable {
     }
   }
 
-  private void release(Task task) {
+  void wakeDependents(Task task) {
     List<Task> dependents = Objects.requireNonNullElse(task.dependents, List.of());
     task.dependents = null;
     for (Task dependent : dependents) {
@@ -189,6 +189,10 @@ final class TaskTable {
         enqueue(dependent);
       }
     }
+  }
+
+  private void release(Task task) {
+    wakeDependents(task);
     if (task.ticket != null) {
       awaitedCount--;
       task.ticket.close();

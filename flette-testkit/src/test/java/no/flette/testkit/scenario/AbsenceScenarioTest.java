@@ -1,38 +1,19 @@
 package no.flette.testkit.scenario;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import no.flette.device.DeviceApi;
-import no.flette.platform.fs.FileHandle;
-import no.flette.platform.fs.FileStat;
-import no.flette.platform.fs.FileSystem.OpenMode;
-import no.flette.simulation.FileSystemProfile;
-import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.SimulatedDisk;
-import no.flette.simulation.SimulatedNode;
-import no.flette.simulation.WatcherFaults;
-import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Something that a device cannot see is not deleted (I7). */
@@ -50,7 +31,8 @@ class AbsenceScenarioTest extends BaseScenarioTest {
     Runnable reattach = alpha.getDisk().detachRoot();
     alpha.restart();
     runFor(30);
-    assertThat(alpha.getFolderStatus().problems()).anyMatch(problem -> problem.contains("root marker"));
+    assertThat(alpha.getFolderStatus().problems())
+        .anyMatch(problem -> problem.contains("root marker"));
     assertThat(alpha.getDisk().listRecursively()).isEmpty();
     reattach.run();
     assertEverywhere(FILES);
@@ -61,11 +43,13 @@ class AbsenceScenarioTest extends BaseScenarioTest {
   void rootThatVanishesDuringAScanDeletesNothing(String directory) throws IOException {
     List<Runnable> reattach = new ArrayList<>();
     alpha.getNode().crash();
-    alpha.getNode().setOperationHook((operation, _, path) -> {
-      if (operation == Operation.LIST && path.equals(directory) && reattach.isEmpty()) {
-        reattach.add(alpha.getDisk().detachRoot());
-      }
-    });
+    alpha
+        .getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == Operation.LIST && path.equals(directory) && reattach.isEmpty()) {
+            reattach.add(alpha.getDisk().detachRoot());
+          }
+        });
     alpha.start();
     runFor(30);
     assertThat(beta.readAllTexts()).isEqualTo(FILES);
@@ -81,7 +65,9 @@ class AbsenceScenarioTest extends BaseScenarioTest {
     alpha.restart();
     cluster.awaitSynced();
     assertThat(beta.readAllTexts()).isEqualTo(FILES);
-    assertThat(alpha.getFolderStatus().blocked()).extracting(DeviceApi.BlockedPath::path).containsExactly("d/e");
+    assertThat(alpha.getFolderStatus().blocked())
+        .extracting(DeviceApi.BlockedPath::path)
+        .containsExactly("d/e");
   }
 
   @Test

@@ -1,39 +1,18 @@
 package no.flette.testkit.scenario;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import no.flette.device.DeviceApi;
-import no.flette.platform.fs.FileHandle;
-import no.flette.platform.fs.FileStat;
-import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
-import no.flette.simulation.OperationHook;
-import no.flette.simulation.OperationHook.Operation;
-import no.flette.simulation.SimulatedDisk;
-import no.flette.simulation.SimulatedNode;
-import no.flette.simulation.WatcherFaults;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
-import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three synced devices on a simulated grid, and the actions and checks that scenarios share. */
 abstract class BaseScenarioTest {
@@ -45,10 +24,13 @@ abstract class BaseScenarioTest {
   SimulatedDevice gamma;
 
   @BeforeEach
-  void startDefaultCluster() throws IOException { startCluster(1, SERVER_COUNT, FileSystemProfile.LINUX); }
+  void startDefaultCluster() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.LINUX);
+  }
 
   /** Replaces the cluster with one in which {@code beta} has the given file system. */
-  final void startCluster(long seed, int serverCount, FileSystemProfile betaProfile) throws IOException {
+  final void startCluster(long seed, int serverCount, FileSystemProfile betaProfile)
+      throws IOException {
     cluster = new SimulatedCluster(seed, serverCount, 3);
     alpha = cluster.getDevice(0);
     beta = cluster.getDevice(1);
@@ -63,17 +45,25 @@ abstract class BaseScenarioTest {
     cluster.awaitSynced();
   }
 
-  final void runFor(int seconds) { cluster.getWorld().runFor(Duration.ofSeconds(seconds)); }
+  final void runFor(int seconds) {
+    cluster.getWorld().runFor(Duration.ofSeconds(seconds));
+  }
 
   /** Fails unless {@code condition} holds within the 60 s of P5. */
   final void waitUntil(BooleanSupplier condition) {
-    assertThat(cluster.getWorld().runUntil(condition, Duration.ofSeconds(60))).as("condition within 60 s").isTrue();
+    assertThat(cluster.getWorld().runUntil(condition, Duration.ofSeconds(60)))
+        .as("condition within 60 s")
+        .isTrue();
   }
 
-  static void setPaused(SimulatedDevice device, boolean isPaused) throws IOException { device.await(() -> device.getProgram().setPaused(isPaused)); }
+  static void setPaused(SimulatedDevice device, boolean isPaused) throws IOException {
+    device.await(() -> device.getProgram().setPaused(isPaused));
+  }
 
-  static void resolveConflict(SimulatedDevice device, String path, String keepFile) throws IOException {
-    device.await(() -> device.getProgram().resolveConflict(SimulatedCluster.FOLDER, path, keepFile));
+  static void resolveConflict(SimulatedDevice device, String path, String keepFile)
+      throws IOException {
+    device.await(
+        () -> device.getProgram().resolveConflict(SimulatedCluster.FOLDER, path, keepFile));
   }
 
   /** Makes {@code alpha} and {@code beta} edit {@code path} concurrently. */
@@ -96,7 +86,11 @@ abstract class BaseScenarioTest {
   }
 
   static String findPath(SimulatedDevice device, String text) throws IOException {
-    return device.readAllTexts().entrySet().stream().filter(entry -> entry.getValue().equals(text)).findFirst().orElseThrow().getKey();
+    return device.readAllTexts().entrySet().stream()
+        .filter(entry -> entry.getValue().equals(text))
+        .findFirst()
+        .orElseThrow()
+        .getKey();
   }
 
   static byte[] createRandomBytes(int size, long seed) {
@@ -114,12 +108,19 @@ abstract class BaseScenarioTest {
     }
   }
 
-  /** Asserts that, once synced, every device has exactly these files, as one conflict at {@code path}. */
+  /**
+   * Asserts that, once synced, every device has exactly these files, as one conflict at {@code
+   * path}.
+   */
   final void assertConflictEverywhere(String path, String... texts) throws IOException {
     cluster.awaitSynced();
     for (SimulatedDevice device : cluster.getDevices()) {
-      assertThat(device.readAllTexts().values()).as("files on %s", device).containsExactlyInAnyOrder(texts);
-      assertThat(device.getProgram().listConflicts()).extracting(DeviceApi.Conflict::path).containsExactly(path);
+      assertThat(device.readAllTexts().values())
+          .as("files on %s", device)
+          .containsExactlyInAnyOrder(texts);
+      assertThat(device.getProgram().listConflicts())
+          .extracting(DeviceApi.Conflict::path)
+          .containsExactly(path);
       assertThat(device.listEntries()).containsKey(path);
     }
   }

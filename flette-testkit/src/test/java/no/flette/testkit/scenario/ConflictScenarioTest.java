@@ -1,39 +1,14 @@
 package no.flette.testkit.scenario;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import no.flette.device.DeviceApi;
-import no.flette.platform.fs.FileHandle;
-import no.flette.platform.fs.FileStat;
-import no.flette.platform.fs.FileSystem.OpenMode;
-import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
-import no.flette.simulation.SimulatedDisk;
-import no.flette.simulation.SimulatedNode;
-import no.flette.simulation.WatcherFaults;
-import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
-import no.flette.testkit.simulator.SimulatedServer;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ConflictScenarioTest extends BaseScenarioTest {
   @Test
@@ -42,18 +17,20 @@ class ConflictScenarioTest extends BaseScenarioTest {
     assertConflictEverywhere("plan.dwg", "from alpha", "from beta");
     assertThat(alpha.readText("plan.dwg")).isEqualTo("from alpha");
     assertThat(beta.readText("plan.dwg")).isEqualTo("from beta");
-    assertThat(findPath(alpha, "from beta")).matches("plan\\.conflict-d001-\\d{8}-\\d{6}-\\p{XDigit}{6}\\.dwg");
+    assertThat(findPath(alpha, "from beta"))
+        .matches("plan\\.conflict-d001-\\d{8}-\\d{6}-\\p{XDigit}{6}\\.dwg");
     assertThat(gamma.getFolderStatus().fileCount()).isOne();
   }
 
   @Test
   void mergedButNotInstalledVersionIsNotSeen() throws IOException {
     writeAndSync(alpha, "f", "original");
-    beta.getNode().setOperationHook((operation, _, path) -> {
-      if (operation == Operation.CREATE && path.startsWith(".flette/files/")) {
-        throw new IOException("Input/output error");
-      }
-    });
+    beta.getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == Operation.CREATE && path.startsWith(".flette/files/")) {
+            throw new IOException("Input/output error");
+          }
+        });
     writeAndSync(alpha, "f", "from alpha");
     writeAndSync(beta, "f", "from beta");
     beta.getNode().setOperationHook(OperationHook.NONE);
@@ -115,8 +92,10 @@ class ConflictScenarioTest extends BaseScenarioTest {
   @Test
   void resolveRefusesAFileThatIsNoVersion() throws IOException {
     createConflict("f");
-    assertThatThrownBy(() -> resolveConflict(alpha, "f", "other")).hasMessageContaining("other is not a version of f");
-    assertThatThrownBy(() -> resolveConflict(alpha, "other", "other")).hasMessageContaining("no conflict");
+    assertThatThrownBy(() -> resolveConflict(alpha, "f", "other"))
+        .hasMessageContaining("other is not a version of f");
+    assertThatThrownBy(() -> resolveConflict(alpha, "other", "other"))
+        .hasMessageContaining("no conflict");
   }
 
   @Test

@@ -1,39 +1,20 @@
 package no.flette.testkit.scenario;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import no.flette.device.DeviceApi;
-import no.flette.platform.fs.FileHandle;
-import no.flette.platform.fs.FileStat;
-import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
-import no.flette.simulation.SimulatedDisk;
-import no.flette.simulation.SimulatedNode;
-import no.flette.simulation.WatcherFaults;
-import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
-import no.flette.testkit.simulator.SimulatedServer;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class CrashScenarioTest extends BaseScenarioTest {
   @Test
@@ -53,11 +34,12 @@ class CrashScenarioTest extends BaseScenarioTest {
   void fullStateDiskKeepsOldBytesAndPublishesNothing() throws IOException {
     writeAndSync(alpha, "f", "old");
     beta.getNode().setExpectedExit(error -> error instanceof UncheckedIOException);
-    beta.getNode().setOperationHook((operation, _, _) -> {
-      if (operation == Operation.STORE_COMMIT) {
-        throw new IOException("No space left on device");
-      }
-    });
+    beta.getNode()
+        .setOperationHook((operation, _, _) -> {
+          if (operation == Operation.STORE_COMMIT) {
+            throw new IOException("No space left on device");
+          }
+        });
     alpha.writeText("f", "new");
     waitUntil(() -> !beta.isRunning());
     assertThat(beta.readAllTexts()).isEqualTo(Map.of("f", "old"));
@@ -106,15 +88,18 @@ class CrashScenarioTest extends BaseScenarioTest {
   }
 
   @ParameterizedTest
-  @EnumSource(value = Operation.class, names = {"REPLACE", "RENAME"})
+  @EnumSource(
+      value = Operation.class,
+      names = {"REPLACE", "RENAME"})
   void saveBetweenCheckAndSwapSurvives(Operation swap) throws IOException {
     writeAndSync(alpha, "f", "original");
     AtomicBoolean hasSaved = new AtomicBoolean();
-    beta.getNode().setOperationHook((operation, _, path) -> {
-      if (operation == swap && path.equals("f") && !hasSaved.getAndSet(true)) {
-        beta.writeText("f", "racing save");
-      }
-    });
+    beta.getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == swap && path.equals("f") && !hasSaved.getAndSet(true)) {
+            beta.writeText("f", "racing save");
+          }
+        });
     if (swap == Operation.REPLACE) {
       writeAndSync(alpha, "f", "remote");
       assertConflictEverywhere("f", "remote", "racing save");
@@ -142,11 +127,17 @@ class CrashScenarioTest extends BaseScenarioTest {
 
   private static void losePowerAtStep(SimulatedDevice device, int step) {
     AtomicInteger remaining = new AtomicInteger(step);
-    device.getNode().setOperationHook((operation, _, _) -> {
-      boolean isRead = operation == Operation.STAT || operation == Operation.READ || operation == Operation.OPEN || operation == Operation.LIST;
-      if (!isRead && remaining.decrementAndGet() == 0) {
-        device.getNode().losePower();
-      }
-    });
+    device
+        .getNode()
+        .setOperationHook((operation, _, _) -> {
+          boolean isRead =
+              operation == Operation.STAT
+                  || operation == Operation.READ
+                  || operation == Operation.OPEN
+                  || operation == Operation.LIST;
+          if (!isRead && remaining.decrementAndGet() == 0) {
+            device.getNode().losePower();
+          }
+        });
   }
 }

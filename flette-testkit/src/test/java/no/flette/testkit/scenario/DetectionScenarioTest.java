@@ -2,43 +2,28 @@ package no.flette.testkit.scenario;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import no.flette.device.DeviceApi;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
-import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
-import no.flette.simulation.SimulatedDisk;
-import no.flette.simulation.SimulatedNode;
 import no.flette.simulation.WatcherFaults;
-import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
-import no.flette.testkit.simulator.SimulatedServer;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class DetectionScenarioTest extends BaseScenarioTest {
   @ParameterizedTest
   @EnumSource(FileSystemProfile.class)
-  void editWithSameSizeAndMtimeIsPublishedOrConflicts(FileSystemProfile profile) throws IOException {
+  void editWithSameSizeAndMtimeIsPublishedOrConflicts(FileSystemProfile profile)
+      throws IOException {
     startCluster(1, SERVER_COUNT, profile);
     writeAndSync(alpha, "f", "aaaa");
     runFor(5);
@@ -83,11 +68,13 @@ class DetectionScenarioTest extends BaseScenarioTest {
     byte[] first = createRandomBytes(6 << 20, 1);
     byte[] second = createRandomBytes(6 << 20, 2);
     AtomicInteger readCount = new AtomicInteger();
-    alpha.getNode().setOperationHook((operation, _, path) -> {
-      if (operation == Operation.READ && path.equals("f") && readCount.incrementAndGet() == 2) {
-        alpha.getDisk().writeFile("f", second);
-      }
-    });
+    alpha
+        .getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == Operation.READ && path.equals("f") && readCount.incrementAndGet() == 2) {
+            alpha.getDisk().writeFile("f", second);
+          }
+        });
     alpha.getDisk().writeFile("f", first);
     waitUntil(() -> !beta.listEntries().isEmpty());
     assertThat(beta.getDisk().readFile("f")).isEqualTo(second);
@@ -100,7 +87,8 @@ class DetectionScenarioTest extends BaseScenarioTest {
       alpha.writeText("d" + index / 25 + "/f" + index, "text " + index);
     }
     waitUntil(() -> beta.getFolderStatus().fileCount() == 500);
-    assertThat(alpha.getFolderStatus().problems()).anyMatch(problem -> problem.contains("cannot be watched"));
+    assertThat(alpha.getFolderStatus().problems())
+        .anyMatch(problem -> problem.contains("cannot be watched"));
     alpha.writeText("d19/late", "late");
     waitUntil(() -> beta.getFolderStatus().fileCount() == 501);
     assertEverywhere(alpha.readAllTexts());
@@ -108,7 +96,8 @@ class DetectionScenarioTest extends BaseScenarioTest {
 
   @Test
   void unscannedLocalFileIsNotOverwritten() throws IOException {
-    beta.getDisk().setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 1, Integer.MAX_VALUE));
+    beta.getDisk()
+        .setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 1, Integer.MAX_VALUE));
     beta.writeText("x", "from beta");
     alpha.writeText("x", "from alpha");
     waitUntil(() -> containsText(alpha, "from beta"));
@@ -124,13 +113,17 @@ class DetectionScenarioTest extends BaseScenarioTest {
     }
     assertEverywhere(Map.of("f", "script"));
     assertThat(beta.listEntries()).containsOnlyKeys("empty", "empty/nested", "f");
-    assertThat(beta.getDisk().stat("f")).extracting(FileStat::modifiedNanos, FileStat::isExecutable).containsExactly(1_234_567_890_123L, true);
+    assertThat(beta.getDisk().stat("f"))
+        .extracting(FileStat::modifiedNanos, FileStat::isExecutable)
+        .containsExactly(1_234_567_890_123L, true);
   }
 
   @Test
   void directoryRenameTransfersNoContent() throws IOException {
     for (int index = 0; index < 100; index++) {
-      alpha.getDisk().writeFile("old/d" + index / 10 + "/f" + index, createRandomBytes(100_000, index));
+      alpha
+          .getDisk()
+          .writeFile("old/d" + index / 10 + "/f" + index, createRandomBytes(100_000, index));
     }
     alpha.getDisk().writeFile("old/large", createRandomBytes(5 << 20, -1));
     cluster.awaitSynced();
@@ -146,7 +139,9 @@ class DetectionScenarioTest extends BaseScenarioTest {
   void smallSaveOvertakesAnImport() throws IOException {
     cluster.getWorld().getNetwork().limitUplink(alpha.getNode(), 1_000_000);
     for (int index = 0; index < 1000; index++) {
-      alpha.getDisk().writeFile("import/d" + index / 25 + "/f" + index, createRandomBytes(30_000, index));
+      alpha
+          .getDisk()
+          .writeFile("import/d" + index / 25 + "/f" + index, createRandomBytes(30_000, index));
     }
     runFor(5);
     alpha.writeText("save", "urgent");
@@ -154,7 +149,8 @@ class DetectionScenarioTest extends BaseScenarioTest {
     assertThat(beta.getFolderStatus().fileCount()).isLessThan(500);
   }
 
-  private static void overwriteKeepingMtime(SimulatedDevice device, String text) throws IOException {
+  private static void overwriteKeepingMtime(SimulatedDevice device, String text)
+      throws IOException {
     try (FileHandle file = device.getDisk().open("f", OpenMode.READ_WRITE)) {
       long modifiedNanos = file.stat().modifiedNanos();
       file.write(0, ByteBuffer.wrap(text.getBytes(UTF_8)));

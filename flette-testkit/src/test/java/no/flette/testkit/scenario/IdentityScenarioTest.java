@@ -1,39 +1,13 @@
 package no.flette.testkit.scenario;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import no.flette.device.DeviceApi;
-import no.flette.platform.fs.FileHandle;
-import no.flette.platform.fs.FileStat;
-import no.flette.platform.fs.FileSystem.OpenMode;
-import no.flette.simulation.FileSystemProfile;
-import no.flette.simulation.OperationHook;
-import no.flette.simulation.OperationHook.Operation;
-import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedNode;
-import no.flette.simulation.WatcherFaults;
-import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
-import no.flette.testkit.simulator.SimulatedServer;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class IdentityScenarioTest extends BaseScenarioTest {
   @Test
@@ -83,7 +57,8 @@ class IdentityScenarioTest extends BaseScenarioTest {
     alpha.getNode().restoreSnapshot(backup);
     alpha.writeText("restored", "after the restore");
     alpha.start();
-    assertEverywhere(Map.of("f", "first", "after", "after the backup", "restored", "after the restore"));
+    assertEverywhere(
+        Map.of("f", "first", "after", "after the backup", "restored", "after the restore"));
   }
 
   @Test

@@ -1,35 +1,11 @@
 package no.flette.testkit.scenario;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import no.flette.device.DeviceApi;
-import no.flette.platform.fs.FileHandle;
-import no.flette.platform.fs.FileStat;
-import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
-import no.flette.simulation.OperationHook;
-import no.flette.simulation.OperationHook.Operation;
-import no.flette.simulation.SimulatedDisk;
-import no.flette.simulation.SimulatedNode;
-import no.flette.simulation.WatcherFaults;
-import no.flette.testkit.simulator.SimulatedCluster;
-import no.flette.testkit.simulator.SimulatedDevice;
-import no.flette.testkit.simulator.SimulatedServer;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -56,7 +32,9 @@ class NameScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "Test/a", "upper");
     writeAndSync(alpha, "test/b", "lower");
     assertThat(beta.readAllTexts()).isEqualTo(Map.of("Test/a", "upper"));
-    assertThat(beta.getFolderStatus().blocked()).singleElement().satisfies(blocked -> assertThat(blocked.reason()).contains("letter case"));
+    assertThat(beta.getFolderStatus().blocked())
+        .singleElement()
+        .satisfies(blocked -> assertThat(blocked.reason()).contains("letter case"));
     alpha.getDisk().deleteRecursively("Test");
     assertEverywhere(Map.of("test/b", "lower"));
     assertThat(beta.getFolderStatus().blockedCount()).isZero();
@@ -68,7 +46,9 @@ class NameScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, COMPOSED + "/a", "composed");
     writeAndSync(alpha, DECOMPOSED + "/b", "decomposed");
     assertThat(beta.readAllTexts()).isEqualTo(Map.of(COMPOSED + "/a", "composed"));
-    assertThat(alpha.getFolderStatus().blocked()).extracting(DeviceApi.BlockedPath::path).containsExactly(DECOMPOSED);
+    assertThat(alpha.getFolderStatus().blocked())
+        .extracting(DeviceApi.BlockedPath::path)
+        .containsExactly(DECOMPOSED);
     alpha.getDisk().rename(DECOMPOSED, "other");
     assertEverywhere(Map.of(COMPOSED + "/a", "composed", "other/b", "decomposed"));
     assertThat(alpha.getFolderStatus().blockedCount()).isZero();
@@ -79,7 +59,8 @@ class NameScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, DECOMPOSED + "/" + DECOMPOSED, "first");
     beta.writeText(COMPOSED + "/" + COMPOSED, "second");
     writeAndSync(beta, COMPOSED + "/new", "new");
-    assertThat(alpha.readAllTexts()).isEqualTo(Map.of(DECOMPOSED + "/" + DECOMPOSED, "second", DECOMPOSED + "/new", "new"));
+    assertThat(alpha.readAllTexts())
+        .isEqualTo(Map.of(DECOMPOSED + "/" + DECOMPOSED, "second", DECOMPOSED + "/new", "new"));
     alpha.getDisk().deleteRecursively(DECOMPOSED);
     assertEverywhere(Map.of());
   }
@@ -92,7 +73,9 @@ class NameScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, path, "illegal");
     String name = path.replace("/a", "");
     assertThat(beta.readAllTexts()).isEqualTo(Map.of("legal", "legal"));
-    assertThat(beta.getFolderStatus().blocked()).extracting(DeviceApi.BlockedPath::path).containsExactly(name);
+    assertThat(beta.getFolderStatus().blocked())
+        .extracting(DeviceApi.BlockedPath::path)
+        .containsExactly(name);
     beta.restart();
     cluster.awaitSynced();
     assertThat(gamma.readAllTexts()).containsEntry(path, "illegal");
@@ -107,7 +90,8 @@ class NameScenarioTest extends BaseScenarioTest {
     createConflict(path);
     assertConflictEverywhere(path, "from alpha", "from beta");
     runFor(5);
-    assertThat(gamma.getDisk().listRecursively().keySet()).noneMatch(entry -> entry.matches("\\.flette/files/\\d+/.*"));
+    assertThat(gamma.getDisk().listRecursively().keySet())
+        .noneMatch(entry -> entry.matches("\\.flette/files/\\d+/.*"));
   }
 
   @Test
