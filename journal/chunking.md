@@ -45,7 +45,7 @@ asymmetric.
 
 One client JVM and 10 server JVMs on one machine and one disk, over loopback TLS, with every fsync. Each row is one run
 of 2 or 3 rounds with 1 GiB of random bytes; the collector options apply to all JVMs. Other work kept the load average at
-18 to 47 on 32 cores, so the times are upper bounds and only the pause totals compare well.
+16 to 49 on 32 cores, so the times are upper bounds and only the pause totals compare well.
 
 | Collector and heap | Upload (s) | Download (s) | Upload after an insert (s) | Client's pauses per round (s) |
 |---|---|---|---|---|
@@ -53,9 +53,16 @@ of 2 or 3 rounds with 1 GiB of random bytes; the collector options apply to all 
 | Serial, 256 MiB with 160 MiB young | 5.0-6.9 | 3.8-5.2 | 0.8 | 3.1 |
 | G1, 48 to 256 MiB | 5.8-9.5 | 1.8-3.0 | 0.9 | 1.6 |
 | Parallel, 900 MiB young, with a profiler | 3.4-5.0 | 1.9-4.5 | 0.7-0.9 | 1.2 |
+| Serial, from 48 MiB, no maximum | 9.0-11.2 | 4.6-6.3 | 1.6-3.6 | 12.5 |
+| Serial, 48 MiB to 1 GiB | 4.2-5.6 | 1.6-3.0 | 0.8 | 3.3 |
+| G1, from 48 MiB, no maximum | 2.0-4.7 | 0.8-1.3 | 0.7-0.8 | 0.3 |
+| G1, 48 MiB to 1 GiB | 6.2-7.3 | 2.9 | 1.2-1.4 | 0.7 |
 
 The insert sent 349 KB, including the manifest. With the first row's options, a 5 MB upload that started during two 1 GiB
 uploads took 518 ms, and at most 141 MiB were live after a full collection, also with an upload and a download together.
 
-The goal of 2 s is not met. The windows keep tens of MiB of arrays alive, so a small young generation promotes them, and
+Without a maximum, the serial collector never ran a full collection and the client's heap grew to 16 GiB; G1's grew to
+7 GiB. The launcher therefore sets a maximum of 1 GiB.
+
+The goal of 2 s is not met within a bounded heap. The windows keep tens of MiB of arrays alive, so a small young generation promotes them, and
 each full collection takes about 50 ms. Pooled or off-heap buffers for blocks and shares are the next thing to try.
