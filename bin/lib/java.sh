@@ -137,7 +137,7 @@ prepare_distribution() {
   create_once "$DISTRIBUTION" replace_distribution "$1" "$DISTRIBUTION"
 }
 
-# Replaces the shell with a JVM that runs class $1 of DISTRIBUTION with arguments $2...
+# Replaces the shell with a JVM on the class path of DISTRIBUTION. "$@" includes the main class.
 exec_java() {
   local user_options jars=("$DISTRIBUTION"/lib/*.jar)
   read -r -a user_options <<<"${FLETTE_JAVA_OPTS:-}"
