@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.ParsedHeader;
 import no.flette.grid.proto.Announcement;
@@ -42,7 +43,7 @@ public final class CommitLog {
   private final ShareStore store;
   private final NavigableMap<CommitKey, Write> writes = new TreeMap<>(CommitKey.ORDER);
   private final Map<FolderId, Set<Subscription>> subscriptions = new LinkedHashMap<>();
-  private final List<Runnable> listeners = new ArrayList<>();
+  private final List<Consumer<SignedCommit>> listeners = new ArrayList<>();
 
   public CommitLog(Scheduler scheduler, ShareStore store) {
     this.scheduler = scheduler;
@@ -50,7 +51,7 @@ public final class CommitLog {
   }
 
   /** Runs {@code listener} after each commit record becomes durable. */
-  public void addListener(Runnable listener) {
+  public void addListener(Consumer<SignedCommit> listener) {
     listeners.add(listener);
   }
 
@@ -141,7 +142,7 @@ public final class CommitLog {
     writes.remove(CommitKey.of(write.admission().commit()));
     if (failure == null) {
       write.result().complete(null);
-      listeners.forEach(Runnable::run);
+      listeners.forEach(listener -> listener.accept(write.admission().commit()));
     } else {
       write.result().completeExceptionally(failure);
     }

@@ -6,6 +6,7 @@ import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
+import no.flette.server.repair.TableSweep.Progress;
 import no.flette.server.store.Extent;
 import no.flette.server.store.ShareData;
 import no.flette.server.store.ShareStore;
@@ -29,12 +30,12 @@ final class DamageRepairer {
   }
 
   /** A step of a {@link TableSweep}. An extent that cannot be repaired stays in the table. */
-  CompletableFuture<byte[]> repairExtents(byte[] fromKey) {
+  CompletableFuture<Progress> repairExtents(byte[] fromKey) {
     List<Extent> extents =
         store.getExtents().listExtents(Table.DAMAGED_EXTENT, fromKey, PARALLEL_EXTENT_COUNT);
     return CompletableFuture.allOf(
             extents.stream().map(this::repairExtent).toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> extents.getLast().encodeKey(Table.DAMAGED_EXTENT));
+        .thenApply(_ -> new Progress(extents.getLast().encodeKey(Table.DAMAGED_EXTENT), true));
   }
 
   /** Reads the extent again first: after a transient failure, no peer is needed. */

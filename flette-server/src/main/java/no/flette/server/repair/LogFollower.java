@@ -86,6 +86,9 @@ final class LogFollower {
   /** This server becomes a substitute only when another one leaves the set, or it joins the set. */
   private void applyAvailableServers(ByteString available) {
     ByteString previous = state.getAvailableServers();
+    if (previous.equals(available)) {
+      return;
+    }
     boolean needsRescan =
         !containsServer(previous, (byte) peers.getSelfNumber())
             && containsServer(available, (byte) peers.getSelfNumber());

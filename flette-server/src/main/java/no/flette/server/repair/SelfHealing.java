@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import no.flette.core.ServerSet;
+import no.flette.grid.trust.SignedCommit;
 import no.flette.platform.Clock;
 import no.flette.platform.Scheduler;
 import no.flette.server.ServerConfig;
@@ -28,6 +29,7 @@ public final class SelfHealing {
   private final Rebuilder rebuilder;
   private final SegmentRepairer segmentRepairer;
   private final TableSweep damageSweep;
+  private final Trimmer trimmer;
   private final TableSweep trimSweep;
   private final Scrubber scrubber;
   private final Map<Integer, LogFollower> followers = new TreeMap<>();
@@ -54,7 +56,7 @@ public final class SelfHealing {
     damageSweep =
         new TableSweep(
             scheduler, store.getIndex(), Table.DAMAGED_EXTENT, damageRepairer::repairExtents);
-    Trimmer trimmer = new Trimmer(peers, store.getCommits());
+    trimmer = new Trimmer(peers, store.getCommits());
     trimSweep =
         new TableSweep(scheduler, store.getIndex(), Table.SUBSTITUTE, trimmer::trimSegments);
     scrubber = new Scrubber(scheduler, clock, store, scrubLimiter, config.scrubInterval());
@@ -62,7 +64,7 @@ public final class SelfHealing {
   }
 
   public void start() {
-    store.setDamageListener(() -> scheduler.execute(damageSweep::expedite));
+    store.setDamageListener(() -> scheduler.execute(damageSweep::requestPass));
     recovery.addListener(notifier::reportChange);
     recovery.start();
     scrubber.start();
@@ -111,10 +113,12 @@ public final class SelfHealing {
     return new ServerSet(replaced);
   }
 
-  private void handleCommit() {
+  private void handleCommit(SignedCommit commit) {
     notifier.reportChange();
     segmentRepairer.resume();
-    trimSweep.resume();
+    if (trimmer.isCandidate(commit)) {
+      trimSweep.requestPass();
+    }
   }
 
   private void handlePeersChange() {
@@ -122,8 +126,8 @@ public final class SelfHealing {
     followers.values().forEach(LogFollower::resume);
     segmentRepairer.expediteRetry();
     segmentRepairer.resume();
-    damageSweep.expedite();
-    trimSweep.expedite();
+    damageSweep.requestPass();
+    trimSweep.requestPass();
   }
 
   private LogFollower getFollower(int peer) {

@@ -6,52 +6,67 @@ import no.flette.platform.Scheduler;
 import no.flette.server.store.Index;
 import no.flette.server.store.Table;
 
-/** Repeats passes over a table of pending work, with growing delays, until the table is empty. */
+/** Repeats passes over a table, with growing delays, until a pass leaves no work pending. */
 final class TableSweep {
+  /** The outcome of one step: the key of its last row, and whether some row needs another pass. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Progress(byte[] lastKey, boolean hasPendingWork) {}
+
   private final Scheduler scheduler;
   private final Index index;
   private final byte[] prefix;
-  private final Function<byte[], CompletableFuture<byte[]>> step;
+  private final Function<byte[], CompletableFuture<Progress>> step;
   private final RetryTimer retryTimer;
   private boolean isRunning;
+  private boolean needsPass;
 
   /**
    * Creates an idle sweep.
    *
-   * @param step processes at least one row from the given key, and returns the last row's key
+   * @param step processes at least one row from the given key
    */
   TableSweep(
       Scheduler scheduler,
       Index index,
       Table table,
-      Function<byte[], CompletableFuture<byte[]>> step) {
+      Function<byte[], CompletableFuture<Progress>> step) {
     this.scheduler = scheduler;
     this.index = index;
     this.prefix = table.encodeKey();
     this.step = step;
-    this.retryTimer = new RetryTimer(scheduler, () -> continuePass(prefix));
+    this.retryTimer = new RetryTimer(scheduler, this::startPass);
   }
 
-  /** Schedules a pass if the table has rows. */
-  void resume() {
-    if (!isRunning && hasRows(prefix)) {
+  /** Schedules a pass with the shortest delay. */
+  void requestPass() {
+    needsPass = true;
+    retryTimer.expedite();
+    schedulePass();
+  }
+
+  private void schedulePass() {
+    if (needsPass && !isRunning && hasRows(prefix)) {
       retryTimer.start();
     }
   }
 
-  /** Schedules a pass with the shortest delay. */
-  void expedite() {
-    retryTimer.expedite();
-    resume();
+  private void startPass() {
+    needsPass = false;
+    continuePass(prefix);
   }
 
   private void continuePass(byte[] fromKey) {
     isRunning = hasRows(fromKey);
-    if (isRunning) {
-      scheduler.observe(step.apply(fromKey), lastKey -> continuePass(Index.getSuccessor(lastKey)));
-    } else {
-      resume();
+    if (!isRunning) {
+      schedulePass();
+      return;
     }
+    scheduler.observe(
+        step.apply(fromKey),
+        progress -> {
+          needsPass |= progress.hasPendingWork();
+          continuePass(Index.getSuccessor(progress.lastKey()));
+        });
   }
 
   private boolean hasRows(byte[] fromKey) {

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.ServerSet;
 import no.flette.grid.placement.Placement;
 import no.flette.grid.trust.SignedCommit;
+import no.flette.server.repair.TableSweep.Progress;
 import no.flette.server.store.CommitIndex;
 import no.flette.server.store.CommitKey;
 import no.flette.server.store.Table;
@@ -26,27 +27,37 @@ final class Trimmer {
     this.commits = commits;
   }
 
+  /** Returns whether this server's copy is surplus if every reachable peer confirms its own. */
+  boolean isCandidate(SignedCommit commit) {
+    return !commit.holders().numbers().contains(peers.getSelfNumber())
+        && commits.isPinned(commit)
+        && isSurplus(commit, peers.listReachable());
+  }
+
   /** A step of a {@link TableSweep}. */
-  CompletableFuture<byte[]> trimSegments(byte[] fromKey) {
+  CompletableFuture<Progress> trimSegments(byte[] fromKey) {
     List<CommitKey> keys = commits.listKeys(Table.SUBSTITUTE.encodeKey(), fromKey, BATCH_COUNT);
     byte[] lastKey = keys.getLast().encodeKey(Table.SUBSTITUTE);
-    List<Integer> reachable = peers.listReachable();
+
     List<SignedCommit> candidates =
         keys.stream()
             .map(key -> commits.getCommit(key).commit())
-            .filter(commit -> isSurplus(commit, reachable))
+            .filter(this::isCandidate)
             .toList();
     if (candidates.isEmpty()) {
-      return CompletableFuture.completedFuture(lastKey);
+      return CompletableFuture.completedFuture(new Progress(lastKey, false));
     }
     return SegmentCensus.findHolders(peers, candidates)
         .thenApply(holders -> {
+          boolean hasPendingWork = false;
           for (int index = 0; index < candidates.size(); index++) {
             if (isSurplus(candidates.get(index), holders.get(index).numbers())) {
               commits.releaseSubstitute(CommitKey.of(candidates.get(index)));
+            } else {
+              hasPendingWork = true;
             }
           }
-          return lastKey;
+          return new Progress(lastKey, hasPendingWork);
         });
   }
 
