@@ -62,11 +62,15 @@ final class FolderSync implements Closeable {
     this.installer = new Installer(context, downloadLimits, new InstallerView());
     this.monitor = new ChangeMonitor(context, changes, installer::retryDirectory);
     this.scanner = monitor.getScanner();
-    // A restart after the log was first read continues the matching.
+    // A restart after the log was first read continues the matching. So does one with spooled
+    // saves,
+    // which wait for the matching and would therefore keep the hashing from ending.
     this.adoptionPhase =
         !index.isAdopting()
             ? Adoption.Phase.DONE
-            : index.getKnowledge().isEmpty() ? Adoption.Phase.HASHING : Adoption.Phase.MATCHING;
+            : index.getKnowledge().isEmpty() && spool.isEmpty()
+                ? Adoption.Phase.HASHING
+                : Adoption.Phase.MATCHING;
   }
 
   void start() {

@@ -253,20 +253,28 @@ public final class SimulatedDisk implements FileSystem {
     tree.journal.syncAll();
   }
 
-  /**
-   * Runs {@code action} with unlimited space, and makes its changes durable. Unlike a sync of the
-   * directory, this leaves unrelated operations of other programs volatile.
-   */
-  public void runDurably(Action action) throws IOException {
-    List<Inode> changed = new ArrayList<>();
+  /** Runs {@code action} as a program that a full disk does not affect. */
+  public void runWithUnlimitedSpace(Action action) throws IOException {
     long usableBytes = tree.usableBytes;
-    tree.changedInodes = changed;
     tree.usableBytes = Integer.MAX_VALUE;
     try {
       action.run();
     } finally {
-      tree.changedInodes = null;
       tree.usableBytes = usableBytes;
+    }
+  }
+
+  /**
+   * Runs {@code action} and makes its changes durable. Unlike a sync of the directory, this leaves
+   * unrelated operations of other programs volatile.
+   */
+  public void runDurably(Action action) throws IOException {
+    List<Inode> changed = new ArrayList<>();
+    tree.changedInodes = changed;
+    try {
+      action.run();
+    } finally {
+      tree.changedInodes = null;
       changed.forEach(Inode::sync);
       tree.journal.syncInodes(changed);
     }

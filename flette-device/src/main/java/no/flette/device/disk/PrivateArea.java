@@ -48,10 +48,13 @@ public final class PrivateArea {
       FileOperations.ensureDirectory(fileSystem, directory);
       for (DirectoryEntry entry : fileSystem.list(directory)) {
         String path = PathKeys.join(directory, entry.name());
-        if (!usedPaths.contains(path)
-            && entry.stat() != null
-            && entry.stat().type() != FileStat.Type.DIRECTORY) {
+        if (usedPaths.contains(path) || entry.stat() == null) {
+          continue;
+        }
+        if (entry.stat().type() != FileStat.Type.DIRECTORY) {
           fileSystem.deleteFile(path);
+        } else if (fileSystem.listNames(path).isEmpty()) {
+          fileSystem.deleteDirectory(path);
         }
       }
     }

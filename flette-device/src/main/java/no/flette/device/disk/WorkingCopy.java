@@ -11,7 +11,6 @@ import no.flette.device.index.Snapshot;
 import no.flette.grid.coding.ContentHasher;
 import no.flette.platform.Clock;
 import no.flette.platform.fs.FileHandle;
-import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +87,12 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, String markerPath)
   public void discardFiles(Collection<String> privatePaths) {
     for (String path : privatePaths) {
       try {
-        FileOperations.deleteIfExists(fileSystem, path);
+        FileStat stat = fileSystem.stat(path);
+        if (stat != null && stat.type() == FileStat.Type.DIRECTORY) {
+          fileSystem.deleteDirectory(path);
+        } else if (stat != null) {
+          fileSystem.deleteFile(path);
+        }
       } catch (IOException e) {
         LoggerFactory.getLogger(WorkingCopy.class).debug("cannot delete {}", path, e);
       }

@@ -1,5 +1,7 @@
 package no.flette.device.index;
 
+import no.flette.core.CopyNames;
+import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Version;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,22 @@ public record LocalFile(
     @Nullable String diskName,
     boolean isUnpublished) {
   /** A conflict copy or an incoming copy of {@code ownerPath}. */
-  public record Copy(String ownerPath, boolean isIncoming) {}
+  public record Copy(String ownerPath, boolean isIncoming) {
+    /** Returns where this copy shows {@code version}. Each {@code attempt} has another hash. */
+    public String getPath(Version version, int attempt) {
+      Version named =
+          new Version(
+              new Dot(version.dot().replicaId() + attempt, version.dot().counter()),
+              version.author(),
+              version.timeMillis(),
+              version.rank(),
+              version.item(),
+              version.holders());
+      return isIncoming
+          ? CopyNames.getIncomingPath(ownerPath, named)
+          : CopyNames.getConflictPath(ownerPath, named);
+    }
+  }
 
   /** Returns a file that has no known relation to any version. */
   public static LocalFile ofUnpublished(Snapshot snapshot, @Nullable String diskName) {
@@ -30,6 +47,11 @@ public record LocalFile(
 
   public boolean isDirectory() {
     return snapshot.isDirectory();
+  }
+
+  /** Returns whether this is a conflict copy that shows some of {@code dots}. */
+  public boolean isConflictCopyOf(DotSet dots) {
+    return copy != null && !copy.isIncoming() && !base.minus(dots).equals(base);
   }
 
   public LocalFile withSnapshot(Snapshot newSnapshot) {

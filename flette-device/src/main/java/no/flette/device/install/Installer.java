@@ -185,12 +185,24 @@ public final class Installer {
       operations = plan(entry, hold, findHeldHash(entry));
     }
     List<Operation> available =
-        operations.stream().filter(operation -> !localChanges.contains(operation.path())).toList();
+        operations.stream().filter(operation -> !awaitsLocalChange(entry, operation)).toList();
     if (available.isEmpty()) {
       awaitRelease(task, entry, operations.isEmpty() && hold != Hold.NONE);
     } else if (arePrerequisitesMet(task, available)) {
       runner.start(task, available, operation -> isStillValid(task, operation, hold));
     }
+  }
+
+  /** A version stays out of the main file while the delete of its conflict copy is pending. */
+  private boolean awaitsLocalChange(Entry entry, Operation operation) {
+    Operation.Target target = operation.target();
+    return localChanges.contains(operation.path())
+        || (target != null
+            && target.copy() == null
+            && entry.copyPaths().stream()
+                .filter(localChanges::contains)
+                .map(path -> Objects.requireNonNull(index.getEntry(path).local()))
+                .anyMatch(copy -> copy.isConflictCopyOf(target.base())));
   }
 
   private List<Operation> plan(Entry entry, Hold hold, @Nullable Hash heldHash) {
@@ -345,6 +357,7 @@ public final class Installer {
     }
     if (operation.path().equals(task.path)
         && operation.needsStaging()
+        && !Objects.requireNonNull(operation.target()).isDirectory()
         && entry.childCount() == 0
         && entry.hasLiveFile()
         && !entry.isConflict()

@@ -54,8 +54,9 @@ record Operation(String path, @Nullable LocalFile previous, @Nullable Target tar
     return previous != null && target != null && target.isShownBy(previous);
   }
 
+  /** A directory with a version is staged too, so that recovery can tell whether it was created. */
   boolean needsStaging() {
-    return target != null && !target.isDirectory() && !isRebase();
+    return target != null && target.version() != null && !isRebase();
   }
 
   boolean removesDirectory() {

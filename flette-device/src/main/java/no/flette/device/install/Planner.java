@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import no.flette.core.CopyNames;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
@@ -109,18 +108,7 @@ final class Planner {
   private static String chooseCopyPath(
       LocalFile.Copy copy, Version version, Predicate<String> isTaken) {
     for (int attempt = 0; ; attempt++) {
-      Version named =
-          new Version(
-              new Dot(version.dot().replicaId() + attempt, version.dot().counter()),
-              version.author(),
-              version.timeMillis(),
-              version.rank(),
-              version.item(),
-              version.holders());
-      String path =
-          copy.isIncoming()
-              ? CopyNames.getIncomingPath(copy.ownerPath(), named)
-              : CopyNames.getConflictPath(copy.ownerPath(), named);
+      String path = copy.getPath(version, attempt);
       if (!isTaken.test(path)) {
         return path;
       }

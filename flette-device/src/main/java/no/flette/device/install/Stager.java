@@ -175,6 +175,9 @@ final class Stager {
     if (job.getVersion().item() instanceof Item.Symlink symlink) {
       fileSystem.createSymlink(slot.path, symlink.target());
       slot.stat = fileSystem.stat(slot.path);
+    } else if (job.getVersion().item() instanceof Item.Directory) {
+      fileSystem.createDirectory(slot.path);
+      slot.stat = Snapshot.ofDirectory().stat();
     } else if (job.getSize() == 0) {
       slot.bytes = new byte[0];
       writeBytes(slot);

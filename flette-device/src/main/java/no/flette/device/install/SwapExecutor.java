@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import no.flette.core.IgnoreRules;
@@ -43,6 +44,12 @@ final class SwapExecutor {
   /** A file that was moved out of the working copy. */
   record Displaced(String path, Snapshot snapshot) {}
 
+  /**
+   * A conflict copy whose version is about to take the main name. If the user has removed it, the
+   * version is deleted and must not reappear there (P2).
+   */
+  record SourceCopy(String diskPath, Snapshot snapshot) {}
+
   private final WorkingCopy workingCopy;
   private final FileSystem fileSystem;
   private final OpenDocuments openDocuments;
@@ -66,14 +73,20 @@ final class SwapExecutor {
   /**
    * Applies or, if {@code isRecovery}, examines the intents. The results are durable on return.
    *
+   * @param sourceCopies by intent path, the conflict copies that must be unchanged
    * @throws IOException if no outcome is known
    */
-  List<Result> execute(List<Intent> intents, boolean isRecovery) throws IOException {
+  List<Result> execute(
+      List<Intent> intents, Map<String, List<SourceCopy>> sourceCopies, boolean isRecovery)
+      throws IOException {
     workingCopy.verifyRoot();
     List<Result> results = new ArrayList<>(intents.size());
     for (Intent intent : intents) {
       try {
-        results.add(isRecovery ? recover(intent, Outcome.of(Kind.OBSOLETE)) : apply(intent));
+        results.add(
+            isRecovery
+                ? recover(intent, Outcome.of(Kind.OBSOLETE))
+                : apply(intent, sourceCopies.getOrDefault(intent.path(), List.of())));
       } catch (IOException e) {
         results.add(new Result(Outcome.of(Kind.UNKNOWN, e)));
       }
@@ -83,8 +96,16 @@ final class SwapExecutor {
     return results;
   }
 
-  private Result apply(Intent intent) throws IOException {
+  private Result apply(Intent intent, List<SourceCopy> sourceCopies) throws IOException {
     try {
+      for (SourceCopy copy : sourceCopies) {
+        FileStat stat = fileSystem.stat(copy.diskPath());
+        if (stat == null
+            || !copy.snapshot().matches(stat)
+            || !hasContent(copy.diskPath(), stat, copy.snapshot())) {
+          return new Result(Outcome.of(Kind.CHANGED));
+        }
+      }
       Kind obstacle = findObstacle(intent);
       if (obstacle != null) {
         return new Result(Outcome.of(obstacle));
@@ -128,17 +149,22 @@ final class SwapExecutor {
     if (expected.isFile() && !isRebase(intent) && openDocuments.isOpen(intent.diskPath())) {
       return Kind.OPEN;
     }
-    if (!expected.isDirectory() && (expected.isRacy() || stat.changeNanos() == 0)) {
-      Snapshot current = workingCopy.takeSnapshot(intent.diskPath());
-      return current != null && current.hasContentOf(expected) ? null : Kind.CHANGED;
+    return hasContent(intent.diskPath(), stat, expected) ? null : Kind.CHANGED;
+  }
+
+  /** Reads the entry only if its {@code stat}, which matches {@code expected}, proves nothing. */
+  private boolean hasContent(String diskPath, FileStat stat, Snapshot expected) throws IOException {
+    if (expected.isDirectory() || (!expected.isRacy() && stat.changeNanos() != 0)) {
+      return true;
     }
-    return null;
+    Snapshot current = workingCopy.takeSnapshot(diskPath);
+    return current != null && current.hasContentOf(expected);
   }
 
   private void swap(Intent intent) throws IOException {
     LocalFile previous = intent.previous();
     LocalFile next = intent.next();
-    if (next != null && next.isDirectory()) {
+    if (next != null && next.isDirectory() && next.version() == null) {
       fileSystem.createDirectory(intent.diskPath());
     } else if (previous == null) {
       fileSystem.rename(intent.stagedPath(), intent.diskPath());
@@ -195,6 +221,11 @@ final class SwapExecutor {
       FileStat stat = fileSystem.stat(intent.diskPath());
       isApplied =
           (isDirectory(stat) && !Objects.requireNonNull(stat).isMountPoint()) == (next != null);
+      if (!isApplied && next != null && next.version() != null) {
+        // The user may have removed the directory after it was moved in.
+        isApplied =
+            fileSystem.stat(intent.stagedPath()) == null && wasInstalled(intent, ifNotApplied);
+      }
     } else if (next == null) {
       isApplied = fileSystem.stat(displacedPath) != null;
     } else if (isStagedFileIntact(intent.stagedPath(), next.snapshot())) {
@@ -279,14 +310,17 @@ final class SwapExecutor {
             : examineDisplaced(intent, displacedPath));
   }
 
-  /** Identifies the old file. One that can still change goes back into the working copy. */
+  /** Identifies the old file. A directory that has taken its name returns to the working copy. */
   private @Nullable Displaced examineDisplaced(Intent intent, String path) throws IOException {
     FileStat stat = fileSystem.stat(path);
     if (stat == null) {
       return null;
     }
-    if (stat.type() == FileStat.Type.SYMLINK
-        || (stat.type() == FileStat.Type.FILE && !fileSystem.isOpenForWriting(path))) {
+    if (stat.type() == FileStat.Type.FILE && fileSystem.isOpenForWriting(path)) {
+      // The intent stays, and a later attempt publishes the finished save as a concurrent edit.
+      throw new IOException(intent.diskPath() + " was opened for writing during its replacement");
+    }
+    if (stat.type() == FileStat.Type.SYMLINK || stat.type() == FileStat.Type.FILE) {
       Snapshot snapshot = workingCopy.takeSnapshot(path);
       return snapshot == null ? null : new Displaced(path, snapshot);
     }

@@ -2,8 +2,10 @@ package no.flette.device.install;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +14,7 @@ import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
+import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Intent;
 import no.flette.device.index.LocalFile;
@@ -180,10 +183,24 @@ final class Swapper {
   /** Attempt 0 applies the intents; later attempts only find out what happened to them. */
   private void execute(Lane lane, List<Swap> swaps, int attempt, Runnable onDone) {
     List<Intent> intents = swaps.stream().map(Swap::intent).toList();
+    Map<String, List<SwapExecutor.SourceCopy>> sourceCopies = new HashMap<>();
+    for (Intent intent : intents) {
+      for (Entry copy : listSourceCopies(intent.path(), intent.next())) {
+        sourceCopies
+            .computeIfAbsent(intent.path(), _ -> new ArrayList<>())
+            .add(
+                new SwapExecutor.SourceCopy(
+                    index.getDiskPath(copy.path()),
+                    Objects.requireNonNull(copy.local()).snapshot()));
+      }
+    }
     Scheduler scheduler = context.getScheduler();
     scheduler.observe(
         scheduler.offload(
-            lane, () -> new SwapExecutor(context.workingCopy()).execute(intents, attempt > 0)),
+            lane,
+            () ->
+                new SwapExecutor(context.workingCopy())
+                    .execute(intents, sourceCopies, attempt > 0)),
         results -> {
           List<Swap> unknown = new ArrayList<>();
           List<String> garbage = new ArrayList<>();
@@ -206,6 +223,17 @@ final class Swapper {
                 Backoff.getDelay(attempt), () -> execute(lane, swaps, attempt + 1, onDone)));
   }
 
+  /** Returns the conflict copies of {@code path} that show a version of {@code next}. */
+  private List<Entry> listSourceCopies(String path, @Nullable LocalFile next) {
+    if (next == null || next.isUnpublished()) {
+      return List.of();
+    }
+    return index.getEntry(path).copyPaths().stream()
+        .map(index::getEntry)
+        .filter(copy -> copy.local() != null && copy.local().isConflictCopyOf(next.base()))
+        .toList();
+  }
+
   private void recordResult(Swap swap, SwapExecutor.Result result, List<String> garbage) {
     Intent intent = swap.intent();
     String path = intent.path();
@@ -219,6 +247,10 @@ final class Swapper {
               : intent.next().withSnapshot(Objects.requireNonNull(result.installed())));
     } else if (kind == Kind.CHANGED) {
       index.markRacy(path);
+      for (Entry copy : listSourceCopies(path, intent.next())) {
+        index.markRacy(copy.path());
+        localChanges.rescan(copy.path(), context.localWork().openTicket());
+      }
     }
     context.swapLocks().unlock(path);
     handleDisplaced(intent, result.displaced(), garbage);
@@ -235,7 +267,10 @@ final class Swapper {
     Job job = swap.job();
     boolean keepsStagedFile =
         job != null && kind != Kind.APPLIED && kind != Kind.FAILED && result.displaced() == null;
-    if (!keepsStagedFile && kind != Kind.APPLIED) {
+    // A staged directory remains if the user created the same directory first.
+    if (kind == Kind.APPLIED
+        ? intent.next() != null && intent.next().isDirectory()
+        : !keepsStagedFile) {
       garbage.add(intent.stagedPath());
     }
     Stream.of(intent.previous(), intent.next())

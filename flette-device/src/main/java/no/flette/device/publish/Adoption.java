@@ -2,7 +2,6 @@ package no.flette.device.publish;
 
 import java.util.List;
 import no.flette.core.CommittedSegment;
-import no.flette.core.CopyNames;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
@@ -46,13 +45,19 @@ public final class Adoption {
   private static void matchVersion(FolderIndex index, String path, Version version) {
     match(index, path, null, version);
     if (!(version.item() instanceof Item.Directory)) {
-      match(
-          index,
-          CopyNames.getConflictPath(path, version),
-          new LocalFile.Copy(path, false),
-          version);
-      match(
-          index, CopyNames.getIncomingPath(path, version), new LocalFile.Copy(path, true), version);
+      matchCopy(index, new LocalFile.Copy(path, false), version);
+      matchCopy(index, new LocalFile.Copy(path, true), version);
+    }
+  }
+
+  /** A copy whose name was taken by another file has the next of its alternative names. */
+  private static void matchCopy(FolderIndex index, LocalFile.Copy copy, Version version) {
+    for (int attempt = 0; ; attempt++) {
+      String path = copy.getPath(version, attempt);
+      if (index.getEntry(path).local() == null) {
+        return;
+      }
+      match(index, path, copy, version);
     }
   }
 

@@ -15,6 +15,9 @@ sealed interface Capture {
   /** The file is being written; read it again after {@code delay}. */
   record Unsettled(Duration delay) implements Capture {}
 
+  /** Some process has the file open for writing. */
+  record OpenForWriting(FileStat stat) implements Capture {}
+
   record Unreadable(String reason) implements Capture {}
 
   /**

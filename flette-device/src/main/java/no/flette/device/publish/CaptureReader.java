@@ -24,10 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads consistent states of files that applications may be writing. Blocking. */
 final class CaptureReader {
-  /** A file that stays open for writing is captured once it has not changed for this long. */
-  private static final Duration QUIET_PERIOD = Duration.ofSeconds(10);
 
-  private static final Duration WRITER_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RACE_RETRY_DELAY = Duration.ofMillis(50);
 
   /**
@@ -36,9 +33,14 @@ final class CaptureReader {
    * @param local what the index has for the path
    * @param needsHash whether a large file must be hashed even if it has certainly changed
    * @param ignoresWriters whether to read a file that is still being written
+   * @param quietStat a state in which the file may be read although it is open for writing
    */
   record Request(
-      String diskPath, @Nullable LocalFile local, boolean needsHash, boolean ignoresWriters) {}
+      String diskPath,
+      @Nullable LocalFile local,
+      boolean needsHash,
+      boolean ignoresWriters,
+      @Nullable FileStat quietStat) {}
 
   private final WorkingCopy workingCopy;
   private final FileSystem fileSystem;
@@ -127,9 +129,9 @@ final class CaptureReader {
       return new Capture.Unsettled(WorkingCopy.getTimestampTick(stat));
     }
     if (!request.ignoresWriters()
-        && workingCopy.isRecent(stat, QUIET_PERIOD)
+        && !stat.equals(request.quietStat())
         && fileSystem.isOpenForWriting(request.diskPath())) {
-      return new Capture.Unsettled(WRITER_POLL_INTERVAL);
+      return new Capture.OpenForWriting(stat);
     }
     if (isLarge && !request.needsHash() && !mayBeUnchanged(request.local(), stat)) {
       return new Capture.Present(stat, null, isRacy, null);

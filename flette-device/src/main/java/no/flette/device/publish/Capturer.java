@@ -31,6 +31,14 @@ final class Capturer {
   /** A file that is written continuously is still captured after this long. */
   private static final Duration MAX_WRITER_WAIT = Duration.ofSeconds(40);
 
+  /**
+   * A file that stays open for writing is captured once it has not changed for this long. The time
+   * is monotonic, because file timestamps look old after a jump of the wall clock (I6).
+   */
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(10);
+
+  private static final Duration WRITER_POLL_INTERVAL = Duration.ofSeconds(1);
+
   private record Job(
       Change change,
       @Nullable SpooledFile spooled,
@@ -82,7 +90,7 @@ final class Capturer {
           change,
           spooled,
           spooled.diskName(),
-          new CaptureReader.Request(spooled.spoolPath(), null, false, true));
+          new CaptureReader.Request(spooled.spoolPath(), null, false, true, null));
     }
     boolean needsHash = listener.getAdoptionPhase() == Adoption.Phase.HASHING;
     return new Job(
@@ -93,8 +101,8 @@ final class Capturer {
             index.getDiskPath(change.path, change.diskName),
             local,
             needsHash,
-            context.hasElapsed(change.createdNanos, MAX_WRITER_WAIT)
-                && change.modification == null));
+            context.hasElapsed(change.createdNanos, MAX_WRITER_WAIT) && change.modification == null,
+            context.hasElapsed(change.openStatSinceNanos, QUIET_PERIOD) ? change.openStat : null));
   }
 
   private CompletableFuture<Void> handleCaptures(
@@ -134,9 +142,13 @@ final class Capturer {
     if (capture instanceof Capture.Unreadable(String reason)) {
       queue.block(change, reason);
     } else if (capture instanceof Capture.Unsettled(Duration delay)) {
-      change.absentSinceNanos = null;
-      queue.separate(change);
-      queue.delay(change, delay);
+      awaitSettling(change, delay);
+    } else if (capture instanceof Capture.OpenForWriting(FileStat stat)) {
+      if (!stat.equals(change.openStat)) {
+        change.openStat = stat;
+        change.openStatSinceNanos = context.getMonotonicNanos();
+      }
+      awaitSettling(change, WRITER_POLL_INTERVAL);
     } else if (capture instanceof Capture.Present present && isInWrongClass(change, present)) {
       change.size = present.stat().size();
       queue.requeue(change);
@@ -151,6 +163,12 @@ final class Capturer {
       return checkAbsent(change, local);
     }
     return false;
+  }
+
+  private void awaitSettling(Change change, Duration delay) {
+    change.absentSinceNanos = null;
+    queue.separate(change);
+    queue.delay(change, delay);
   }
 
   /** A large file must be alone in its batch. The class follows a size that can be stale. */

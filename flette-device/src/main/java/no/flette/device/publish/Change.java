@@ -5,6 +5,7 @@ import no.flette.core.Version;
 import no.flette.device.work.Ticket;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,11 @@ final class Change {
   int failureCount;
   @Nullable String blockedReason;
   @Nullable Long absentSinceNanos;
+
+  /** The metadata when the file was last found open for writing, and since when it is the same. */
+  @Nullable FileStat openStat;
+
+  long openStatSinceNanos;
 
   /** The last capture, if it showed new content. */
   Capture.@Nullable Present modification;

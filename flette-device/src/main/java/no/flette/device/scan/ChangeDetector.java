@@ -141,6 +141,7 @@ public final class ChangeDetector {
   private void compareListing(Request request, Observation.Listing observation) {
     String directory = request.path();
     if (!index.isLocalDirectory(directory)) {
+      forgetDirectory(directory);
       scanner.scanPath(directory, Lane.BULK, request.ticket().fork());
       return;
     }

@@ -100,12 +100,19 @@ final class DeviceChecks {
     }
     // Commits sent after the call can hold later changes only if the user made some.
     long coveredSequence =
-        station.lastActionSequence > callSequence ? callSequence : Long.MAX_VALUE;
+        station.lastActionSequence > callSequence || station.isResolving
+            ? callSequence
+            : Long.MAX_VALUE;
     context.wire.checkAcknowledged(station.name, station.indexResetSequence, coveredSequence);
     context.acknowledgedCount +=
         context.history.acknowledge(
             station.name,
-            write -> write.sequence < callSequence && !wasOpenSince(write.path, callSequence));
+            write ->
+                write.completedSequence < callSequence
+                    && !station.wasOpenSince(write.path, callSequence));
+    if (context.history.listUnacknowledged(station.name).isEmpty()) {
+      station.acknowledgedSequence = Math.max(station.acknowledgedSequence, callSequence);
+    }
     if (isSynced && station.device.getFolderStatus().blockedCount() == 0) {
       context.oracle.checkSynced(
           station.name,
@@ -116,10 +123,6 @@ final class DeviceChecks {
     }
   }
 
-  private boolean wasOpenSince(String path, long sequence) {
-    return station.writeHandleSequences.getOrDefault(path, 0L) > sequence;
-  }
-
   /** A rename or a resolve reuses a content that another write may have put on the grid. */
   private boolean isKnownElsewhere(VersionKey key) {
     return context.history.getWrites().stream().filter(w -> w.contentId == key.contentId()).count()
@@ -127,7 +130,7 @@ final class DeviceChecks {
   }
 
   private List<ShownVersion> listIdleVersions() throws IOException {
-    return station.reader.listVersions(path -> !wasOpenSince(path, Long.MAX_VALUE - 1));
+    return station.reader.listVersions(path -> !station.wasOpenSince(path, Long.MAX_VALUE - 1));
   }
 
   private void checkConflictFlags(List<ShownVersion> shown) throws IOException {

@@ -72,7 +72,11 @@ final class DeviceFaults {
     injector.recoverLater(() -> station.setTrafficPaused(false));
   }
 
+  /** Files that a new index cannot read are published again later, which P2 does not exclude. */
   private void makeEntryUnreadable(Workstation station) throws IOException {
+    if (station.isIndexLost) {
+      return;
+    }
     List<String> paths = List.copyOf(station.device.listEntries().keySet());
     String path = paths.isEmpty() || context.drawChance(0.2) ? "" : context.chooseElement(paths);
     context.world.trace(station.name + " cannot read '" + path + "'");
@@ -80,8 +84,21 @@ final class DeviceFaults {
     denyAccess(station, station.disk::makeAllReadable);
   }
 
+  /**
+   * A device whose index has no file yet cannot tell the mount point from a new working copy. It
+   * stops when the real root returns, and the user follows its advice to remove the index.
+   */
   private void unmountRoot(Workstation station) {
-    denyAccess(station, station.disk.detachRoot());
+    Runnable reattach = station.disk.detachRoot();
+    denyAccess(
+        station,
+        () -> {
+          boolean isMountPointAdopted = !station.disk.listRecursively().isEmpty();
+          reattach.run();
+          if (isMountPointAdopted) {
+            loseIndex(station);
+          }
+        });
   }
 
   private void denyAccess(Workstation station, Runnable restoreAccess) {
@@ -106,6 +123,7 @@ final class DeviceFaults {
       // A queued resolve exists only in the index.
       write.isOptional |= context.history.findVersions(write.getKey()).size() > 1;
     }
+    station.inheritedWrites.forEach(write -> write.certainParents.clear());
     recordIndexReset(station, true);
     station.device.getNode().wipeStores();
   }
@@ -121,7 +139,7 @@ final class DeviceFaults {
     injector.recoverLater(() -> {
       if (station.isAccessible()) {
         station.finishApplications();
-        queued.forEach(write -> write.isRepeatable = true);
+        inheritWrites(station, queued);
         for (Write write : context.history.listUnacknowledged(station.name)) {
           write.isOptional |= write.sequence > snapshotSequence;
         }
@@ -133,10 +151,16 @@ final class DeviceFaults {
 
   private void cloneDevice(Workstation station) {
     if (!station.isIndexLost && context.workstations.size() < MAX_WORKSTATION_COUNT) {
-      context.history.listUnacknowledged(station.name).forEach(write -> write.isRepeatable = true);
-      new Workstation(context, context.cluster.cloneDevice(station.device))
-          .supervisor.setHeld(false);
+      Workstation clone = new Workstation(context, context.cluster.cloneDevice(station.device));
+      inheritWrites(clone, context.history.listUnacknowledged(station.name));
+      inheritWrites(clone, station.inheritedWrites);
+      clone.supervisor.setHeld(false);
     }
+  }
+
+  private static void inheritWrites(Workstation station, List<Write> queued) {
+    queued.forEach(write -> write.isRepeatable = true);
+    station.inheritedWrites.addAll(queued);
   }
 
   private void recordIndexReset(Workstation station, boolean isIndexLost) {

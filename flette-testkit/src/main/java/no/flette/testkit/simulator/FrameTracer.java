@@ -16,6 +16,9 @@ final class FrameTracer {
   }
 
   private static String describeFrame(Frame frame) {
+    if (frame.getRequestId() == 0 && !frame.hasNotification()) {
+      return "keepalive";
+    }
     if (frame.hasNotification()) {
       return frame.getNotification().getBodyCase().toString();
     }

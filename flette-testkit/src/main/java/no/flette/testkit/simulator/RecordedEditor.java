@@ -3,6 +3,7 @@ package no.flette.testkit.simulator;
 import java.io.IOException;
 import java.util.List;
 import no.flette.platform.fs.FileStat;
+import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.WorkingCopyReader.Role;
 import no.flette.testkit.simulator.WorkingCopyReader.ShownVersion;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordedEditor {
   private final RunContext context;
   private final Workstation station;
+  private boolean isRacing;
 
   RecordedEditor(RunContext context, Workstation station) {
     this.context = context;
@@ -81,7 +83,9 @@ final class RecordedEditor {
       List<ShownVersion> deleted = listTree(path);
       context.world.trace(station.name + " deletes " + path);
       station.disk.deleteRecursively(path);
-      deleted.forEach(this::recordDelete);
+      for (ShownVersion version : deleted) {
+        recordDelete(version);
+      }
     }
   }
 
@@ -122,7 +126,7 @@ final class RecordedEditor {
   }
 
   /** Saving over a conflict copy deletes that sibling and creates an ordinary file. */
-  void recordSave(String diskPath, int contentId, @Nullable ShownVersion seen) {
+  void recordSave(String diskPath, int contentId, @Nullable ShownVersion seen) throws IOException {
     boolean replacesSeen = seen != null && seen.key().path().equals(diskPath);
     if (seen != null && !replacesSeen) {
       recordDelete(seen);
@@ -132,8 +136,28 @@ final class RecordedEditor {
         seen != null && replacesSeen ? List.of(seen.key()) : List.of());
   }
 
-  Write recordDelete(ShownVersion seen) {
-    return recordWrite(new VersionKey(seen.key().path(), Write.NO_CONTENT), List.of(seen.key()));
+  /**
+   * While a version moves from a conflict copy to the main name both show it, and removing the copy
+   * may then mean no more than removing a duplicate.
+   */
+  Write recordDelete(ShownVersion seen) throws IOException {
+    Write write =
+        recordWrite(new VersionKey(seen.key().path(), Write.NO_CONTENT), List.of(seen.key()));
+    if (seen.role() == Role.CONFLICT_COPY) {
+      ShownVersion main =
+          station.wasOpenSince(seen.key().path(), Long.MAX_VALUE - 1)
+              ? null
+              : station.reader.findVersion(seen.key().path());
+      write.isOptional |= isRacing || (main != null && main.key().equals(seen.key()));
+    }
+    return write;
+  }
+
+  /** Runs {@code action} between two system calls of the device, which may be inside that move. */
+  void runRacing(SimulatedDisk.Action action) throws IOException {
+    isRacing = true;
+    station.runStep(action);
+    isRacing = false;
   }
 
   Write recordWrite(VersionKey key, List<VersionKey> seen) {

@@ -22,6 +22,7 @@ final class SimulatedUser {
     SAVE_IN_PLACE,
     SAVE_THROUGH_TEMPORARY_FILE,
     SAVE_SLOWLY,
+    SAVE_WITHOUT_SYNC,
     SAVE_EXISTING_FILE,
     SAVE_SYMLINK,
     OPEN_DOCUMENT,
@@ -58,7 +59,12 @@ final class SimulatedUser {
   }
 
   void performAction(ActionKind kind) throws IOException {
-    if (canAct()) {
+    if (!canAct()) {
+      return;
+    }
+    if (kind == ActionKind.SAVE_WITHOUT_SYNC) {
+      station.runUnsyncedStep(() -> dispatchAction(kind));
+    } else {
       station.runStep(() -> dispatchAction(kind));
     }
   }
@@ -84,7 +90,7 @@ final class SimulatedUser {
     switch (kind) {
       case SAVE_IN_PLACE, SAVE_THROUGH_TEMPORARY_FILE, SAVE_SLOWLY, SAVE_SYMLINK ->
           saveFile(kind, path);
-      case SAVE_EXISTING_FILE ->
+      case SAVE_EXISTING_FILE, SAVE_WITHOUT_SYNC ->
           applyToFile(Role.MAIN, file -> saveFile(ActionKind.SAVE_IN_PLACE, file.diskPath()));
       case OPEN_DOCUMENT -> applyToFile(Role.MAIN, this::openDocument);
       case DELETE_FILE ->
@@ -173,7 +179,7 @@ final class SimulatedUser {
       return;
     }
     context.world.trace(station.name + " races with the device at " + path);
-    station.runStep(() -> {
+    station.editor.runRacing(() -> {
       switch (context.random.nextInt(4)) {
         case 0 -> {
           if (station.editor.canChange(path)) {
@@ -214,6 +220,8 @@ final class SimulatedUser {
           context.world.trace(station.name + " queued " + write);
           station.isResolving = false;
           write.isOptional = station.isIndexLost;
+          write.completedSequence = context.history.advanceSequence();
+          station.lastActionSequence = write.completedSequence;
         },
         error -> {
           context.world.trace(station.name + " refused " + write + ": " + error.getMessage());

@@ -167,12 +167,13 @@ public final class Simulation {
   private void auditDurability() throws IOException {
     Set<SimulatedServer> lost = chooseLostServers();
     world.trace("audit without " + lost);
-    for (Supervisor supervisor : faults.listSupervisors()) {
-      supervisor.setHeld(!faults.serverSupervisors.contains(supervisor));
-      supervisor.host.getNode().losePower();
+    for (Workstation station : context.workstations) {
+      station.supervisor.setHeld(true);
+      station.losePower();
     }
     boolean isWiped = context.drawChance(0.5);
     for (Supervisor supervisor : faults.serverSupervisors) {
+      supervisor.host.getNode().losePower();
       boolean isLost = lost.stream().anyMatch(supervisor.host::equals);
       if (isLost && isWiped) {
         supervisor.host.getNode().wipe();

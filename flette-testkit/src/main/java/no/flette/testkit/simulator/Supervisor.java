@@ -1,6 +1,7 @@
 package no.flette.testkit.simulator;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,11 +14,9 @@ import no.flette.simulation.SimulatedNode;
 /** Restarts one host after each exit, and fires faults between its storage and network steps. */
 final class Supervisor implements OperationHook {
   private static final class InjectedIoException extends IOException {
-    final boolean isStoreFailure;
 
     InjectedIoException(Operation operation, String path) {
       super("injected I/O error in " + operation + " '" + path + "'");
-      isStoreFailure = operation == Operation.STORE_COMMIT || operation == Operation.STORE_SYNC;
     }
   }
 
@@ -44,7 +43,7 @@ final class Supervisor implements OperationHook {
     this.host = host;
     node = host.getNode();
     node.setOperationHook(this);
-    node.setExpectedExit(Supervisor::isCausedByStoreFailure);
+    node.setExpectedExit(Supervisor::isStopOnInjectedError);
     node.addExitListener(() -> scheduleStart(context.sampleDuration(0.001, 8)));
     context
         .world
@@ -127,11 +126,13 @@ final class Supervisor implements OperationHook {
     }
   }
 
-  /** A node may stop when its database fails, but must survive any failure of a file. */
-  private static boolean isCausedByStoreFailure(RuntimeException error) {
+  /** A node may stop on an I/O error, which it signals with an {@link UncheckedIOException}. */
+  private static boolean isStopOnInjectedError(RuntimeException error) {
+    boolean isSignaled = false;
     for (Throwable cause = error; cause != null; cause = cause.getCause()) {
-      if (cause instanceof InjectedIoException injected) {
-        return injected.isStoreFailure;
+      isSignaled |= cause instanceof UncheckedIOException;
+      if (cause instanceof InjectedIoException) {
+        return isSignaled;
       }
     }
     return false;

@@ -20,7 +20,7 @@ final class WorkingCopyReader {
   static final String LOCK_SUFFIX = "#";
 
   private static final Pattern COPY_NAME =
-      Pattern.compile("(.*)\\.(conflict|incoming)-d\\d{3}-\\d{8}-\\d{6}-[0-9a-f]{6}([^/]*)");
+      Pattern.compile("\\.(conflict|incoming)-d\\d{3}-\\d{8}-\\d{6}-[0-9a-f]{6}(?=[^/]*$)");
 
   /** How a version appears on disk. */
   enum Role {
@@ -92,10 +92,12 @@ final class WorkingCopyReader {
       return new ShownVersion(diskPath, key, isDirectory ? Role.EMPTY_DIRECTORY : Role.MAIN, type);
     }
     Matcher copy = COPY_NAME.matcher(diskPath);
-    if (copy.matches()) {
-      VersionKey original = new VersionKey(copy.group(1) + copy.group(3), contentId);
+    while (copy.find()) {
+      VersionKey original =
+          new VersionKey(
+              diskPath.substring(0, copy.start()) + diskPath.substring(copy.end()), contentId);
       if (!history.findVersions(original).isEmpty()) {
-        Role role = copy.group(2).equals("conflict") ? Role.CONFLICT_COPY : Role.INCOMING_COPY;
+        Role role = copy.group(1).equals("conflict") ? Role.CONFLICT_COPY : Role.INCOMING_COPY;
         return new ShownVersion(diskPath, original, role, type);
       }
     }

@@ -24,6 +24,11 @@ final class Workstation {
    */
   final Map<String, Long> writeHandleSequences = new HashMap<>();
 
+  /**
+   * The writes that were still queued in the image that this machine was cloned or restored from.
+   */
+  final List<Write> inheritedWrites = new ArrayList<>();
+
   /** When the user last changed anything. */
   long lastActionSequence;
 
@@ -36,7 +41,11 @@ final class Workstation {
   /** Whether the index was lost and the device has not caught up since. */
   boolean isIndexLost;
 
+  /** When the last wait was called that has acknowledged all earlier writes. */
+  long acknowledgedSequence;
+
   boolean isResolving;
+  private long lastUnsyncedSequence;
 
   private final RunContext context;
 
@@ -81,6 +90,10 @@ final class Workstation {
         .anyMatch(busy -> busy.getValue() > sequence && Oracle.areRelated(busy.getKey(), path));
   }
 
+  boolean wasOpenSince(String path, long sequence) {
+    return writeHandleSequences.getOrDefault(path, 0L) > sequence;
+  }
+
   void setBusy(String path, boolean isBusy) {
     busySequences.put(path, isBusy ? Long.MAX_VALUE : context.history.advanceSequence());
   }
@@ -89,10 +102,17 @@ final class Workstation {
     return !continuations.isEmpty();
   }
 
-  /** Runs one step of the user. Applications sync what they save. */
+  /** Runs one step of an application that syncs what it saves. */
   void runStep(SimulatedDisk.Action action) throws IOException {
     lastActionSequence = context.history.advanceSequence();
-    disk.runDurably(action);
+    disk.runWithUnlimitedSpace(() -> disk.runDurably(action));
+  }
+
+  /** Runs a save without a sync. Once the device has acknowledged it, it must be durable anyway. */
+  void runUnsyncedStep(SimulatedDisk.Action action) throws IOException {
+    lastActionSequence = context.history.advanceSequence();
+    disk.runWithUnlimitedSpace(action);
+    lastUnsyncedSequence = context.history.advanceSequence();
   }
 
   /** Runs the next step of an application after at most {@code maxSeconds}. */
@@ -146,6 +166,11 @@ final class Workstation {
 
   void losePower() throws IOException {
     finishApplications();
+    if (lastUnsyncedSequence > acknowledgedSequence) {
+      // No device can protect a save that it has not captured yet.
+      disk.syncAll();
+      lastUnsyncedSequence = 0;
+    }
     device.getNode().losePower();
   }
 }

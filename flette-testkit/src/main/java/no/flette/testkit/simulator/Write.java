@@ -21,6 +21,9 @@ final class Write {
   /** The writes that may have replaced this version; a superset of the certain ones. */
   final List<Write> possibleChildren = new ArrayList<>();
 
+  /** When the user's action ended; later than {@link #sequence} for a command. */
+  long completedSequence;
+
   long acknowledgedSequence = NOT_ACKNOWLEDGED;
 
   /** Whether the write may never take effect, such as an unacknowledged one on a wiped disk. */
@@ -31,6 +34,7 @@ final class Write {
 
   Write(long sequence, String machine, String path, int contentId) {
     this.sequence = sequence;
+    completedSequence = sequence;
     this.machine = machine;
     this.path = path;
     this.contentId = contentId;
