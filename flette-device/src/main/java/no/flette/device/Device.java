@@ -93,6 +93,7 @@ public final class Device implements DeviceApi, Closeable {
               shared,
               access,
               root.getValue(),
+              config.getSelection(access.name()),
               new FolderIndex(scheduler, stores.open("folder-" + access.id()))));
     }
     device.foldersByName.values().forEach(Folder::open);

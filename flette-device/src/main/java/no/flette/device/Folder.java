@@ -15,6 +15,8 @@ import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.filter.Selection;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -45,12 +47,15 @@ final class Folder implements Closeable {
   private final Shared shared;
   private final FolderAccess access;
   private final FileSystem root;
+  private final Selection selection;
   private final FolderIndex index;
   private final CompletableFuture<FolderSync> started = new CompletableFuture<>();
   private @Nullable FolderSync sync;
   private String problem = "the folder is being opened";
 
-  Folder(Shared shared, FolderAccess access, FileSystem root, FolderIndex index) {
+  Folder(
+      Shared shared, FolderAccess access, FileSystem root, Selection selection, FolderIndex index) {
+    this.selection = selection;
     this.shared = shared;
     this.access = access;
     this.root = root;
@@ -123,6 +128,7 @@ final class Folder implements Closeable {
             shared.deviceName(),
             index,
             workingCopy,
+            new PathFilter(selection),
             new PrivateArea(environment.random()),
             new SwapLocks(),
             shared.grid().openLog(access.id()),

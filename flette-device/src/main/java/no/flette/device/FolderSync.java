@@ -2,6 +2,7 @@ package no.flette.device;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -11,7 +12,9 @@ import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.Segment;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Counter;
+import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Snapshot;
 import no.flette.device.install.Installer;
@@ -36,6 +39,8 @@ final class FolderSync implements Closeable {
   private static final int MAX_INTERACTIVE_BACKLOG = 8192;
 
   private static final int MAX_REPORTED_PATH_COUNT = 100;
+  private static final Duration IGNORE_FILE_POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int MAX_IGNORE_FILE_POLL_COUNT = 600;
 
   private final FolderContext context;
   private final FolderIndex index;
@@ -60,7 +65,8 @@ final class FolderSync implements Closeable {
     this.spool = new Spool(context);
     this.changes = new ChangeQueue(context, uploadLimits, spool, new ChangeListener());
     this.installer = new Installer(context, downloadLimits, new InstallerView());
-    this.monitor = new ChangeMonitor(context, changes, installer::retryDirectory);
+    this.monitor =
+        new ChangeMonitor(context, changes, installer::retryDirectory, this::reloadIgnoreFile);
     this.scanner = monitor.getScanner();
     // A restart after the log was first read continues the matching. So does one with spooled
     // saves,
@@ -74,6 +80,7 @@ final class FolderSync implements Closeable {
   }
 
   void start() {
+    loadIgnoreFile();
     installer.start();
     scanner.scanAll();
     if (adoptionPhase == Adoption.Phase.HASHING) {
@@ -87,6 +94,7 @@ final class FolderSync implements Closeable {
     List<String> problems =
         Stream.of(
                 scanner.getRootProblem(),
+                context.filter().getProblem(),
                 changes.findProblem(),
                 scanner.getDetector().getWatchProblem(),
                 findAdoptionProblem())
@@ -154,7 +162,36 @@ final class FolderSync implements Closeable {
       finishAdoption();
     } else {
       adoptionPhase = Adoption.Phase.MATCHING;
-      context.getScheduler().observe(context.log().awaitBarrier(), _ -> finishAdoption());
+      context
+          .getScheduler()
+          .observe(context.log().awaitBarrier(), _ -> awaitIgnoreFile(MAX_IGNORE_FILE_POLL_COUNT));
+    }
+  }
+
+  /** Existing files are published only once the folder's ignore rules are here. */
+  private void awaitIgnoreFile(int remainingPollCount) {
+    Entry entry = index.getEntry(PathFilter.IGNORE_FILE_PATH);
+    if (entry.exists() && entry.local() == null && remainingPollCount > 0) {
+      context
+          .getScheduler()
+          .schedule(IGNORE_FILE_POLL_INTERVAL, () -> awaitIgnoreFile(remainingPollCount - 1));
+    } else {
+      reloadIgnoreFile();
+      finishAdoption();
+    }
+  }
+
+  private boolean loadIgnoreFile() {
+    return context
+        .filter()
+        .reload(
+            context.getFileSystem(), index.getEntry(PathFilter.IGNORE_FILE_PATH).local() != null);
+  }
+
+  private void reloadIgnoreFile() {
+    if (loadIgnoreFile()) {
+      scanner.scanAll();
+      installer.requestAll();
     }
   }
 
@@ -198,6 +235,9 @@ final class FolderSync implements Closeable {
   private final class ChangeListener implements ChangeQueue.Listener {
     @Override
     public void onPathReleased(String path, Lane lane) {
+      if (path.equals(PathFilter.IGNORE_FILE_PATH)) {
+        reloadIgnoreFile();
+      }
       installer.request(path, lane);
     }
 

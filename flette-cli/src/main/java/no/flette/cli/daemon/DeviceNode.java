@@ -26,6 +26,7 @@ public record DeviceNode(Home home, DeviceSettings settings) implements Node {
     for (Map.Entry<String, Path> folder : settings.rootsByFolderName().entrySet()) {
       roots.put(folder.getKey(), FileSystems.open(folder.getValue()));
     }
+    context.network().limitBandwidth(settings.uploadLimit(), settings.downloadLimit());
     Device device =
         Device.start(
             context.environment(),
@@ -34,7 +35,7 @@ public record DeviceNode(Home home, DeviceSettings settings) implements Node {
             context.membership(),
             SqliteStore.createFactory(home.getStateDirectory()),
             roots,
-            DeviceConfig.DEFAULT);
+            new DeviceConfig(settings.selectionsByFolderName()));
     Thread.ofPlatform().name("warm-up").daemon().start(CodingWarmUp::warmUp);
     return new Running(
         device,

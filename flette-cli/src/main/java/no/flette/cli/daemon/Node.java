@@ -8,14 +8,14 @@ import no.flette.cli.api.LoopBridge;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.Environment;
-import no.flette.platform.net.Network;
+import no.flette.platform.net.NettyNetwork;
 
 /** The part of a daemon that differs between a server and a device. */
 public interface Node {
   /** What every kind of node runs on. */
   record Context(
       Environment environment,
-      Network network,
+      NettyNetwork network,
       Identity identity,
       MembershipStore membership,
       LoopBridge loop) {}

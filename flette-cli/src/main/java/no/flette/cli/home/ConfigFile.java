@@ -55,6 +55,10 @@ final class ConfigFile {
     return config;
   }
 
+  boolean hasKey(String key) {
+    return entries.containsKey(key);
+  }
+
   /** Returns the value of {@code key}. The parser rejects it by IllegalArgumentException. */
   <T> T getValue(String key, Function<String, T> parser) throws IOException {
     Entry entry = entries.get(key);

@@ -6,27 +6,42 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import no.flette.core.PathKeys;
+import no.flette.device.filter.Selection;
 import no.flette.platform.fs.FileSystems;
+import no.flette.platform.net.BandwidthLimit;
 
 /**
  * The content of a device's configuration file.
  *
  * @param rootsByFolderName absolute paths of the working copies, with symbolic links resolved
  */
-public record DeviceSettings(Map<String, Path> rootsByFolderName) {
+public record DeviceSettings(
+    Map<String, Path> rootsByFolderName,
+    Map<String, Selection> selectionsByFolderName,
+    BandwidthLimit uploadLimit,
+    BandwidthLimit downloadLimit) {
+  private static final List<String> KEYS =
+      List.of("folder.NAME", "include.NAME", "exclude.NAME", "upload_limit", "download_limit");
+
   /** Reads the settings and rejects folder roots that overlap each other or the home's files. */
   public static DeviceSettings read(Home home) throws IOException {
     Path file = home.requireConfigFile(NodeKind.DEVICE);
+    ConfigFile config = ConfigFile.read(file, KEYS);
     Map<String, Path> roots = new LinkedHashMap<>();
     for (Map.Entry<String, Path> folder :
-        ConfigFile.read(file, List.of("folder.NAME"))
-            .getNamedValues("folder", value -> parseRoot(home, value))
-            .entrySet()) {
+        config.getNamedValues("folder", value -> parseRoot(home, value)).entrySet()) {
       Path root = FileSystems.canonicalizePath(folder.getValue());
       checkRoot(home, roots, folder.getKey(), root);
       roots.put(folder.getKey(), root);
     }
-    return new DeviceSettings(roots);
+    return new DeviceSettings(
+        roots,
+        readSelections(file, config, roots.keySet()),
+        readLimit(config, "upload_limit"),
+        readLimit(config, "download_limit"));
   }
 
   /** Writes a configuration file and creates an empty working copy for each folder in the home. */
@@ -46,6 +61,50 @@ public record DeviceSettings(Map<String, Path> rootsByFolderName) {
       text.append("folder.%s = \"%s\"\n".formatted(name, home.directory().relativize(root)));
     }
     Files.writeString(home.getConfigFile(NodeKind.DEVICE), text);
+  }
+
+  private static Map<String, Selection> readSelections(
+      Path file, ConfigFile config, Set<String> folderNames) throws IOException {
+    Map<String, List<String>> included =
+        config.getNamedValues("include", DeviceSettings::parsePaths);
+    Map<String, List<String>> excluded =
+        config.getNamedValues("exclude", DeviceSettings::parsePaths);
+    Map<String, Selection> selections = new LinkedHashMap<>();
+    for (String name :
+        Stream.concat(included.keySet().stream(), excluded.keySet().stream()).toList()) {
+      if (!folderNames.contains(name)) {
+        throw new IOException(
+            "%s: there is a selection for '%s', but no key 'folder.%s'"
+                .formatted(file, name, name));
+      }
+      selections.put(
+          name,
+          new Selection(
+              included.getOrDefault(name, List.of()), excluded.getOrDefault(name, List.of())));
+    }
+    return selections;
+  }
+
+  /** Paths are separated by '|', which is rare in names because Windows forbids it. */
+  private static List<String> parsePaths(String value) {
+    return Stream.of(value.split("\\|"))
+        .map(text ->
+            PathKeys.normalize(text.replace('\\', '/').replaceAll("^[\\h\"/]+|[\\h\"/]+$", "")))
+        .map(path -> {
+          PathKeys.findProblem(path)
+              .ifPresent(problem -> {
+                throw new IllegalArgumentException(
+                    "invalid path '%s': %s".formatted(path, problem));
+              });
+          return path;
+        })
+        .toList();
+  }
+
+  private static BandwidthLimit readLimit(ConfigFile config, String key) throws IOException {
+    return config.hasKey(key)
+        ? new BandwidthLimit(config.getValue(key, Rates::parseBytesPerSecond))
+        : BandwidthLimit.NONE;
   }
 
   private static Path parseRoot(Home home, String value) {

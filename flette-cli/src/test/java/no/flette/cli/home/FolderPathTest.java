@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import no.flette.platform.net.BandwidthLimit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,7 +26,8 @@ class FolderPathTest {
     Files.createFile(Files.createDirectories(root.resolve("docs")).resolve("plan.txt"));
     Files.createSymbolicLink(directory.resolve("alias"), root);
     Files.createSymbolicLink(root.resolve("link"), directory);
-    settings = new DeviceSettings(Map.of("a", root));
+    settings =
+        new DeviceSettings(Map.of("a", root), Map.of(), BandwidthLimit.NONE, BandwidthLimit.NONE);
   }
 
   @ParameterizedTest

@@ -16,8 +16,10 @@ import no.flette.core.IgnoreRules;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
+import no.flette.core.PathState;
 import no.flette.core.Segment;
 import no.flette.device.DeviceApi;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -85,9 +87,14 @@ public final class Installer {
   public void start() {
     swapper.recoverIntents();
     index.listConflictPaths().forEach(path -> request(path, Lane.BULK));
-    if (index.getCount(Counter.UNSETTLED) > 0) {
+    if (index.getCount(Counter.UNSETTLED) > 0 || !context.filter().isEmpty()) {
       tasks.requestSweep();
     }
+  }
+
+  /** Reconciles every path with the index. */
+  public void requestAll() {
+    tasks.requestSweep();
   }
 
   /** Reconciles {@code path} with the index. */
@@ -169,10 +176,19 @@ public final class Installer {
     }
   }
 
+  /** Returns the entry as this device is to show it: outside the selection, nothing exists. */
+  private Entry getSelectedEntry(String path) {
+    Entry entry = index.getEntry(path);
+    return context.filter().classify(entry) == PathFilter.Verdict.UNSELECTED
+        ? new Entry(path, PathState.EMPTY, 0, entry.local(), entry.copyPaths())
+        : entry;
+  }
+
   private void planOperations(Task task) {
-    Entry entry = index.getEntry(task.path);
+    Entry entry = getSelectedEntry(task.path);
     List<Operation> operations = plan(entry, Hold.NONE, null);
-    if (operations.isEmpty() && (entry.getMain() != null || !entry.exists())) {
+    if ((operations.isEmpty() && (entry.getMain() != null || !entry.exists()))
+        || context.filter().classify(entry) == PathFilter.Verdict.IGNORED) {
       finish(task);
       return;
     }
@@ -306,6 +322,10 @@ public final class Installer {
     String parentPath = PathKeys.getParent(task.path);
     for (String path = parentPath; !index.isLocalDirectory(path); path = PathKeys.getParent(path)) {
       Task ancestor = tasks.find(path);
+      if (context.filter().classify(index.getEntry(path)) != PathFilter.Verdict.SYNCED) {
+        finish(task);
+        return;
+      }
       if (ancestor != null && ancestor.ticket == null) {
         // Only the blocked directory is reported and retried, however many files it has.
         ancestor.hasSkippedChildren = true;
@@ -329,6 +349,8 @@ public final class Installer {
       LocalFile local = child.local();
       if (local != null) {
         hasChildren = true;
+      }
+      if (local != null && context.filter().classify(child) != PathFilter.Verdict.IGNORED) {
         String ownerPath = local.copy() == null ? child.path() : local.copy().ownerPath();
         Task childTask = tasks.find(ownerPath);
         childTask =
@@ -351,7 +373,7 @@ public final class Installer {
    * file that changes faster than it downloads would never arrive.
    */
   private boolean isStillValid(Task task, Operation operation, Hold hold) {
-    Entry entry = index.getEntry(task.path);
+    Entry entry = getSelectedEntry(task.path);
     if (operation.target() != null && !index.isLocalDirectory(PathKeys.getParent(task.path))) {
       return false;
     }

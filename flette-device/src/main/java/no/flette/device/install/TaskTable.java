@@ -72,7 +72,7 @@ final class TaskTable {
 
   /** Plans {@code path} again, unless it is settled. */
   void request(String path, Lane lane) {
-    if (!tasksByPath.containsKey(path) && context.index().getEntry(path).isSettled()) {
+    if (!tasksByPath.containsKey(path) && !needsPlanning(context.index().getEntry(path))) {
       return;
     }
     boolean isInteractive =
@@ -201,6 +201,14 @@ final class TaskTable {
     schedulePump();
   }
 
+  private boolean needsPlanning(Entry entry) {
+    return switch (context.filter().classify(entry)) {
+      case SYNCED -> !entry.isSettled();
+      case IGNORED -> false;
+      case UNSELECTED -> entry.local() != null || !entry.copyPaths().isEmpty();
+    };
+  }
+
   private void schedulePump() {
     if (!isPumpScheduled && (!interactiveQueue.isEmpty() || canPlanBulk() || canSweep())) {
       isPumpScheduled = true;
@@ -236,7 +244,7 @@ final class TaskTable {
   private void sweepSlice(Ticket ticket) {
     List<Entry> entries = context.index().listEntriesAfter(sweepCursor, SLICE_SIZE);
     for (Entry entry : entries) {
-      if (!entry.isSettled()) {
+      if (needsPlanning(entry)) {
         require(entry.path(), Lane.BULK, ticket.fork());
       }
       sweepCursor = entry.path();

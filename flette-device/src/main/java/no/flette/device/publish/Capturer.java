@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.Content;
+import no.flette.core.DotSet;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
@@ -201,6 +203,20 @@ final class Capturer {
     if (present.stat().type() != FileStat.Type.DIRECTORY && parkForChildren(change, local)) {
       return false;
     }
+    boolean isDirectory = present.stat().type() == FileStat.Type.DIRECTORY;
+    if (context.filter().classify(change.path, isDirectory) == PathFilter.Verdict.IGNORED) {
+      // The rule arrived after the scan. What was never published is forgotten, unless it has
+      // children.
+      if (local != null && local.isUnpublished() && local.base().isEmpty()) {
+        index.setLocal(
+            change.path,
+            local.isDirectory()
+                ? new LocalFile(null, DotSet.EMPTY, null, local.snapshot(), local.diskName(), false)
+                : null);
+      }
+      finishUnlessSpooled(change);
+      return false;
+    }
     if (local != null && present.isUnchanged(local)) {
       change.modification = null;
       index.setLocal(
@@ -244,8 +260,9 @@ final class Capturer {
       queue.delay(change, RENAME_POLL_INTERVAL);
     } else if (parkForChildren(change, local)) {
       return false;
-    } else if (local.base().isEmpty()
-        && (local.isDirectory() || listener.getAdoptionPhase() != Adoption.Phase.MATCHING)) {
+    } else if (context.filter().classify(index.getEntry(change.path)) != PathFilter.Verdict.SYNCED
+        || (local.base().isEmpty()
+            && (local.isDirectory() || listener.getAdoptionPhase() != Adoption.Phase.MATCHING))) {
       index.setLocal(change.path, null);
       finishUnlessSpooled(change);
     } else {

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.DeviceApi;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
@@ -122,7 +123,10 @@ public final class ChangeDetector {
     boolean hasOtherSpelling = entry.local() != null && entry.local().diskName() != null;
     if (hasOtherSpelling
         || blockedByDirectory.containsKey(parent)
-        || (stat != null && DirectoryListing.findProblem(path, stat).isPresent())) {
+        || (stat != null
+            && DirectoryListing.findProblem(path, stat)
+                .or(() -> findFilterProblem(entry, stat))
+                .isPresent())) {
       // Only a listing shows all spellings of a name, and only a listing updates what is blocked.
       scanner.scanDirectory(parent, lane, ticket.fork());
       if (entry.isLocalDirectory()
@@ -155,6 +159,11 @@ public final class ChangeDetector {
         request.scope() == Scope.TREE
             || (observation.watchProblem() == null && polledDirectories.contains(directory));
     forgetDirectory(directory);
+    listing
+        .children()
+        .forEach((path, child) ->
+            findFilterProblem(entries.getOrDefault(path, Entry.ofEmpty(path)), child.stat())
+                .ifPresent(problem -> listing.blockedReasons().put(path, problem)));
     if (!listing.blockedReasons().isEmpty()) {
       blockedByDirectory.put(directory, listing.blockedReasons());
     }
@@ -210,6 +219,11 @@ public final class ChangeDetector {
       scanner.scanPath(path, Lane.BULK, ticket.fork());
       return;
     }
+    boolean isIgnored = context.filter().classify(path, isDirectory) == PathFilter.Verdict.IGNORED;
+    if ((isIgnored && (local == null || !(local.isDirectory() || local.isUnpublished())))
+        || findFilterProblem(entry, child.stat()).isPresent()) {
+      return;
+    }
     if (isDirectory && local == null && !changes.contains(path)) {
       // Indexed at once, so that its children need not wait until it is published.
       index.setLocal(path, LocalFile.ofUnpublished(Snapshot.ofDirectory(), child.diskName()));
@@ -237,6 +251,14 @@ public final class ChangeDetector {
         || changes.contains(path)) {
       changes.add(entry, child.stat(), child.diskName(), getLane.get(), ticket.fork());
     }
+  }
+
+  private Optional<String> findFilterProblem(Entry entry, FileStat stat) {
+    boolean isDirectory = stat.type() == FileStat.Type.DIRECTORY;
+    return entry.local() != null
+            || context.filter().classify(entry.path(), isDirectory) == PathFilter.Verdict.IGNORED
+        ? Optional.empty()
+        : context.filter().findPublishProblem(entry.path(), isDirectory);
   }
 
   private void forgetDirectory(String directory) {

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import no.flette.core.IgnoreRules;
 import no.flette.core.PathKeys;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.publish.ChangeQueue;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Ticket;
@@ -35,6 +36,7 @@ public final class ChangeMonitor implements Closeable {
 
   private final FolderContext context;
   private final Consumer<String> onDirectoryActivity;
+  private final Runnable onIgnoreFileChange;
   private final Watcher watcher;
   private final Scanner scanner;
   private final Set<String> writtenDiskPaths = new LinkedHashSet<>();
@@ -48,8 +50,12 @@ public final class ChangeMonitor implements Closeable {
    * @param onDirectoryActivity receives a directory in which a file was closed or removed
    */
   public ChangeMonitor(
-      FolderContext context, ChangeQueue changes, Consumer<String> onDirectoryActivity)
+      FolderContext context,
+      ChangeQueue changes,
+      Consumer<String> onDirectoryActivity,
+      Runnable onIgnoreFileChange)
       throws IOException {
+    this.onIgnoreFileChange = onIgnoreFileChange;
     this.context = context;
     this.onDirectoryActivity = onDirectoryActivity;
     FileStat marker = context.getFileSystem().stat(context.workingCopy().markerPath());
@@ -108,6 +114,7 @@ public final class ChangeMonitor implements Closeable {
     if (event.kind() == Watcher.Kind.OVERFLOW
         || diskPath.isEmpty()
         || diskPath.equals(PathKeys.METADATA_DIRECTORY)) {
+      onIgnoreFileChange.run();
       scanner.scanAll();
     } else if (diskPath.startsWith(COOKIE_DIRECTORY + "/")) {
       completeCookie(diskPath);
@@ -133,6 +140,12 @@ public final class ChangeMonitor implements Closeable {
   private void scanDiskPath(String diskPath) {
     String path = PathKeys.normalize(diskPath);
     String name = PathKeys.getName(path);
+    if (path.equals(PathFilter.IGNORE_FILE_PATH)) {
+      onIgnoreFileChange.run();
+      if (context.swapLocks().isLocked(path)) {
+        context.swapLocks().awaitUnlock(path, onIgnoreFileChange);
+      }
+    }
     onDirectoryActivity.accept(PathKeys.getParent(path));
     if (IgnoreRules.classify(name, true) != IgnoreRules.Tier.SYNCED
         && IgnoreRules.classify(name, false) != IgnoreRules.Tier.SYNCED) {

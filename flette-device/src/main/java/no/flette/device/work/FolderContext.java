@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.grid.client.FolderContent;
 import no.flette.grid.client.FolderLog;
@@ -31,6 +32,7 @@ public record FolderContext(
     String deviceName,
     FolderIndex index,
     WorkingCopy workingCopy,
+    PathFilter filter,
     PrivateArea privateArea,
     SwapLocks swapLocks,
     FolderLog log,

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import no.flette.platform.Scheduler;
@@ -28,6 +29,7 @@ final class NettyConnection implements Connection {
   private final Channel channel;
   private final Fingerprint peer;
   private final FrameWriter writer;
+  private final BandwidthLimit downloadLimit;
   private final IoHandler ioHandler = new IoHandler();
 
   // Shared by the event loop and the I/O thread.
@@ -44,7 +46,9 @@ final class NettyConnection implements Connection {
   private boolean isReading = true;
 
   /** Takes over {@code channel}. Called on its I/O thread. */
-  NettyConnection(Scheduler scheduler, Channel channel, Fingerprint peer) {
+  NettyConnection(
+      Scheduler scheduler, Channel channel, Fingerprint peer, BandwidthLimit downloadLimit) {
+    this.downloadLimit = downloadLimit;
     this.scheduler = scheduler;
     this.channel = channel;
     this.peer = peer;
@@ -176,6 +180,7 @@ final class NettyConnection implements Connection {
     // Holds what arrived with the handshake until the owner has chosen the frame limit.
     private final Queue<ByteBuf> unreadBuffers = new ArrayDeque<>(1);
     private boolean isStarted;
+    private int pauseCount;
 
     void startReading() {
       isStarted = true;
@@ -184,13 +189,23 @@ final class NettyConnection implements Connection {
     }
 
     void updateAutoRead() {
-      channel.config().setAutoRead(isStarted && queuedBytes.get() < MAX_QUEUED_BYTES);
+      channel
+          .config()
+          .setAutoRead(isStarted && pauseCount == 0 && queuedBytes.get() < MAX_QUEUED_BYTES);
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf buffer = (ByteBuf) message;
       receivedBytes.addAndGet(buffer.readableBytes());
+      long pauseNanos = downloadLimit.consume(buffer.readableBytes());
+      if (pauseNanos > 0) {
+        changePauseCount(1);
+        var _ =
+            context
+                .executor()
+                .schedule(() -> changePauseCount(-1), pauseNanos, TimeUnit.NANOSECONDS);
+      }
       unreadBuffers.add(buffer);
       readBuffers();
     }
@@ -208,6 +223,11 @@ final class NettyConnection implements Connection {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
       closeChannel(toIoException(error));
+    }
+
+    private void changePauseCount(int delta) {
+      pauseCount += delta;
+      updateAutoRead();
     }
 
     private void readBuffers() {

@@ -54,6 +54,9 @@ public final class NettyNetwork implements Network, Closeable {
   private final EventLoopGroup ioThreads;
   private final AtomicInteger inboundHandshakeCount = new AtomicInteger();
 
+  private volatile BandwidthLimit uploadLimit = BandwidthLimit.NONE;
+  private volatile BandwidthLimit downloadLimit = BandwidthLimit.NONE;
+
   /** Loads BoringSSL, which blocks. May be called on any thread. */
   public NettyNetwork(Scheduler scheduler, TlsCredentials credentials) throws IOException {
     this.scheduler = scheduler;
@@ -64,6 +67,12 @@ public final class NettyNetwork implements Network, Closeable {
             IO_THREAD_COUNT,
             new DefaultThreadFactory("network", /* daemon= */ true),
             NioIoHandler.newFactory());
+  }
+
+  /** Limits the total rates of the connections that are opened from now on. */
+  public void limitBandwidth(BandwidthLimit upload, BandwidthLimit download) {
+    uploadLimit = upload;
+    downloadLimit = download;
   }
 
   @Override
@@ -221,7 +230,11 @@ public final class NettyNetwork implements Network, Closeable {
                   return;
                 }
                 Fingerprint peer = TlsContexts.computePeerFingerprint(tls.engine().getSession());
-                Connection connection = new NettyConnection(scheduler, channel, peer);
+                Connection connection =
+                    new NettyConnection(scheduler, channel, peer, downloadLimit);
+                if (!uploadLimit.isUnlimited()) {
+                  context.pipeline().addFirst(new UploadPacer(channel, uploadLimit));
+                }
                 context.pipeline().remove(this);
                 scheduler.execute(() -> onSuccess.accept(connection));
               }

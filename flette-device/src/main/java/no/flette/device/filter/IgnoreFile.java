@@ -1,0 +1,69 @@
+package no.flette.device.filter;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.eclipse.jgit.ignore.FastIgnoreRule;
+import org.eclipse.jgit.ignore.IgnoreNode;
+
+/** The rules of a {@code .fletteignore} file: gitignore syntax, without regard to letter case. */
+final class IgnoreFile {
+  static final int MAX_BYTES = 64 << 10;
+
+  /** Matching backtracks, so its time is exponential in this number. */
+  private static final int MAX_WILDCARDS_PER_RULE = 6;
+
+  private final IgnoreNode rules;
+
+  private IgnoreFile(IgnoreNode rules) {
+    this.rules = rules;
+  }
+
+  static IgnoreFile parse(byte[] bytes) throws IOException {
+    List<String> lines = decodeText(bytes).replaceFirst("^\\uFEFF", "").lines().toList();
+    List<FastIgnoreRule> rules = new ArrayList<>();
+    for (int index = 0; index < lines.size(); index++) {
+      String line = Selection.foldPath(lines.get(index));
+      if (line.isBlank() || line.startsWith("#")) {
+        continue;
+      }
+      if (line.replace("**", "*").chars().filter(character -> character == '*').count()
+          > MAX_WILDCARDS_PER_RULE) {
+        throw new IOException(
+            "line " + (index + 1) + " has more than " + MAX_WILDCARDS_PER_RULE + " wildcards");
+      }
+      // In gitignore syntax this is an escape, but as typed on Windows it is a separator.
+      if (line.matches("(?U)(.*[^\\\\])?\\\\(\\w.*)?")) {
+        throw new IOException(
+            "line " + (index + 1) + " has a backslash; separate directories with '/'");
+      }
+      FastIgnoreRule rule = new FastIgnoreRule(line);
+      if (rule.isEmpty()) {
+        throw new IOException("line " + (index + 1) + " is not a valid pattern");
+      }
+      rules.add(rule);
+    }
+    return new IgnoreFile(new IgnoreNode(rules));
+  }
+
+  /** Returns whether the rules match {@code path} itself; the caller checks its ancestors. */
+  boolean matches(String path, boolean isDirectory) {
+    return Objects.equals(rules.checkIgnored(Selection.foldPath(path), isDirectory), true);
+  }
+
+  private static String decodeText(byte[] bytes) throws IOException {
+    try {
+      String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+      if (text.indexOf('\0') >= 0) {
+        throw new CharacterCodingException();
+      }
+      return text;
+    } catch (CharacterCodingException e) {
+      throw new IOException("the file is not valid UTF-8; save it as UTF-8", e);
+    }
+  }
+}

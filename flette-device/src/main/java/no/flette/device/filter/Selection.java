@@ -1,0 +1,45 @@
+package no.flette.device.filter;
+
+import java.util.List;
+import java.util.Locale;
+import no.flette.core.PathKeys;
+
+/**
+ * The subdirectories of a folder that one device keeps. Letter case and Unicode form are ignored.
+ *
+ * @param includedPaths if not empty, only these directories, and the files directly in their
+ *     ancestors, are kept
+ * @param excludedPaths never kept
+ */
+public record Selection(List<String> includedPaths, List<String> excludedPaths) {
+  public static final Selection ALL = new Selection(List.of(), List.of());
+
+  public Selection {
+    includedPaths = includedPaths.stream().map(Selection::foldPath).toList();
+    excludedPaths = excludedPaths.stream().map(Selection::foldPath).toList();
+  }
+
+  public boolean isAll() {
+    return includedPaths.isEmpty() && excludedPaths.isEmpty();
+  }
+
+  boolean contains(String path, boolean isDirectory) {
+    String folded = foldPath(path);
+    String directory = isDirectory ? folded : PathKeys.getParent(folded);
+    return excludedPaths.stream().noneMatch(excluded -> isWithin(folded, excluded))
+        && (includedPaths.isEmpty()
+            || includedPaths.stream()
+                .anyMatch(
+                    included -> isWithin(directory, included) || isWithin(included, directory)));
+  }
+
+  static String foldPath(String path) {
+    return PathKeys.normalize(path).toLowerCase(Locale.ROOT);
+  }
+
+  private static boolean isWithin(String path, String directory) {
+    return directory.isEmpty()
+        || (path.startsWith(directory)
+            && (path.length() == directory.length() || path.charAt(directory.length()) == '/'));
+  }
+}

@@ -1,0 +1,141 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import no.flette.device.DeviceApi;
+import no.flette.device.DeviceConfig;
+import no.flette.device.filter.Selection;
+import no.flette.testkit.simulator.SimulatedCluster;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FilterScenarioTest extends BaseScenarioTest {
+  private static final Map<String, String> FILES =
+      Map.of("top", "top", "P/plan", "plan", "P/Scans/s1", "s1", "Q/q", "q");
+
+  @BeforeEach
+  void createFiles() throws IOException {
+    for (Map.Entry<String, String> file : FILES.entrySet()) {
+      alpha.writeText(file.getKey(), file.getValue());
+    }
+    cluster.awaitSynced();
+  }
+
+  @Test
+  void smallerSelectionFreesSpaceAndDeletesNothingElsewhere() throws IOException {
+    select(List.of("p/SCANS"), List.of());
+    assertThat(beta.listEntries()).containsOnlyKeys("top", "P", "P/plan", "P/Scans", "P/Scans/s1");
+    select(List.of(), List.of("P"));
+    assertThat(beta.listEntries()).containsOnlyKeys("top", "Q", "Q/q");
+    assertThat(beta.getFolderStatus().downloadCount()).isZero();
+    select(List.of(), List.of());
+    assertEverywhere(FILES);
+  }
+
+  @Test
+  void deletingAnExcludedDirectoryByHandDeletesNothingElsewhere() throws IOException {
+    beta.getNode().crash();
+    beta.getDisk().deleteRecursively("P");
+    select(List.of(), List.of("P"));
+    assertThat(alpha.readAllTexts()).isEqualTo(FILES);
+  }
+
+  @Test
+  void renameOfAParentKeepsTheExcludedFiles() throws IOException {
+    select(List.of(), List.of("P/Scans"));
+    beta.getDisk().rename("P", "R");
+    cluster.awaitSynced();
+    assertThat(alpha.readAllTexts())
+        .isEqualTo(Map.of("top", "top", "R/plan", "plan", "P/Scans/s1", "s1", "Q/q", "q"));
+  }
+
+  @Test
+  void editIsPublishedBeforeItsDirectoryIsDropped() throws IOException {
+    beta.getNode().crash();
+    beta.writeText("Q/q", "edited");
+    beta.writeText("Q/new", "never synced");
+    select(List.of(), List.of("Q"));
+    assertThat(alpha.readText("Q/q")).isEqualTo("edited");
+    assertThat(beta.readAllTexts()).containsKey("Q/new").doesNotContainKey("Q/q");
+    assertThat(beta.getFolderStatus().blocked())
+        .extracting(DeviceApi.BlockedPath::path)
+        .containsExactly("Q/new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "*.log\n!keep.log\nm\u00e5l/\n",
+        "\ufeff*.LOG\r\n# note\r\n\r\n!Keep.log \r\nMa\u030al/"
+      })
+  void sharedIgnoreFileAppliesOnEveryDevice(String rules) throws IOException {
+    alpha.writeText(".fletteignore", rules);
+    writeAndSync(alpha, "Q/a.log", "ignored");
+    beta.writeText("Q/M\u00e5l/x", "ignored");
+    writeAndSync(beta, "keep.log", "kept");
+    assertThat(gamma.readAllTexts()).containsKey("keep.log").doesNotContainValue("ignored");
+    assertThat(beta.getFolderStatus().blockedCount()).isZero();
+    alpha.getDisk().deleteFile(".fletteignore");
+    cluster.awaitSynced();
+    cluster.awaitSynced();
+    assertThat(gamma.readAllTexts()).containsKeys("Q/a.log", "Q/M\u00e5l/x");
+  }
+
+  @Test
+  void newRulePublishesNoDelete() throws IOException {
+    writeAndSync(alpha, ".fletteignore", "P/\n");
+    alpha.getDisk().deleteRecursively("P");
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts()).containsAllEntriesOf(FILES);
+    writeAndSync(alpha, ".fletteignore", "");
+    assertThat(alpha.readAllTexts()).containsAllEntriesOf(FILES);
+  }
+
+  @Test
+  void saveOfTheIgnoreFileByRenameLeaksNothing() throws IOException {
+    alpha.writeText(".fletteignore", "secret\n");
+    writeAndSync(alpha, "secret", "secret");
+    alpha.getDisk().rename(".fletteignore", "old.tmp");
+    cluster.getWorld().runFor(Duration.ofMillis(300));
+    writeAndSync(alpha, ".fletteignore", "secret\nother\n");
+    assertThat(beta.readAllTexts()).doesNotContainKey("secret");
+  }
+
+  @Test
+  void joiningDeviceWaitsForTheRules() throws IOException {
+    writeAndSync(alpha, ".fletteignore", "cache/\n");
+    gamma.getNode().wipe();
+    gamma.writeText("cache/x", "ignored");
+    gamma.start();
+    cluster.awaitSynced();
+    assertThat(alpha.listEntries()).doesNotContainKey("cache");
+    assertThat(gamma.readAllTexts()).containsKey("cache/x");
+    assertThat(gamma.getFolderStatus().queuedCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"P\\Scans", "s\0e\0", "*a*a*a*a*a*a*a"})
+  void invalidIgnoreFileIsReportedAndHoldsBackNewFiles(String rules) throws IOException {
+    alpha.writeText(".fletteignore", rules);
+    alpha.writeText("top", "edited");
+    writeAndSync(alpha, "new", "new");
+    assertThat(alpha.getFolderStatus().problems())
+        .anyMatch(problem -> problem.contains(".fletteignore"));
+    assertThat(beta.readAllTexts()).containsEntry("top", "edited").doesNotContainKey("new");
+    writeAndSync(alpha, ".fletteignore", "");
+    assertThat(beta.readAllTexts()).containsKey("new");
+  }
+
+  private void select(List<String> included, List<String> excluded) throws IOException {
+    beta.setConfig(
+        new DeviceConfig(Map.of(SimulatedCluster.FOLDER, new Selection(included, excluded))));
+    beta.restart();
+    cluster.awaitSynced();
+  }
+}
