@@ -6,6 +6,7 @@ import java.util.Map;
 import no.flette.grid.FolderId;
 import no.flette.grid.content.GridFolderContent;
 import no.flette.grid.content.TransferBudget;
+import no.flette.grid.history.LogSearch;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.Environment;
@@ -13,7 +14,7 @@ import no.flette.platform.net.Network;
 
 /** A device's connections to the grid, shared by its folders. Confined to the event loop. */
 public final class GridClient implements Closeable {
-  private record OpenFolder(FolderLog log, FolderContent content) {}
+  private record OpenFolder(FolderLog log, FolderContent content, LogSearch search) {}
 
   private final Environment environment;
   private final Identity identity;
@@ -55,6 +56,11 @@ public final class GridClient implements Closeable {
     return folders.computeIfAbsent(folderId, this::openFolder).content();
   }
 
+  /** Returns the search of the folder's retained log; the same instance on every call. */
+  public LogSearch openSearch(FolderId folderId) {
+    return folders.computeIfAbsent(folderId, this::openFolder).search();
+  }
+
   /** Closes all connections. Waiting commits and barriers never complete. */
   @Override
   public void close() {
@@ -66,6 +72,9 @@ public final class GridClient implements Closeable {
     ShareTransfer transfer = new ShareTransfer(pool, permissions);
     GridFolderLog log = new GridFolderLog(pool, identity, permissions, transfer);
     pool.addListener(log);
-    return new OpenFolder(log, new GridFolderContent(environment, transfer, budget));
+    return new OpenFolder(
+        log,
+        new GridFolderContent(environment, transfer, budget),
+        SegmentSearch.createLogSearch(pool, permissions, transfer));
   }
 }

@@ -55,7 +55,8 @@ final class ReplicaHead {
         segment.segmentId(),
         segment.body(),
         previousCommitHash,
-        holders);
+        holders,
+        segment.pathFilter());
   }
 
   /** Moves the head past {@code commit}, when the pool has opened {@code connectionCount}. */

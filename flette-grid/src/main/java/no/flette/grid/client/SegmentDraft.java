@@ -20,6 +20,7 @@ import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.ParsedHeader;
 import no.flette.grid.format.SegmentCodec;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.history.PathFilter;
 import no.flette.grid.proto.SegmentHeader;
 import no.flette.grid.trust.FolderKeys;
 
@@ -29,7 +30,11 @@ import no.flette.grid.trust.FolderKeys;
  * @param inlinePacks the body's pack and the referenced deferred packs, which travel with Prepare
  */
 record SegmentDraft(
-    ByteString header, Hash segmentId, List<ChunkRef> body, List<Pack> inlinePacks) {
+    ByteString header,
+    Hash segmentId,
+    List<ChunkRef> body,
+    List<Pack> inlinePacks,
+    ByteString pathFilter) {
 
   /** A Prepare request must fit in one frame together with a full batch of shares. */
   private static final int MAX_HEADER_BYTES = 7 << 20;
@@ -73,6 +78,11 @@ record SegmentDraft(
         inlinePacks.add(pack);
       }
     }
-    return new SegmentDraft(ByteString.copyFrom(header), Hash.compute(header), body, inlinePacks);
+    return new SegmentDraft(
+        ByteString.copyFrom(header),
+        Hash.compute(header),
+        body,
+        inlinePacks,
+        PathFilter.encodeFilter(segment, keys.getKey(body.getFirst().keyEpoch())));
   }
 }

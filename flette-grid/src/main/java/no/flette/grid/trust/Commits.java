@@ -40,7 +40,30 @@ public final class Commits {
       Hash segmentId,
       List<ChunkRef> body,
       @Nullable Hash previousHash,
-      ServerSet holders) {}
+      ServerSet holders,
+      ByteString pathFilter) {
+    /** Creates a draft that matches every search by path. */
+    public Draft(
+        FolderId folder,
+        Replica replica,
+        long firstCounter,
+        int recordCount,
+        Hash segmentId,
+        List<ChunkRef> body,
+        @Nullable Hash previousHash,
+        ServerSet holders) {
+      this(
+          folder,
+          replica,
+          firstCounter,
+          recordCount,
+          segmentId,
+          body,
+          previousHash,
+          holders,
+          ByteString.EMPTY);
+    }
+  }
 
   private Commits() {}
 
@@ -65,6 +88,7 @@ public final class Commits {
             .setPreviousCommitHash(
                 previousHash == null ? ByteString.EMPTY : WireTypes.toProto(previousHash))
             .setHolders(WireTypes.toProto(draft.holders()))
+            .setPathFilter(draft.pathFilter())
             .build();
     try {
       return parse(identity.signPayload(DigestDomain.COMMIT, commit.toByteString()));

@@ -100,6 +100,7 @@ public final class Session implements RpcChannel.Handler {
               SUBSCRIBE,
               BARRIER,
               GET_COMMITS,
+              FIND_COMMITS,
               LIST_SEGMENTS ->
               membership.canRead(device.name(), folderId);
           default -> false;
@@ -122,6 +123,7 @@ public final class Session implements RpcChannel.Handler {
       case PUT_COMMIT -> segments.putCommit(folderId, request.getPutCommit());
       case ABORT -> segments.abortSegment(folderId, request.getAbort());
       case BARRIER -> awaitBarrier(folderId);
+      case FIND_COMMITS -> CommitSearch.findCommits(context, folderId, request.getFindCommits());
       case GET_STATUS -> inventory.getStatus();
       default -> CompletableFuture.completedFuture(answerFromIndex(folderId, request));
     };

@@ -1,6 +1,7 @@
 package no.flette.server.store;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,7 @@ import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.ParsedHeader;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.Commit;
 import no.flette.grid.trust.Commits;
 import no.flette.grid.trust.SignedCommit;
 import no.flette.platform.store.KeyValueStore.Row;
@@ -123,10 +125,43 @@ public final class CommitIndex {
         .toList();
   }
 
+  /**
+   * Returns the payloads that follow {@code after} in its folder, without validating them again.
+   */
+  public List<Commit> listCommitsAfter(CommitKey after, int limit) {
+    List<Commit> commits = new ArrayList<>();
+    for (Row row :
+        index.scanPrefix(
+            Table.COMMIT.encodeKey(after.folderId().value()),
+            Index.getSuccessor(after.encodeKey(Table.COMMIT)),
+            limit)) {
+      try {
+        commits.add(
+            Commit.parseFrom(index.parseRow(row, CommitRow.parser()).getCommit().getPayload()));
+      } catch (InvalidProtocolBufferException _) {
+        throw index.invalidate(row.key());
+      }
+    }
+    return commits;
+  }
+
   /** Returns whether this server is a listed holder of {@code commit}, or a substitute for one. */
   public boolean isPinned(SignedCommit commit) {
-    return commit.holders().numbers().contains(serverNumber)
-        || index.containsKey(CommitKey.of(commit).encodeKey(Table.SUBSTITUTE));
+    return commit.holders().numbers().contains(serverNumber) || isSubstitute(CommitKey.of(commit));
+  }
+
+  /** The same as {@link #isPinned(SignedCommit)}, for a result of {@link #listCommitsAfter}. */
+  public boolean isPinned(CommitKey key, Commit commit) {
+    for (byte number : commit.getHolders()) {
+      if (Byte.toUnsignedInt(number) == serverNumber) {
+        return true;
+      }
+    }
+    return isSubstitute(key);
+  }
+
+  private boolean isSubstitute(CommitKey key) {
+    return index.containsKey(key.encodeKey(Table.SUBSTITUTE));
   }
 
   /** Ends this server's substitution. The commit stays; an index rebuild restores the pin. */

@@ -1,0 +1,226 @@
+package no.flette.grid.client;
+
+import static no.flette.grid.format.FormatException.checkRange;
+import static no.flette.grid.placement.Placement.HOLDER_COUNT;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.Segment;
+import no.flette.core.ServerSet;
+import no.flette.grid.FolderId;
+import no.flette.grid.client.AttemptGroup.Attempt;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.CommitMatches;
+import no.flette.grid.proto.FindCommits;
+import no.flette.grid.proto.Request;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one query to every reachable server, and merges their sorted answers as they arrive. An
+ * acknowledged commit is on 10 of N servers, so the result is complete if N-9 servers finish.
+ */
+final class CommitListing {
+  /** A server is not asked for its next page while this many of its matches are buffered. */
+  private static final int MAX_BUFFERED_MATCH_COUNT = 4096;
+
+  private static final Comparator<Dot> SERVER_ORDER =
+      Comparator.comparing(Dot::replicaId, Long::compareUnsigned).thenComparingLong(Dot::counter);
+
+  /** A commit, the servers that listed it, and those of them that hold its shares. */
+  record Match(Dot lastDot, int recordCount, BitSet sourceNumbers, BitSet holderNumbers) {
+    DotSet getDots() {
+      return DotSet.ofRange(
+          lastDot.replicaId(), lastDot.counter() - recordCount + 1, lastDot.counter());
+    }
+  }
+
+  /** A server whose answer is not complete yet. */
+  private static final class Source {
+    final GridServer server;
+    Dot cursor = new Dot(0, 0);
+    int bufferedCount;
+    boolean isRecovering;
+    @Nullable Attempt attempt;
+
+    Source(GridServer server) {
+      this.server = server;
+    }
+  }
+
+  private final FolderId folderId;
+  private final List<FindCommits.Token> tokens;
+  private final Runnable onProgress;
+  private final AttemptGroup attempts;
+  private final int serverCount;
+  private final Map<Integer, Source> sources = new LinkedHashMap<>();
+  private final NavigableMap<Dot, Match> matches = new TreeMap<>(SERVER_ORDER);
+  private final BitSet answeredNumbers = new BitSet();
+  private int completeCount;
+
+  CommitListing(
+      ServerPool pool, FolderId folderId, List<FindCommits.Token> tokens, Runnable onProgress) {
+    this.folderId = folderId;
+    this.tokens = tokens;
+    this.onProgress = onProgress;
+    this.serverCount = pool.getServerCount();
+    this.attempts =
+        new AttemptGroup(
+            pool, Lane.BULK, AttemptGroup.Direction.DOWNLOAD, this::dropOverdueSources);
+    pool.listReachableServers()
+        .forEach(server -> sources.put(server.getNumber(), new Source(server)));
+  }
+
+  /** Returns the next matches that every server has passed, within both limits. May be empty. */
+  List<Match> takeMatches(int maxCount, int maxRecordCount) {
+    Dot boundary =
+        sources.values().stream().map(source -> source.cursor).min(SERVER_ORDER).orElse(null);
+    List<Match> taken = new ArrayList<>();
+    int recordCount = 0;
+    while (taken.size() < maxCount
+        && recordCount < maxRecordCount
+        && !matches.isEmpty()
+        && (boundary == null || SERVER_ORDER.compare(matches.firstKey(), boundary) <= 0)) {
+      Match match = matches.pollFirstEntry().getValue();
+      taken.add(match);
+      recordCount += match.recordCount();
+      for (Source source : sources.values()) {
+        source.bufferedCount -= match.sourceNumbers().get(source.server.getNumber()) ? 1 : 0;
+      }
+    }
+    sources.values().stream()
+        .filter(source -> source.attempt == null && source.bufferedCount < MAX_BUFFERED_MATCH_COUNT)
+        .forEach(this::requestPage);
+    return taken;
+  }
+
+  /** Returns the servers that report the shares and, if too few, the silent listed holders. */
+  ServerSet getHolders(Match match, ServerSet listedHolders) {
+    IntStream silent =
+        listedHolders.numbers().stream()
+            .mapToInt(Integer::intValue)
+            .filter(number -> !answeredNumbers.get(number))
+            .limit(Math.max(0, HOLDER_COUNT - match.holderNumbers().cardinality()));
+    return new ServerSet(IntStream.concat(match.holderNumbers().stream(), silent).boxed().toList());
+  }
+
+  boolean isExhausted() {
+    return sources.isEmpty() && matches.isEmpty();
+  }
+
+  boolean hasAnswer() {
+    return !answeredNumbers.isEmpty();
+  }
+
+  List<String> listProblems() {
+    return completeCount >= getRequiredCount()
+        ? List.of()
+        : List.of(
+            "%d of %d servers searched their whole log; a complete view requires %d"
+                .formatted(completeCount, serverCount, getRequiredCount()));
+  }
+
+  void close() {
+    sources.clear();
+    attempts.close();
+  }
+
+  private int getRequiredCount() {
+    return Math.max(1, serverCount - (HOLDER_COUNT - 1));
+  }
+
+  private void requestPage(Source source) {
+    Attempt attempt = attempts.startAttempt(source.server);
+    // The length of a page varies too much for a comparison of latencies.
+    attempt.exemptFromComparison();
+    source.attempt = attempt;
+    Request request =
+        Request.newBuilder()
+            .setFolderId(folderId.value())
+            .setFindCommits(
+                FindCommits.newBuilder()
+                    .setAfterReplicaId(source.cursor.replicaId())
+                    .setAfterCounter(source.cursor.counter())
+                    .addAllTokens(tokens))
+            .build();
+    attempts.observeResult(
+        attempt,
+        source.server.send(Lane.BULK, request),
+        response -> {
+          source.attempt = null;
+          try {
+            if (sources.containsKey(source.server.getNumber())) {
+              addPage(source, response.getCommitMatches());
+            }
+          } catch (FormatException _) {
+            sources.remove(source.server.getNumber());
+          }
+          onProgress.run();
+        },
+        _ -> {
+          sources.remove(source.server.getNumber());
+          onProgress.run();
+        });
+  }
+
+  private void addPage(Source source, CommitMatches page) throws FormatException {
+    int number = source.server.getNumber();
+    int count = page.getReplicaIdsCount();
+    checkRange("last counter count", page.getLastCountersCount(), count, count);
+    checkRange("record count count", page.getRecordCountsCount(), count, count);
+    checkRange("pin flag count", page.getIsPinnedCount(), count, count);
+    Dot previous = source.cursor;
+    for (int index = 0; index < count; index++) {
+      Dot lastDot = WireTypes.toDot(page.getReplicaIds(index), page.getLastCounters(index));
+      int recordCount = page.getRecordCounts(index);
+      checkRange(
+          "record count", recordCount, 1, Math.min(Segment.MAX_RECORD_COUNT, lastDot.counter()));
+      previous = requireAfter(lastDot, previous);
+      Match match =
+          matches.computeIfAbsent(
+              lastDot, _ -> new Match(lastDot, recordCount, new BitSet(), new BitSet()));
+      match.sourceNumbers().set(number);
+      match.holderNumbers().set(number, page.getIsPinned(index));
+    }
+    answeredNumbers.set(number);
+    source.bufferedCount += count;
+    source.isRecovering |= page.getIsRecovering();
+    if (page.getIsComplete()) {
+      sources.remove(number);
+      completeCount += source.isRecovering ? 0 : 1;
+    } else {
+      Dot scanned = new Dot(page.getScannedReplicaId(), page.getScannedCounter());
+      requireAfter(scanned, source.cursor);
+      source.cursor = scanned.equals(previous) ? scanned : requireAfter(scanned, previous);
+    }
+  }
+
+  private static Dot requireAfter(Dot dot, Dot previous) throws FormatException {
+    if (SERVER_ORDER.compare(dot, previous) <= 0) {
+      throw new FormatException("dot " + dot + " is listed after " + previous);
+    }
+    return dot;
+  }
+
+  /** Stops waiting for unresponsive servers if the others suffice for a complete result. */
+  private void dropOverdueSources() {
+    List<Source> overdue =
+        sources.values().stream()
+            .filter(source -> source.attempt != null && source.attempt.isOverdue())
+            .toList();
+    if (completeCount + sources.size() - overdue.size() >= getRequiredCount()) {
+      sources.values().removeAll(overdue);
+      onProgress.run();
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package no.flette.grid.history;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.CommittedSegment;
+import no.flette.core.DotSet;
+
+/** Reads the retained log of one folder by path. Confined to the event loop. */
+public interface LogSearch {
+  /** Receives the result of a search, one segment per loop task, in no particular order. */
+  interface Visitor {
+    /** Returns whether the segment with {@code dots} must be read. */
+    boolean needsSegment(DotSet dots);
+
+    /** Receives a verified segment. Its holders are the servers that hold it now. */
+    void onSegment(CommittedSegment segment);
+  }
+
+  /**
+   * Reads every segment with a record at or below {@code path}, and possibly some others, on the
+   * bulk lane and in bounded memory. Fails if no server answers. The caller may cancel the future.
+   *
+   * @param path the empty string selects the whole log
+   * @return the reasons why segments may be missing; none if the result is complete
+   */
+  CompletableFuture<List<String>> searchSegments(String path, Visitor visitor);
+}
