@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import no.flette.cli.api.Errors;
 import no.flette.cli.home.Durations;
 import picocli.CommandLine;
@@ -19,21 +20,22 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
     name = "flette",
     description = "Syncs shared folders through a grid of storage servers, with no coordinator.",
-    footer = {"", "Exit codes: 0 success, 1 failure or timeout, 2 usage error."},
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      ServerCommand.class,
-      DeviceCommand.class,
-      StatusCommand.class,
-      WaitCommand.class,
-      PauseCommand.class,
-      ResumeCommand.class,
-      ConflictsCommand.class,
-      ResolveCommand.class,
-      GridCommand.class,
-    })
+    footer = {"", "Exit codes: 0 success, 1 failure or timeout, 2 usage error."})
 public final class FletteCommand {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          ServerCommand.class,
+          DeviceCommand.class,
+          StatusCommand.class,
+          WaitCommand.class,
+          PauseCommand.class,
+          ResumeCommand.class,
+          ConflictsCommand.class,
+          ResolveCommand.class,
+          GridCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -45,7 +47,9 @@ public final class FletteCommand {
 
   /** Runs one command and returns its exit code. */
   public static int execute(PrintWriter output, PrintWriter errorOutput, String... arguments) {
-    return new CommandLine(new FletteCommand())
+    CommandLine commandLine = new CommandLine(new FletteCommand());
+    selectSubcommands(arguments).forEach(commandLine::addSubcommand);
+    return commandLine
         .setOut(output)
         .setErr(errorOutput)
         // A file name may start with '@'.
@@ -56,6 +60,17 @@ public final class FletteCommand {
         .setParameterExceptionHandler((error, _) -> reportUsageError(error))
         .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command))
         .execute(arguments);
+  }
+
+  /** Leaves out the commands that are not named, since building their models delays the start. */
+  private static List<Class<?>> selectSubcommands(String[] arguments) {
+    for (Class<?> subcommand : SUBCOMMANDS) {
+      if (arguments.length > 0
+          && subcommand.getAnnotation(Command.class).name().equals(arguments[0])) {
+        return List.of(subcommand);
+      }
+    }
+    return SUBCOMMANDS;
   }
 
   private static Duration parseDuration(String text) {
