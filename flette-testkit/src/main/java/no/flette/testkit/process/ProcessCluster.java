@@ -42,9 +42,13 @@ public final class ProcessCluster implements Closeable {
 
   /** Creates the homes in a new or empty {@code directory}. Starts nothing. */
   public static ProcessCluster create(Path directory, ClusterSpec spec) throws IOException {
-    ClusterLayout layout = new ClusterLayout(directory);
-    ClusterInitializer.createCluster(layout, spec);
-    ProcessCluster cluster = new ProcessCluster(layout, spec);
+    ClusterInitializer.createCluster(new ClusterLayout(directory), spec);
+    return open(directory, spec);
+  }
+
+  /** Manages the homes that {@code cluster init} has created for {@code spec}. Starts nothing. */
+  public static ProcessCluster open(Path directory, ClusterSpec spec) {
+    ProcessCluster cluster = new ProcessCluster(new ClusterLayout(directory), spec);
     Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
     return cluster;
   }

@@ -88,7 +88,8 @@ public record TreeSnapshot(SortedMap<String, String> descriptionsByPath) {
     }
   }
 
-  private static String describePath(Path path) {
+  /** Returns the value that {@link #descriptionsByPath} would have for {@code path} now. */
+  public static String describePath(Path path) {
     try {
       PosixFileAttributes attributes =
           Files.readAttributes(path, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);

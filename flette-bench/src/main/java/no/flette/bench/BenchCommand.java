@@ -1,0 +1,255 @@
+package no.flette.bench;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import no.flette.bench.row.Figures;
+import no.flette.bench.row.Options;
+import no.flette.bench.row.RooflineRow;
+import no.flette.bench.row.Row;
+import no.flette.bench.system.FletteSystem;
+import no.flette.bench.system.Link;
+import no.flette.bench.system.LinkProxy;
+import no.flette.bench.system.SyncSystem;
+import no.flette.bench.system.SyncthingSystem;
+import no.flette.bench.system.Topology;
+import no.flette.bench.workload.ConflictProbe;
+import no.flette.bench.workload.Trial;
+import no.flette.cli.home.Directories;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The command behind {@code bin/bench}. */
+@Command(
+    name = "bench",
+    sortOptions = false,
+    description = "Times and verifies workloads on real processes. See docs/performance.md.")
+public final class BenchCommand implements Callable<Integer> {
+  private static final String FLETTE = "flette";
+
+  enum Peer {
+    SYNCTHING
+  }
+
+  private interface SystemFactory {
+    SyncSystem createSystem(Path directory, Topology topology) throws IOException;
+  }
+
+  @Parameters(paramLabel = "ROW", description = "${COMPLETION-CANDIDATES}. Default: S1 S2 S3.")
+  private List<Row> rows = List.of(Row.S1, Row.S2, Row.S3);
+
+  @Option(names = "--seed", description = "The seed of the first run. Default: random.")
+  private long firstSeed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+  @Option(names = "--runs", description = "Runs per row, with consecutive seeds. Default: 1.")
+  private int runCount = 1;
+
+  @Option(names = "--servers", description = "Default: 30.")
+  private int serverCount = 30;
+
+  @Option(names = "--readers", description = "Default: 3 for S1 to S3, otherwise 1.")
+  private @Nullable Integer readerCount;
+
+  @Option(names = "--scale", description = "Multiplies file, byte and sample counts. Default: 1.")
+  private double scale = 1;
+
+  @Option(names = "--rate", description = "Saves per second. Default: 70 for S1, 14 for S2.")
+  private @Nullable Double savesPerSecond;
+
+  @Option(names = "--link", description = "One device's rate and round trip, e.g. 20mbit,40ms.")
+  private Link link = Link.UNLIMITED;
+
+  @Option(names = "--link-device", description = "That device. Default: 0, the writer.")
+  private int linkDevice = Trial.WRITER;
+
+  @Option(names = "--flette", description = "The launcher under test. Default: bin/flette.")
+  private @Nullable Path launcher;
+
+  @Option(names = "--peer", description = "Also run this system: ${COMPLETION-CANDIDATES}.")
+  private @Nullable Peer peer;
+
+  @Option(names = "--syncthing", description = "Its executable; repeatable. Default: from PATH.")
+  private List<Path> syncthingExecutables = List.of(Path.of("syncthing"));
+
+  @Option(names = "--directory", description = "The parent of the data. Default: ${DEFAULT-VALUE}.")
+  private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(names = "--timeout", description = "The seconds that one wait may take. Default: 900.")
+  private int timeoutSeconds = 900;
+
+  @Option(names = "--help", usageHelp = true, description = "Show this help.")
+  boolean isHelpRequested;
+
+  @Spec private @Nullable CommandSpec spec;
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new BenchCommand())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Link.class, Link::parse);
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    checkOptions();
+    if (launcher != null) {
+      System.setProperty("flette.launcher", launcher.toAbsolutePath().toString());
+    }
+    boolean isValid = true;
+    for (Row row : rows) {
+      isValid &= runRow(row);
+    }
+    return isValid ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
+  }
+
+  private void checkOptions() {
+    requireOption(runCount > 0 && timeoutSeconds > 0, "--runs and --timeout must be positive");
+    requireOption(scale > 0 && scale <= 100, "--scale must be above 0 and at most 100");
+    requireOption(savesPerSecond == null || savesPerSecond > 0, "--rate must be positive");
+    for (Row row : rows) {
+      int minServerCount = row == Row.S1F || row == Row.S1P ? 17 : 10;
+      requireOption(
+          serverCount >= minServerCount && serverCount <= 255,
+          "--servers must be from %d to 255 for %s".formatted(minServerCount, row));
+      requireOption(getReaderCount(row) > 0, "--readers must be positive");
+      int lastDevice = row.countsTraffic() ? Trial.WRITER : getReaderCount(row);
+      requireOption(
+          linkDevice >= 0 && linkDevice <= lastDevice,
+          "--link-device must be from 0 to %d for %s".formatted(lastDevice, row));
+    }
+  }
+
+  private void requireOption(boolean isValid, String message) {
+    if (!isValid) {
+      throw new ParameterException(getCommandLine(), message);
+    }
+  }
+
+  /** Alternates between the systems, so that a change in the machine's load affects all. */
+  private boolean runRow(Row row) throws IOException, InterruptedException {
+    Map<String, SystemFactory> factoriesByName = listSystems(row);
+    Map<String, List<Figures>> runsBySystem = new LinkedHashMap<>();
+    for (long seed = firstSeed; seed < firstSeed + runCount; seed++) {
+      Figures fletteFigures = null;
+      for (Map.Entry<String, SystemFactory> system : factoriesByName.entrySet()) {
+        String label = row == Row.ROOFLINE ? row.name() : row + " " + system.getKey();
+        Figures figures = runOnce(row, label, system.getValue(), seed);
+        if (figures == null) {
+          continue;
+        }
+        runsBySystem.computeIfAbsent(label, _ -> new ArrayList<>()).add(figures);
+        if (system.getKey().equals(FLETTE)) {
+          fletteFigures = figures;
+        } else if (fletteFigures != null) {
+          printLine(label + " / flette: " + figures.formatRatios(fletteFigures));
+        }
+      }
+    }
+    // A summary of the valid runs alone would hide the others.
+    runsBySystem.values().removeIf(runs -> runs.size() < runCount);
+    if (runCount > 1) {
+      runsBySystem.forEach(
+          (label, runs) -> printLine(label + " median (range): " + Figures.summarizeRuns(runs)));
+    }
+    return runsBySystem.size() == factoriesByName.size();
+  }
+
+  private Map<String, SystemFactory> listSystems(Row row) throws IOException {
+    Map<String, SystemFactory> factoriesByName = new LinkedHashMap<>();
+    factoriesByName.put(FLETTE, FletteSystem::new);
+    if (peer == Peer.SYNCTHING && row.supportsPeer()) {
+      for (Path path : syncthingExecutables) {
+        Path executable = path.getParent() == null ? path : path.toAbsolutePath();
+        factoriesByName.put(
+            "syncthing-" + SyncthingSystem.readVersion(executable),
+            (directory, topology) -> new SyncthingSystem(executable, directory, topology));
+      }
+    }
+    return factoriesByName;
+  }
+
+  /** Prints and returns the figures. A failed run returns null and keeps its files. */
+  private @Nullable Figures runOnce(Row row, String label, SystemFactory factory, long seed)
+      throws IOException, InterruptedException {
+    Path directory =
+        Files.createTempDirectory(Files.createDirectories(parentDirectory), "flette-bench-")
+            .toAbsolutePath();
+    Options options = new Options(scale, savesPerSecond, link);
+    double startLoad = readLoadAverage();
+    Figures figures;
+    try {
+      figures =
+          row == Row.ROOFLINE
+              ? RooflineRow.measureMachine(directory, options)
+              : runTrial(row, factory, directory, options, seed);
+    } catch (IOException error) {
+      PrintWriter errorOutput = getCommandLine().getErr();
+      errorOutput.printf(
+          "%s: no valid figure with seed %d: %s%nThe files and logs are in %s%n",
+          label, seed, error, directory);
+      errorOutput.flush();
+      return null;
+    }
+    figures
+        .addFigure("load_before", startLoad)
+        .addFigure("load_after", readLoadAverage())
+        .addFigure("scale", scale);
+    printLine(label + ": " + figures + " seed=" + seed);
+    Directories.deleteRecursively(directory);
+    return figures;
+  }
+
+  private Figures runTrial(
+      Row row, SystemFactory factory, Path directory, Options options, long seed)
+      throws IOException, InterruptedException {
+    boolean hasProxy = row.countsTraffic() || !link.equals(Link.UNLIMITED);
+    try (LinkProxy proxy = hasProxy ? new LinkProxy(link) : null) {
+      Topology topology =
+          new Topology(serverCount, 1 + getReaderCount(row), row.listFolders(), proxy, linkDevice);
+      try (SyncSystem system = factory.createSystem(directory.resolve("cluster"), topology)) {
+        Trial trial =
+            new Trial(system, topology, directory, seed, Duration.ofSeconds(timeoutSeconds));
+        Figures figures = row.measure(trial, options);
+        trial.verifyDevices();
+        ConflictProbe.verifyConflictHandling(trial, Row.MAIN_FOLDER);
+        return figures;
+      }
+    }
+  }
+
+  private int getReaderCount(Row row) {
+    return Objects.requireNonNullElse(readerCount, row.getDefaultReaderCount());
+  }
+
+  private static double readLoadAverage() {
+    return ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage();
+  }
+
+  private void printLine(String line) {
+    getCommandLine().getOut().println(line);
+    getCommandLine().getOut().flush();
+  }
+
+  private CommandLine getCommandLine() {
+    return Objects.requireNonNull(spec).commandLine();
+  }
+}

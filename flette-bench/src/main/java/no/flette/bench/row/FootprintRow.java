@@ -1,0 +1,67 @@
+package no.flette.bench.row;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import no.flette.bench.system.SyncSystem;
+import no.flette.bench.workload.Trial;
+
+/** M3: the footprint of the worst device, in the processes that did the import. */
+final class FootprintRow {
+  private static final int FILE_COUNT = 400_000;
+  private static final Duration COOL_DOWN_TIME = Duration.ofSeconds(30);
+  private static final Duration IDLE_TIME = Duration.ofSeconds(30);
+
+  private FootprintRow() {}
+
+  static Figures measureFootprint(Trial trial, Options options)
+      throws IOException, InterruptedException {
+    SyncSystem system = trial.getSystem();
+    int fileCount = options.scaleCount(FILE_COUNT);
+    trial.populateFolder(Row.MAIN_FOLDER, fileCount);
+    trial.waitUntilIdle(trial.listDevices());
+    Thread.sleep(COOL_DOWN_TIME);
+    CpuMeter cpuMeter = new CpuMeter(trial);
+    Thread.sleep(IDLE_TIME);
+    double cpuSeconds = 0;
+    double indexBytes = 0;
+    double residentMib = 0;
+    double peakMib = 0;
+    for (int device : trial.listDevices()) {
+      cpuSeconds = Math.max(cpuSeconds, cpuMeter.getDeviceSeconds(device));
+      indexBytes = Math.max(indexBytes, sumFileSizes(system.getIndexDirectory(device)));
+      long processId = system.getDeviceProcessId(device);
+      residentMib = Math.max(residentMib, readMemoryMib(processId, "VmRSS"));
+      peakMib = Math.max(peakMib, readMemoryMib(processId, "VmHWM"));
+    }
+    return new Figures()
+        .addKeyFigure("index_bytes_per_file", indexBytes / fileCount)
+        .addKeyFigure("idle_rss_mib", residentMib)
+        .addKeyFigure("peak_rss_mib", peakMib)
+        .addKeyFigure("idle_cpu_percent", 100 * cpuSeconds / IDLE_TIME.toSeconds())
+        .addFigure("file_count", fileCount);
+  }
+
+  private static double sumFileSizes(Path directory) throws IOException {
+    double byteCount = 0;
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        byteCount += (double) Files.size(file);
+      }
+    }
+    return byteCount;
+  }
+
+  private static double readMemoryMib(long processId, String field) throws IOException {
+    Path file = Path.of("/proc", Long.toString(processId), "status");
+    Matcher line = Pattern.compile(field + ":\\s+([0-9]+) kB").matcher(Files.readString(file));
+    if (!line.find()) {
+      throw new IOException(file + " has no field " + field);
+    }
+    return Long.parseLong(line.group(1)) / 1024.0;
+  }
+}

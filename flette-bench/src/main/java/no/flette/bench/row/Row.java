@@ -1,0 +1,71 @@
+package no.flette.bench.row;
+
+import java.io.IOException;
+import java.util.List;
+import no.flette.bench.workload.Trial;
+
+/** The benchmarks. docs/performance.md defines each one. */
+public enum Row {
+  S1,
+  S1F,
+  S1P,
+  S2,
+  S2E,
+  S3,
+  S4,
+  S5,
+  S6,
+  S7,
+  S7L,
+  M3,
+  ROOFLINE;
+
+  /** The folder that every row has, and that imports go to. */
+  public static final String MAIN_FOLDER = "a";
+
+  public List<String> listFolders() {
+    return switch (this) {
+      case S1, S1F, S1P -> List.of(MAIN_FOLDER, "b");
+      case S7 -> List.of(MAIN_FOLDER, "b", "c");
+      default -> List.of(MAIN_FOLDER);
+    };
+  }
+
+  public int getDefaultReaderCount() {
+    return switch (this) {
+      case S1, S1F, S1P, S2, S2E, S3 -> 3;
+      default -> 1;
+    };
+  }
+
+  /** Returns whether a system without servers can run this row. */
+  public boolean supportsPeer() {
+    return this != S1F && this != S1P && this != ROOFLINE;
+  }
+
+  /** Returns whether the row reports the writer's traffic, which a proxy must then count. */
+  public boolean countsTraffic() {
+    return this == S5;
+  }
+
+  /** Starts the system and runs the workload. The caller verifies the result. */
+  public Figures measure(Trial trial, Options options) throws IOException, InterruptedException {
+    int deviceCount = trial.getTopology().deviceCount();
+    trial.startDevices(this == S7L ? deviceCount - 1 : deviceCount);
+    return switch (this) {
+      case S1 -> SaveRows.measureDuringImport(trial, options, SaveRows.Fault.NONE);
+      case S1F -> SaveRows.measureDuringImport(trial, options, SaveRows.Fault.KILL);
+      case S1P -> SaveRows.measureDuringImport(trial, options, SaveRows.Fault.SUSPEND);
+      case S2 -> SaveRows.measureInLargeFolder(trial, options);
+      case S2E -> SaveRows.measureInSmallFolder(trial, options);
+      case S3 -> TransferRows.measureImport(trial, options);
+      case S4 -> TransferRows.measureLargeFile(trial, options);
+      case S5 -> TransferRows.measureSmallChanges(trial, options);
+      case S6 -> RestartRows.measureRestart(trial, options);
+      case S7 -> RestartRows.measureReturn(trial, options);
+      case S7L -> RestartRows.measureFirstListing(trial, options);
+      case M3 -> FootprintRow.measureFootprint(trial, options);
+      case ROOFLINE -> throw new IllegalStateException("the roofline runs without a system");
+    };
+  }
+}

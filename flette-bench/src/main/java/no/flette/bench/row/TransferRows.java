@@ -1,0 +1,191 @@
+package no.flette.bench.row;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+import static no.flette.bench.row.Row.MAIN_FOLDER;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Objects;
+import no.flette.bench.system.FletteSystem;
+import no.flette.bench.system.Link;
+import no.flette.bench.system.Topology;
+import no.flette.bench.workload.FileStamp;
+import no.flette.bench.workload.StagedTree;
+import no.flette.bench.workload.Trial;
+import no.flette.testkit.process.TestFiles;
+
+/** S3, S4 and S5: bulk transfers, and small changes to bulk data. */
+final class TransferRows {
+  private static final int LARGE_FILE_MIB = 1024;
+  private static final String LARGE_FILE_NAME = "large.bin";
+  private static final int EDIT_BYTES = 4096;
+
+  /** Changes the writer's folder and waits for the readers. */
+  private interface Change {
+    /** Returns the seconds from the end of the write to the last arrival. */
+    double apply() throws IOException;
+  }
+
+  private TransferRows() {}
+
+  static Figures measureImport(Trial trial, Options options)
+      throws IOException, InterruptedException {
+    int fileCount = options.scaleCount(TestFiles.IMPORT_FILE_COUNT);
+    StagedTree tree = trial.stageImportTree(MAIN_FOLDER, "import", fileCount);
+    Figures figures = measureTransfer(trial, options, tree, "import_s");
+    if (hasDiskRoofline(trial, options)) {
+      Path directory = trial.getDirectory();
+      double seconds =
+          DiskRoofline.timeImportTrees(directory, trial.listReaders().size(), fileCount)
+              + DiskRoofline.timeSequentialWrite(
+                  directory, (long) (tree.getByteCount() * FletteSystem.EXPANSION_FACTOR));
+      addRoofline(figures, "import_s", "disk", seconds);
+    }
+    return figures;
+  }
+
+  static Figures measureLargeFile(Trial trial, Options options)
+      throws IOException, InterruptedException {
+    StagedTree file = stageLargeFile(trial, options);
+    Figures figures = measureTransfer(trial, options, file, "transfer_s");
+    figures.addFigure("mb_per_s", file.getByteCount() / 1e6 / figures.getValue("transfer_s"));
+    if (hasDiskRoofline(trial, options)) {
+      double copyCount = FletteSystem.EXPANSION_FACTOR + trial.listReaders().size();
+      double seconds =
+          DiskRoofline.timeSequentialWrite(
+              trial.getDirectory(), (long) (file.getByteCount() * copyCount));
+      addRoofline(figures, "transfer_s", "disk", seconds);
+    }
+    return figures;
+  }
+
+  static Figures measureSmallChanges(Trial trial, Options options) throws IOException {
+    trial.importTree(MAIN_FOLDER, stageLargeFile(trial, options));
+    StagedTree tree =
+        trial.populateFolder(MAIN_FOLDER, options.scaleCount(TestFiles.IMPORT_FILE_COUNT));
+    Figures figures = new Figures();
+    measureChange(trial, figures, "overwrite", () -> overwriteBytes(trial));
+    measureChange(trial, figures, "insert", () -> insertBytes(trial));
+    measureChange(trial, figures, "rename", () -> renameTree(trial, tree));
+    return figures;
+  }
+
+  private static StagedTree stageLargeFile(Trial trial, Options options) throws IOException {
+    return trial.stageFile(
+        MAIN_FOLDER, LARGE_FILE_NAME, (long) options.scaleCount(LARGE_FILE_MIB) << 20);
+  }
+
+  private static Figures measureTransfer(Trial trial, Options options, StagedTree tree, String name)
+      throws IOException {
+    trial.waitUntilIdle(trial.listDevices());
+    CpuMeter cpuMeter = new CpuMeter(trial);
+    Stopwatch stopwatch = new Stopwatch();
+    trial.importTree(MAIN_FOLDER, tree);
+    Figures figures =
+        cpuMeter.addCpuFigures(new Figures().addKeyFigure(name, stopwatch.getSeconds()));
+    if (!options.link().equals(Link.UNLIMITED)) {
+      Topology topology = trial.getTopology();
+      double factor =
+          topology.proxiedDevice() == Trial.WRITER ? trial.getSystem().getExpansionFactor() : 1;
+      addRoofline(
+          figures, name, "link", tree.getByteCount() * factor / options.link().bytesPerSecond());
+    }
+    trial.waitUntilSynced(trial.listDevices());
+    return figures;
+  }
+
+  private static boolean hasDiskRoofline(Trial trial, Options options) {
+    return trial.getSystem() instanceof FletteSystem && options.link().equals(Link.UNLIMITED);
+  }
+
+  private static void addRoofline(Figures figures, String name, String resource, double seconds) {
+    figures
+        .addFigure(resource + "_roofline_s", seconds)
+        .addFigure("roofline_ratio", figures.getValue(name) / seconds);
+  }
+
+  /** The traffic includes metadata, framing and TLS, so it is an upper bound on the content. */
+  private static void measureChange(Trial trial, Figures figures, String name, Change change)
+      throws IOException {
+    trial.waitUntilIdle(trial.listDevices());
+    long startByteCount = getSentByteCount(trial);
+    figures.addKeyFigure(name + "_s", change.apply());
+    trial.waitUntilSynced(trial.listDevices());
+    figures.addFigure(
+        name + "_sent_before_coding_mb",
+        (getSentByteCount(trial) - startByteCount) / 1e6 / trial.getSystem().getExpansionFactor());
+    trial.verifyDevices();
+  }
+
+  private static long getSentByteCount(Trial trial) {
+    return Objects.requireNonNull(trial.getTopology().proxy()).getSentByteCount();
+  }
+
+  private static double overwriteBytes(Trial trial) throws IOException {
+    try (FileChannel file = FileChannel.open(getLargeFile(trial), WRITE)) {
+      file.write(
+          ByteBuffer.wrap(drawEditBytes(trial)),
+          trial.getRandom().nextLong(file.size() - EDIT_BYTES));
+    }
+    return timeLargeFileArrival(trial);
+  }
+
+  /** Writes the new version outside the folder and renames it over the old one. */
+  private static double insertBytes(Trial trial) throws IOException {
+    Path file = getLargeFile(trial);
+    Path staged = trial.getDirectory().resolve(LARGE_FILE_NAME);
+    try (InputStream input = Files.newInputStream(file);
+        OutputStream output = Files.newOutputStream(staged)) {
+      // An early offset shifts nearly the whole file.
+      output.write(input.readNBytes(trial.getRandom().nextInt(1 << 20)));
+      output.write(drawEditBytes(trial));
+      input.transferTo(output);
+    }
+    Trial.syncFileSystem(staged);
+    Files.move(staged, file, StandardCopyOption.ATOMIC_MOVE);
+    return timeLargeFileArrival(trial);
+  }
+
+  private static double timeLargeFileArrival(Trial trial) throws IOException {
+    Stopwatch stopwatch = new Stopwatch();
+    FileStamp stamp =
+        FileStamp.read(trial.getSystem().getRoot(Trial.WRITER, MAIN_FOLDER), LARGE_FILE_NAME);
+    trial.waitForFiles(trial.listReaders(), MAIN_FOLDER, List.of(stamp));
+    double seconds = stopwatch.getSeconds();
+    // Hashing the file is kept out of the timed section.
+    if (!trial.expectFile(Trial.WRITER, MAIN_FOLDER, LARGE_FILE_NAME).equals(stamp)) {
+      throw new IOException("the writer's " + LARGE_FILE_NAME + " changed after the edit");
+    }
+    return seconds;
+  }
+
+  private static double renameTree(Trial trial, StagedTree tree) throws IOException {
+    List<FileStamp> files = trial.expectRename(MAIN_FOLDER, tree, "renamed");
+    Path root = trial.getSystem().getRoot(Trial.WRITER, MAIN_FOLDER);
+    Stopwatch stopwatch = new Stopwatch();
+    Files.move(root.resolve(tree.name()), root.resolve("renamed"));
+    trial.waitForFiles(trial.listReaders(), MAIN_FOLDER, files);
+    for (int reader : trial.listReaders()) {
+      Path oldPath = trial.getSystem().getRoot(reader, MAIN_FOLDER).resolve(tree.name());
+      trial.waitUntil(() -> "the removal of " + oldPath, () -> Files.notExists(oldPath));
+    }
+    return stopwatch.getSeconds();
+  }
+
+  private static Path getLargeFile(Trial trial) {
+    return trial.getSystem().getRoot(Trial.WRITER, MAIN_FOLDER).resolve(LARGE_FILE_NAME);
+  }
+
+  private static byte[] drawEditBytes(Trial trial) {
+    byte[] bytes = new byte[EDIT_BYTES];
+    trial.getRandom().nextBytes(bytes);
+    return bytes;
+  }
+}
