@@ -29,7 +29,11 @@ public interface DeviceApi {
       long blockedCount,
       long fileCount,
       List<String> problems,
-      List<BlockedPath> blocked) {}
+      List<BlockedPath> blocked,
+      List<OpenDocument> openElsewhere) {}
+
+  /** A document that an application on another device has open. Advisory. */
+  record OpenDocument(String path, String device) {}
 
   /** A path that cannot be synced now. */
   record BlockedPath(String path, String reason) {}

@@ -88,6 +88,7 @@ final class Folder implements Closeable {
             0,
             index.getCount(Counter.FILES),
             List.of(problem),
+            List.of(),
             List.of());
   }
 
@@ -133,6 +134,7 @@ final class Folder implements Closeable {
             new SwapLocks(),
             shared.grid().openLog(access.id()),
             shared.grid().openContent(access.id()),
+            shared.grid().openNotices(access.id()),
             new WorkTracker(environment.scheduler()),
             new WorkTracker(environment.scheduler()));
     try {

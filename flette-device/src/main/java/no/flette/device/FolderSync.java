@@ -97,6 +97,7 @@ final class FolderSync implements Closeable {
                 context.filter().getProblem(),
                 changes.findProblem(),
                 scanner.getDetector().getWatchProblem(),
+                scanner.getDetector().getSigns().findWorksharingWarning(),
                 findAdoptionProblem())
             .flatMap(Optional::stream)
             .toList();
@@ -114,7 +115,12 @@ final class FolderSync implements Closeable {
         blocked.size(),
         index.getCount(Counter.FILES),
         problems,
-        blocked.subList(0, Math.min(blocked.size(), MAX_REPORTED_PATH_COUNT)));
+        blocked.subList(0, Math.min(blocked.size(), MAX_REPORTED_PATH_COUNT)),
+        context.notices().listOpenPaths().entrySet().stream()
+            .flatMap(notice ->
+                notice.getValue().stream()
+                    .map(path -> new DeviceApi.OpenDocument(path, notice.getKey())))
+            .toList());
   }
 
   CompletableFuture<Void> awaitAcknowledged() {

@@ -13,6 +13,7 @@ import no.flette.platform.store.KeyValueStore;
 import no.flette.server.feed.CommitLog;
 import no.flette.server.repair.Peers;
 import no.flette.server.repair.SelfHealing;
+import no.flette.server.service.NoticeRelay;
 import no.flette.server.service.ServerContext;
 import no.flette.server.service.Session;
 import no.flette.server.store.ShareStore;
@@ -72,7 +73,8 @@ public final class StorageServer implements Closeable {
     CommitLog commitLog = new CommitLog(scheduler, store);
     this.healing = new SelfHealing(scheduler, environment.clock(), peers, store, commitLog, config);
     ServerContext context =
-        new ServerContext(scheduler, membership, config, store, commitLog, healing);
+        new ServerContext(
+            scheduler, membership, config, store, commitLog, healing, new NoticeRelay());
     this.rpcServer =
         new RpcServer(
             environment.scheduler(),

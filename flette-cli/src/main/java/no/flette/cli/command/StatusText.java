@@ -31,6 +31,11 @@ final class StatusText {
                       folder.conflictCount(),
                       folder.blockedCount()));
           formatProblems(name, folder).forEach(line -> lines.add("  " + line));
+          folder
+              .openElsewhere()
+              .forEach(document ->
+                  lines.add(
+                      "  %s/%s is open on %s".formatted(name, document.path(), document.device())));
         });
     return lines;
   }

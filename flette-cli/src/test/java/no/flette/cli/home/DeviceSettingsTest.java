@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import no.flette.device.filter.Selection;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +57,10 @@ class DeviceSettingsTest {
           version = 1;folder.a = x;folder.b = x/y | folder roots must not be equal or nested
           version = 1;folder.a = x/y;folder.b = x | folder roots must not be equal or nested
           version = 1;folder.a = ..               | overlaps the device's private directory
+          version = 1;exclude.a = x               | no key 'folder.a'
+          version = 1;folder.a = x;include.a = .. | include.a: invalid path '..'
+          version = 1;upload_limit = 10 MB/s      | expected a rate in kbit/s, Mbit/s or Gbit/s
+          version = 1;download_limit = 8 kbit/s   | below the minimum of 256 kbit/s
           version = 1;folder.a = state/x          | overlaps the device's private directory
           """)
   void namesTheCauseOfAnError(String lines, String expectedMessage) {
@@ -71,6 +76,15 @@ class DeviceSettingsTest {
     assertThatIOException()
         .isThrownBy(() -> readSettings("version = 1\nfolder.a = x\nfolder.b = link/y"))
         .withMessageContaining("nested");
+  }
+
+  @Test
+  void readsSelectionsAndRatesAsTyped() throws IOException {
+    DeviceSettings settings =
+        readSettings("version = 1\nfolder.a = x\nexclude.a = /Arkiv/ | \"Bygg A\\Skann, 2019\"\n");
+    assertThat(settings.selectionsByFolderName())
+        .isEqualTo(Map.of("a", new Selection(List.of(), List.of("arkiv", "bygg a/skann, 2019"))));
+    assertThat(Rates.parseBytesPerSecond("2,5 Mbit/s")).isEqualTo(312_500);
   }
 
   @Test

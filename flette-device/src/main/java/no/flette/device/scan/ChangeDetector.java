@@ -2,6 +2,7 @@ package no.flette.device.scan;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -41,6 +42,7 @@ public final class ChangeDetector {
   private final ChangeQueue changes;
   private final Scanner scanner;
   private final LaneClassifier classifier;
+  private final ApplicationSigns signs;
 
   /** By directory, the children that cannot be synced. Each listing replaces its directory's. */
   private final NavigableMap<String, Map<String, String>> blockedByDirectory = new TreeMap<>();
@@ -58,6 +60,11 @@ public final class ChangeDetector {
     this.changes = changes;
     this.scanner = scanner;
     this.classifier = classifier;
+    this.signs = new ApplicationSigns(context.notices()::setOpenPaths);
+  }
+
+  public ApplicationSigns getSigns() {
+    return signs;
   }
 
   public Stream<DeviceApi.BlockedPath> streamBlocked() {
@@ -101,6 +108,7 @@ public final class ChangeDetector {
   /** Queues the indexed children of a directory that is gone. Needs no disk access. */
   void compareMissingTree(Request request) {
     forgetDirectory(request.path());
+    signs.updateDirectory(request.path(), List.of());
     classifier.addTree(request.path(), context.getMonotonicNanos());
     for (Entry child : index.listChildren(request.path())) {
       if (child.local() != null) {
@@ -159,6 +167,7 @@ public final class ChangeDetector {
         request.scope() == Scope.TREE
             || (observation.watchProblem() == null && polledDirectories.contains(directory));
     forgetDirectory(directory);
+    signs.updateDirectory(directory, observation.entries());
     listing
         .children()
         .forEach((path, child) ->

@@ -147,6 +147,9 @@ public final class ChangeMonitor implements Closeable {
       }
     }
     onDirectoryActivity.accept(PathKeys.getParent(path));
+    if (ApplicationSigns.isSign(name)) {
+      scanner.scanDirectory(PathKeys.getParent(path), Lane.BULK, context.localWork().openTicket());
+    }
     if (IgnoreRules.classify(name, true) != IgnoreRules.Tier.SYNCED
         && IgnoreRules.classify(name, false) != IgnoreRules.Tier.SYNCED) {
       return;

@@ -13,6 +13,7 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.grid.client.FolderContent;
 import no.flette.grid.client.FolderLog;
+import no.flette.grid.client.OpenNotices;
 import no.flette.platform.Environment;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
@@ -37,6 +38,7 @@ public record FolderContext(
     SwapLocks swapLocks,
     FolderLog log,
     FolderContent content,
+    OpenNotices notices,
     WorkTracker localWork,
     WorkTracker remoteWork) {
   public Scheduler getScheduler() {

@@ -14,7 +14,8 @@ import no.flette.platform.net.Network;
 
 /** A device's connections to the grid, shared by its folders. Confined to the event loop. */
 public final class GridClient implements Closeable {
-  private record OpenFolder(FolderLog log, FolderContent content, LogSearch search) {}
+  private record OpenFolder(
+      FolderLog log, FolderContent content, LogSearch search, OpenNotices notices) {}
 
   private final Environment environment;
   private final Identity identity;
@@ -61,6 +62,11 @@ public final class GridClient implements Closeable {
     return folders.computeIfAbsent(folderId, this::openFolder).search();
   }
 
+  /** Returns the folder's notices of open documents; the same instance on every call. */
+  public OpenNotices openNotices(FolderId folderId) {
+    return folders.computeIfAbsent(folderId, this::openFolder).notices();
+  }
+
   /** Closes all connections. Waiting commits and barriers never complete. */
   @Override
   public void close() {
@@ -75,6 +81,7 @@ public final class GridClient implements Closeable {
     return new OpenFolder(
         log,
         new GridFolderContent(environment, transfer, budget),
-        SegmentSearch.createLogSearch(pool, permissions, transfer));
+        SegmentSearch.createLogSearch(pool, permissions, transfer),
+        new OpenNotices(pool, permissions));
   }
 }

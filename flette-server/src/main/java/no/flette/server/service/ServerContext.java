@@ -14,4 +14,5 @@ public record ServerContext(
     ServerConfig config,
     ShareStore store,
     CommitLog commitLog,
-    SelfHealing healing) {}
+    SelfHealing healing,
+    NoticeRelay notices) {}

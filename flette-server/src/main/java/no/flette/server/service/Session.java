@@ -50,6 +50,7 @@ public final class Session implements RpcChannel.Handler {
     this.segments = new SegmentService(context, peer);
     this.inventory = new InventoryService(context);
     context.membership().addListener(membershipListener);
+    context.notices().addChannel(channel, subscriptions::containsKey);
     context.healing().getRecovery().addListener(recoveryListener);
   }
 
@@ -66,7 +67,13 @@ public final class Session implements RpcChannel.Handler {
 
   @Override
   public void onNotification(Notification notification) {
-    Subscription subscription = subscriptions.get(new FolderId(notification.getFolderId()));
+    FolderId folderId = new FolderId(notification.getFolderId());
+    if (notification.hasNotice()
+        && peer instanceof DeviceInfo device
+        && context.membership().get().canWrite(device.name(), folderId)) {
+      context.notices().forward(channel, device.name(), folderId, notification.getNotice());
+    }
+    Subscription subscription = subscriptions.get(folderId);
     if (subscription != null && notification.hasFeedCredit()) {
       subscription.addCredit(notification.getFeedCredit().getCredit());
     }
@@ -75,6 +82,7 @@ public final class Session implements RpcChannel.Handler {
   @Override
   public void onClose(IOException cause) {
     context.membership().removeListener(membershipListener);
+    context.notices().removeChannel(channel);
     context.healing().getRecovery().removeListener(recoveryListener);
     context.healing().getNotifier().removeChannel(channel);
     recovered.completeExceptionally(cause);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
+import no.flette.device.DeviceApi;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
@@ -28,6 +29,34 @@ class ApplicationScenarioTest extends BaseScenarioTest {
     cluster.awaitSynced();
     beta.getDisk().deleteFile("plan.dwl");
     assertEverywhere(Map.of("plan.dwg", "second"));
+  }
+
+  @Test
+  void openNoticeReachesOtherDevicesAndExpires() throws IOException {
+    writeAndSync(alpha, "d/plan.dwg", "first");
+    beta.writeText("d/plan.dwl", "lock");
+    runFor(300);
+    assertThat(alpha.getFolderStatus().openElsewhere())
+        .containsExactly(new DeviceApi.OpenDocument("d/plan.dwg", "d001"));
+    beta.getDisk().deleteFile("d/plan.dwl");
+    runFor(1);
+    assertThat(alpha.getFolderStatus().openElsewhere()).isEmpty();
+    beta.writeText("d/plan.dwl", "lock");
+    waitUntil(() -> !gamma.getFolderStatus().openElsewhere().isEmpty());
+    beta.getNode().crash();
+    runFor(101);
+    assertThat(gamma.getFolderStatus().openElsewhere()).isEmpty();
+  }
+
+  @Test
+  void revitWorksharingIsReportedAsUnsupported() throws IOException {
+    writeAndSync(alpha, "Hus_backup/notes", "an ordinary directory");
+    assertThat(alpha.getFolderStatus().problems()).isEmpty();
+    writeAndSync(alpha, "Hus_backup/Hus.slog", "log");
+    assertThat(alpha.getFolderStatus().problems())
+        .singleElement()
+        .asString()
+        .contains("Hus_backup", "unsupported");
   }
 
   @Test

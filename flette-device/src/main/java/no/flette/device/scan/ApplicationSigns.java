@@ -1,0 +1,82 @@
+package no.flette.device.scan;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import no.flette.core.IgnoreRules;
+import no.flette.core.PathKeys;
+import no.flette.grid.client.OpenNotices;
+import no.flette.platform.fs.DirectoryEntry;
+
+/**
+ * What applications' side files in the working copy reveal. Each listing replaces its directory's.
+ */
+public final class ApplicationSigns {
+  private final Consumer<List<String>> onOpenPathsChange;
+  private final Map<String, List<String>> openPathsByDirectory = new TreeMap<>();
+  private final NavigableSet<String> worksharingDirectories = new TreeSet<>();
+
+  ApplicationSigns(Consumer<List<String>> onOpenPathsChange) {
+    this.onOpenPathsChange = onOpenPathsChange;
+  }
+
+  /** Returns whether a change of the file {@code name} can change the signs of its directory. */
+  static boolean isSign(String name) {
+    return isLock(name) || isRevitLog(name);
+  }
+
+  public Optional<String> findWorksharingWarning() {
+    return worksharingDirectories.stream()
+        .findFirst()
+        .map(directory ->
+            directory
+                + " belongs to a Revit central model; file-based worksharing needs real locks and is unsupported in a synced folder");
+  }
+
+  void updateDirectory(String directory, List<DirectoryEntry> entries) {
+    List<String> lockNames =
+        entries.stream().map(DirectoryEntry::name).filter(ApplicationSigns::isLock).toList();
+    List<String> openPaths =
+        lockNames.isEmpty()
+            ? List.of()
+            : entries.stream()
+                .map(DirectoryEntry::name)
+                .filter(name ->
+                    !isLock(name)
+                        && lockNames.stream()
+                            .anyMatch(lockName -> IgnoreRules.isLockFor(lockName, name)))
+                .map(name -> PathKeys.join(directory, PathKeys.normalize(name)))
+                .toList();
+    List<String> oldPaths =
+        openPaths.isEmpty()
+            ? openPathsByDirectory.remove(directory)
+            : openPathsByDirectory.put(directory, openPaths);
+    if (!openPaths.equals(Objects.requireNonNullElse(oldPaths, List.<String>of()))) {
+      onOpenPathsChange.accept(
+          openPathsByDirectory.values().stream()
+              .flatMap(List::stream)
+              .limit(OpenNotices.MAX_PATH_COUNT)
+              .toList());
+    }
+    if (directory.toLowerCase(Locale.ROOT).endsWith("_backup")
+        && entries.stream().anyMatch(entry -> isRevitLog(entry.name()))) {
+      worksharingDirectories.add(directory);
+    } else {
+      worksharingDirectories.remove(directory);
+    }
+  }
+
+  private static boolean isLock(String name) {
+    return IgnoreRules.classify(name, false) == IgnoreRules.Tier.LOCK;
+  }
+
+  private static boolean isRevitLog(String name) {
+    return name.toLowerCase(Locale.ROOT).endsWith(".slog");
+  }
+}
