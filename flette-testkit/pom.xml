@@ -20,4 +20,17 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <!-- Simulated nodes share the test JVM, and log each of thousands of injected faults. -->
+            <org.slf4j.simpleLogger.log.no.flette>off</org.slf4j.simpleLogger.log.no.flette>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

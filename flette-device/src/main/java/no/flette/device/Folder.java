@@ -2,7 +2,6 @@ package no.flette.device;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,10 +66,7 @@ final class Folder implements Closeable {
     scheduler.observe(
         new FolderOpener(shared.environment(), root, access.id(), index).open(),
         this::startSync,
-        error -> {
-          problem = WorkingCopy.describe(error);
-          scheduler.schedule(OPEN_RETRY_DELAY, this::open);
-        });
+        this::retryOpen);
   }
 
   /** Completes when the root is verified and the folder is running. */
@@ -121,6 +117,11 @@ final class Folder implements Closeable {
     }
   }
 
+  private void retryOpen(IOException error) {
+    problem = WorkingCopy.describe(error);
+    shared.environment().scheduler().schedule(OPEN_RETRY_DELAY, this::open);
+  }
+
   private void startSync(WorkingCopy workingCopy) {
     Environment environment = shared.environment();
     FolderContext context =
@@ -140,7 +141,8 @@ final class Folder implements Closeable {
     try {
       sync = new FolderSync(context, shared.uploadLimits(), shared.downloadLimits());
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot watch folder " + access.name(), e);
+      retryOpen(e);
+      return;
     }
     sync.start();
     started.complete(sync);

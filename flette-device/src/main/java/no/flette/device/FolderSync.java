@@ -128,7 +128,7 @@ final class FolderSync implements Closeable {
         .thenCompose(_ -> monitor.flushEvents())
         .thenCompose(_ -> {
           changes.retryWaiting();
-          return context.localWork().awaitOpenTickets();
+          return changes.awaitAcknowledged();
         });
   }
 

@@ -447,7 +447,7 @@ public final class Installer {
 
   private void finish(Task task) {
     if (task.hasSkippedChildren && index.isLocalDirectory(task.path)) {
-      tasks.requestSweep();
+      tasks.requestSweep(Objects.requireNonNull(task.ticket).fork());
     }
     runner.discardStagedFile(task);
     tasks.remove(task);

@@ -103,7 +103,12 @@ final class TaskTable {
   }
 
   void requestSweep() {
-    nextSweepTicket = Ticket.merge(nextSweepTicket, context.remoteWork().openTicket());
+    requestSweep(context.remoteWork().openTicket());
+  }
+
+  /** Takes ownership of {@code ticket}, so that those who wait for it also wait for the sweep. */
+  void requestSweep(Ticket ticket) {
+    nextSweepTicket = Ticket.merge(nextSweepTicket, ticket);
     if (sweepTicket == null) {
       startNextSweep();
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
@@ -144,6 +145,14 @@ public final class ChangeQueue {
   public @Nullable Hash findModifiedHash(String path) {
     Change change = changesByPath.get(path);
     return change == null || change.modification == null ? null : change.modification.hash();
+  }
+
+  /**
+   * Completes when the changes that hold a ticket now are acknowledged. The commits are awaited
+   * separately, because a scan that began later may be the one that found and sealed a change.
+   */
+  public CompletableFuture<Void> awaitAcknowledged() {
+    return context.localWork().awaitOpenTickets().thenCompose(_ -> sealer.awaitCommits());
   }
 
   public boolean isFull() {

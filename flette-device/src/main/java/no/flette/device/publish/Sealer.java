@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import no.flette.core.Causality;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
@@ -20,6 +21,7 @@ import no.flette.device.index.OutboxCommit;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Ticket;
+import no.flette.device.work.WorkTracker;
 import no.flette.grid.client.FolderLog;
 import no.flette.grid.client.Upload;
 import no.flette.platform.Lane;
@@ -44,6 +46,7 @@ final class Sealer {
   private final ChangeQueue.Listener listener;
   private final SealQueue interactive = new SealQueue(Lane.INTERACTIVE);
   private final SealQueue bulk = new SealQueue(Lane.BULK);
+  private final WorkTracker commits;
   private boolean isBusy;
   private long lastBulkNanos;
   private long nextCommitSequence;
@@ -55,14 +58,20 @@ final class Sealer {
     this.queue = queue;
     this.spool = spool;
     this.listener = listener;
+    this.commits = new WorkTracker(context.getScheduler());
   }
 
   void resendCommits() {
     for (OutboxCommit commit : index.getJournal().listCommits()) {
       nextCommitSequence = commit.sequence() + 1;
       unacknowledgedCount += commit.recordCount();
-      sendCommit(commit, context.localWork().openTicket());
+      sendCommit(commit, commits.openTicket());
     }
+  }
+
+  /** Completes when every segment sealed so far is acknowledged. */
+  CompletableFuture<Void> awaitCommits() {
+    return commits.awaitOpenTickets();
   }
 
   long getUnacknowledgedCount() {
@@ -164,7 +173,7 @@ final class Sealer {
     }
     List<String> mergedPaths = new ArrayList<>();
     index.merge(committed, mergedPaths::add);
-    Ticket ticket = changes.stream().map(Change::forkTicket).reduce(Ticket::merge).orElseThrow();
+    Ticket ticket = commits.openTicket();
     List<String> spoolPaths =
         changes.stream()
             .map(change -> change.getDraft().spooled())

@@ -122,6 +122,9 @@ public final class ChangeDetector {
     if (path.isEmpty()) {
       return;
     }
+    if (stat == null || stat.type() != FileStat.Type.DIRECTORY) {
+      forgetDirectory(path);
+    }
     String parent = PathKeys.getParent(path);
     if (!index.isLocalDirectory(parent)) {
       scanner.scanPath(parent, lane, ticket.fork());

@@ -118,11 +118,7 @@ final class DeviceFaults {
   }
 
   private void loseIndex(Workstation station) {
-    for (Write write : context.history.listUnacknowledged(station.name)) {
-      History.forgetBase(write);
-      // A queued resolve exists only in the index.
-      write.isOptional |= context.history.findVersions(write.getKey()).size() > 1;
-    }
+    context.history.listUnacknowledged(station.name).forEach(context.history::forgetBase);
     station.inheritedWrites.forEach(write -> write.certainParents.clear());
     recordIndexReset(station, true);
     station.device.getNode().wipeStores();

@@ -80,11 +80,12 @@ final class History {
 
   /**
    * Records that the device lacks the index entry that {@code write} was based on. It then cannot
-   * know what was replaced or deleted, nor whether the content is already published.
+   * know what was replaced or deleted, nor whether the content is already published. A file with
+   * the path and content of an older version is indistinguishable from a stale copy of it.
    */
-  static void forgetBase(Write write) {
+  void forgetBase(Write write) {
     write.certainParents.clear();
-    write.isOptional |= write.isDelete();
+    write.isOptional |= write.isDelete() || findVersions(write.getKey()).size() > 1;
     write.isRepeatable = true;
   }
 }

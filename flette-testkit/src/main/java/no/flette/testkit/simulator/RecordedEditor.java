@@ -163,7 +163,7 @@ final class RecordedEditor {
   Write recordWrite(VersionKey key, List<VersionKey> seen) {
     Write write = context.history.addWrite(station.name, key, seen);
     if (station.isIndexLost) {
-      History.forgetBase(write);
+      context.history.forgetBase(write);
     }
     context.world.trace(write + " replaces " + seen);
     return write;

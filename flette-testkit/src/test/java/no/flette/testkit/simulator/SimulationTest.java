@@ -1,0 +1,36 @@
+package no.flette.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int SEED_COUNT = 200;
+
+  @Test
+  void fixedSeedsKeepEveryPromise() {
+    LongStream.rangeClosed(1, SEED_COUNT).parallel().forEach(SimulationTest::requirePass);
+  }
+
+  @Test
+  void sameSeedGivesSameTrace() {
+    for (long seed = 1; seed <= 5; seed++) {
+      List<String> firstTrace = new ArrayList<>();
+      List<String> secondTrace = new ArrayList<>();
+      long digest = Simulation.run(seed, firstTrace::add).traceDigest();
+      assertThat(Simulation.run(seed, secondTrace::add).traceDigest()).isEqualTo(digest);
+      assertThat(secondTrace).isNotEmpty().isEqualTo(firstTrace);
+      assertThat(Simulation.run(seed, null).traceDigest()).isEqualTo(digest);
+    }
+  }
+
+  private static void requirePass(long seed) {
+    Simulation.Result result = Simulation.run(seed, null);
+    if (result.failure() != null) {
+      throw new AssertionError("replay with: " + result.getReplayCommand(), result.failure());
+    }
+  }
+}
