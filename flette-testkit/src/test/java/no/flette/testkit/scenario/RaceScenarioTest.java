@@ -12,6 +12,7 @@ import java.util.Map;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.DelayRange;
+import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.WatcherFaults;
