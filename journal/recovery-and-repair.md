@@ -1,0 +1,71 @@
+# Recovery and repair
+
+## Problem
+
+A commit lives on 10 of N servers. A device claims to be up to date after a barrier on N-9 feeds, which
+leaves no slack: the one holder among them must not have forgotten the commit. Servers must also complete
+half-sent commits and restore 10 shares, at a cost proportional to the changes.
+
+## Anti-entropy
+
+Only the chosen option was built; the others were rejected by argument.
+
+| Option | Verdict |
+|---|---|
+| Exchange dot sets | A server holds about a third of each replica's commits, so its set is as large as the history. |
+| Put every commit on every server | Dot sets become small, but a device gets N announcements per commit instead of 10. |
+| Merkle trees per pair of servers | Each pair shares a different subset, so a commit updates 9 trees, and substitution changes the subsets. |
+| Push from a cursor per peer | The cursor is on the sender's disk and is wrong once the receiver is rolled back. |
+| Pull from a cursor per peer | Chosen. The cursor rolls back together with the data that it describes. |
+
+The opposite rollback needs its own defense: a restored peer assigns its sequence numbers again. A random
+epoch per run would force a full read after each restart, or need a table of epochs. The cursor holds a
+running digest of the log instead, which survives restarts and index rebuilds. Without the digest check,
+the rollback test fails.
+
+The first plan was a long poll. A pending request makes the RPC layer send heartbeats every 2 s instead
+of every 10 s, so peers send a one-shot notification instead. A test checks that 12 idle servers make no
+disk operation in 100 simulated seconds.
+
+## When recovery ends
+
+"N-9 peers that are not recovering" is sound and deadlocks when all servers restart. "N-9 peers in any
+state" is live and unsound: the one holder among them may have been rolled back too, while the other 8
+are merely slow. The rule therefore accepts recovering peers only once every reachable peer has been
+read. A miss then needs all 10 holders to be lost or cut off.
+
+A new grid has no intact peer. "Every peer is empty" is also what 7 wiped servers of 10 see while the
+other 3 are down, so a new grid needs more empty servers than the fault budget of 7.
+
+Reading only the commits that list the server is not enough. A writer can use a substitute after it has
+signed the commit, and no peer knows that. Recovery therefore reads unfiltered. With the filter, the
+wiped-substitute test fails. The price is that a wiped server stores the commits of the whole grid.
+
+One gap remains, stated in `docs/repair.md`: a rollback to a snapshot taken after the cursors passed a
+commit and before the server became its substitute. Closing it needs peers to track which listed holders
+still lack a commit. It can end a barrier early and loses no data.
+
+A recovering server accepts writes. Refusing them would stop all saves in a grid with 10 reachable servers
+of 30 after one restart, and an fsynced write is as durable there as anywhere.
+
+## Substitutes and trimming
+
+The order of substitutes is seeded by the listed holders, not by the segment ID. Otherwise 100 saves of one
+large file would copy its shared chunks to 100 different choices of substitute.
+
+"Trim when 10 others confirm" is unsafe by itself: among 11 holders, two can count each other and both
+trim. Only servers earlier in the segment's order count, which rules out the cycle.
+
+The first trimmer repeated its pass while any substitute pin existed. With a server gone for good, that
+read all those commits every two minutes for ever. It now repeats only while a surplus copy is unconfirmed.
+
+## Results
+
+| Run | Result |
+|---|---|
+| Simulator, 30 servers: wipe 7, wait, wipe 7 others | Every share equals the writer's encoding. |
+| Simulator, 13 servers, 300 seeds of 12 crashes, power losses, lost indexes, rollbacks and wipes | Every seed ends with 10 consistent shares of each segment. |
+| 14 processes on one loaded machine, 98 segments, 35.3 MiB per holder: wipe 7 holders, then 7 servers including the other 3 holders | The first `grid verify` after each restart was clean, 2.6 s and 3.3 s after the servers were ready. One run. |
+| The same cluster with `repair_after` 10 s: kill 3 holders | `verify` reported 7 shares at once, and 10 after a further 10 s. |
+
+Repair at the scale of millions of segments has not been measured.
