@@ -2,6 +2,7 @@ package no.flette.bench;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import no.flette.bench.row.Figures;
 import no.flette.bench.row.Options;
 import no.flette.bench.row.RooflineRow;
@@ -214,7 +216,7 @@ public final class BenchCommand implements Callable<Integer> {
         .addFigure("load_after", readLoadAverage())
         .addFigure("scale", scale);
     printLine(label + ": " + figures + " seed=" + seed);
-    Directories.deleteRecursively(directory);
+    deleteInParallel(directory);
     return figures;
   }
 
@@ -234,6 +236,22 @@ public final class BenchCommand implements Callable<Integer> {
         return figures;
       }
     }
+  }
+
+  /** With online discard each unlink waits for the disk, so one thread would need minutes. */
+  private static void deleteInParallel(Path directory) throws IOException {
+    try (Stream<Path> paths =
+        Files.find(directory, Integer.MAX_VALUE, (_, attributes) -> attributes.isRegularFile())) {
+      paths.toList().parallelStream()
+          .forEach(file -> {
+            try {
+              Files.delete(file);
+            } catch (IOException error) {
+              throw new UncheckedIOException(error);
+            }
+          });
+    }
+    Directories.deleteRecursively(directory);
   }
 
   private int getReaderCount(Row row) {
