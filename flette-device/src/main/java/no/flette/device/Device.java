@@ -5,15 +5,17 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import no.flette.core.PathKeys;
-import no.flette.device.index.FolderIndex;
+import no.flette.device.DeviceApi.Conflict;
+import no.flette.device.DeviceApi.Status;
 import no.flette.device.work.TransferLimits;
 import no.flette.device.work.Workers;
+import no.flette.grid.FolderId;
 import no.flette.grid.client.GridClient;
-import no.flette.grid.trust.FolderAccess;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.Environment;
@@ -32,21 +34,27 @@ public final class Device implements DeviceApi, Closeable {
   private final MembershipStore membership;
   private final GridClient grid;
   private final KeyValueStore settings;
-  private final Map<String, Folder> foldersByName = new TreeMap<>();
+  private final FolderTable folders;
+  private final Map<String, Folder> foldersByName;
 
   private Device(
-      Scheduler scheduler, MembershipStore membership, GridClient grid, KeyValueStore settings) {
+      Scheduler scheduler,
+      MembershipStore membership,
+      GridClient grid,
+      KeyValueStore settings,
+      FolderTable folders) {
     this.scheduler = scheduler;
     this.membership = membership;
     this.grid = grid;
     this.settings = settings;
+    this.folders = folders;
+    this.foldersByName = folders.getOpenFolders();
   }
 
   /**
    * Opens the folders and connects to the grid. Call on the event loop.
    *
-   * @throws IOException if the device is not enrolled, a folder is not shared with it, or its state
-   *     cannot be opened
+   * @throws IOException if the device is not enrolled, or its state cannot be opened
    */
   public static Device start(
       Environment environment,
@@ -62,51 +70,46 @@ public final class Device implements DeviceApi, Closeable {
         membership
             .get()
             .findDevice(identity.getFingerprint())
-            .orElseThrow(
-                () -> new IOException("this device is not enrolled in the grid, or was revoked"))
+            .orElseThrow(() -> new IOException("this device is not enrolled in the grid"))
             .name();
-    Device device =
-        new Device(
-            scheduler,
-            membership,
-            new GridClient(environment, network, identity, membership),
-            stores.open(SETTINGS_STORE_NAME));
+    GridClient grid = new GridClient(environment, network, identity, membership);
     Folder.Shared shared =
         new Folder.Shared(
             environment,
             deviceName,
-            device.grid,
+            grid,
             new TransferLimits(scheduler),
             new TransferLimits(scheduler));
-    List<FolderAccess> accesses = membership.get().listFolders(identity);
+    FolderTable folders = new FolderTable(shared, identity, membership, stores);
+    Device device =
+        new Device(scheduler, membership, grid, stores.open(SETTINGS_STORE_NAME), folders);
+    folders.followMembership();
     for (Map.Entry<String, FileSystem> root : new TreeMap<>(rootsByFolderName).entrySet()) {
-      FolderAccess access =
-          accesses.stream()
-              .filter(candidate -> candidate.name().equals(root.getKey()))
-              .findFirst()
-              .orElseThrow(() ->
-                  new IOException(
-                      "folder " + root.getKey() + " is not shared with device " + deviceName));
-      device.foldersByName.put(
-          access.name(),
-          new Folder(
-              shared,
-              access,
-              root.getValue(),
-              config.getSelection(access.name()),
-              new FolderIndex(scheduler, stores.open("folder-" + access.id()))));
+      device.addFolder(root.getKey(), root.getValue(), config);
     }
-    device.foldersByName.values().forEach(Folder::open);
     device.grid.setOnline(!device.isPaused());
     return device;
   }
 
+  /** Returns the name of the store that holds a folder's index. */
+  public static String getStoreName(FolderId folderId) {
+    return "folder-" + folderId;
+  }
+
+  /**
+   * Starts syncing a folder. If it is not shared with this device, its status says so until then.
+   */
+  public void addFolder(String name, FileSystem root, DeviceConfig config) throws IOException {
+    folders.addFolder(name, root, config.getSelection(name));
+  }
+
   @Override
   public Status getStatus() {
-    Map<String, FolderStatus> folders = new TreeMap<>();
-    foldersByName.forEach((name, folder) -> folders.put(name, folder.getStatus()));
     return new Status(
-        grid.getReachableServerCount(), membership.get().listServers().size(), isPaused(), folders);
+        grid.getReachableServerCount(),
+        membership.get().listServers().size(),
+        isPaused(),
+        folders.getStatuses());
   }
 
   @Override
@@ -145,6 +148,10 @@ public final class Device implements DeviceApi, Closeable {
       if (folder == null) {
         throw new IOException("this device has no folder " + folderName);
       }
+      Optional<String> problem = folders.findWriteProblem(folderName);
+      if (problem.isPresent()) {
+        throw new IOException(problem.get());
+      }
       return folder.resolveConflict(PathKeys.normalize(path), PathKeys.normalize(keepFile));
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
@@ -168,8 +175,9 @@ public final class Device implements DeviceApi, Closeable {
   private CompletableFuture<Void> awaitAllFolders(
       Function<FolderSync, CompletableFuture<Void>> await) {
     return CompletableFuture.allOf(
-        foldersByName.values().stream()
-            .map(folder -> folder.awaitStart().thenCompose(await))
+        folders
+            .awaitFolders()
+            .map(folder -> folder.thenCompose(Folder::awaitStart).thenCompose(await))
             .toArray(CompletableFuture<?>[]::new));
   }
 }

@@ -3,6 +3,7 @@ package no.flette.device;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The operations of a running device. Call on its event loop; futures complete there. */
 public interface DeviceApi {
@@ -30,7 +31,24 @@ public interface DeviceApi {
       long fileCount,
       List<String> problems,
       List<BlockedPath> blocked,
-      List<OpenDocument> openElsewhere) {}
+      List<OpenDocument> openElsewhere) {
+    static final FolderStatus EMPTY =
+        new FolderStatus(0, 0, 0, 0, 0, List.of(), List.of(), List.of());
+
+    FolderStatus withProblem(String problem) {
+      List<String> allProblems =
+          Stream.concat(Stream.of(problem), problems.stream()).distinct().toList();
+      return new FolderStatus(
+          queuedCount,
+          downloadCount,
+          conflictCount,
+          blockedCount,
+          fileCount,
+          allProblems,
+          blocked,
+          openElsewhere);
+    }
+  }
 
   /** A document that an application on another device has open. Advisory. */
   record OpenDocument(String path, String device) {}

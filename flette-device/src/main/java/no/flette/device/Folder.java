@@ -95,9 +95,8 @@ final class Folder implements Closeable {
   }
 
   CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
-    if (sync == null || !access.canWrite()) {
-      throw new IOException(
-          sync == null ? problem : "folder " + access.name() + " is read-only on this device");
+    if (sync == null) {
+      throw new IOException(problem);
     }
     for (String argument : List.of(path, keepPath)) {
       Optional<String> pathProblem = PathKeys.findProblem(argument);

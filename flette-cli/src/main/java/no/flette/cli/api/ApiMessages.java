@@ -16,6 +16,13 @@ public final class ApiMessages {
   /** The body of a response with a status other than 200. */
   public record Failure(String error) {}
 
+  /**
+   * The outcome of a reload.
+   *
+   * @param isApplied false if the node is restarting to apply the configuration
+   */
+  public record ReloadResult(boolean isApplied) {}
+
   public record ConflictList(List<Conflict> conflicts) {}
 
   /**

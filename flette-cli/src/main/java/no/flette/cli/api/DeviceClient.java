@@ -1,6 +1,7 @@
 package no.flette.cli.api;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,16 @@ public final class DeviceClient {
     sendRequest("POST", isPaused ? "pause" : "resume", Map.of(), Empty.class);
   }
 
+  /** Waits until the daemon has applied its configuration file. Returns false if none runs. */
+  public boolean reloadSettings() throws IOException {
+    if (!new Deadline(RESPONSE_TIMEOUT).pollUntil(this::tryReload)) {
+      throw new IOException(
+          "the daemon in %s did not apply its configuration within %d seconds"
+              .formatted(home, RESPONSE_TIMEOUT.toSeconds()));
+    }
+    return HomeLock.findDaemon(home).isPresent();
+  }
+
   /** Resolves a conflict. Both paths are relative to the folder root. */
   public void resolveConflict(String folder, String path, String keepFile) throws IOException {
     sendRequest(
@@ -83,6 +94,16 @@ public final class DeviceClient {
     return findApi().sendRequest(method, path, parameters, RESPONSE_TIMEOUT, responseType);
   }
 
+  private boolean tryReload() throws IOException {
+    try {
+      return findApi()
+          .sendRequest("POST", "reload", Map.of(), RESPONSE_TIMEOUT, ApiMessages.ReloadResult.class)
+          .isApplied();
+    } catch (UnavailableException _) {
+      return HomeLock.findDaemon(home).isEmpty();
+    }
+  }
+
   private boolean sendWaitRequest(WaitCondition condition, Deadline deadline) throws IOException {
     long timeoutMillis = Math.max(deadline.getRemaining().toMillis(), MIN_WAIT_TIMEOUT.toMillis());
     Duration readTimeout =
@@ -110,7 +131,10 @@ public final class DeviceClient {
     }
     ApiEndpoint endpoint = daemon.get().api();
     if (endpoint == null) {
-      throw new UnavailableException("the daemon in %s is still starting".formatted(home));
+      throw new UnavailableException(
+          Files.exists(home.getRequestFile())
+              ? "the device is waiting for the administrator to approve " + home.getRequestFile()
+              : "the daemon in %s is still starting".formatted(home));
     }
     return new LocalApiClient(endpoint);
   }

@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import no.flette.grid.trust.Names;
+import no.flette.cli.home.Addresses;
+import no.flette.cli.home.DeviceSettings;
 import no.flette.platform.net.Address;
 
 /** What {@code cluster init} creates. The constructor's messages name the command's options. */
@@ -28,10 +28,6 @@ public record ClusterSpec(
   static final int MAX_SERVER_COUNT = 255;
   private static final int MIN_SERVER_COUNT = 10;
   private static final int MAX_DEVICE_COUNT = 10_000;
-  private static final int MAX_PORT = 65_535;
-
-  private static final Pattern HOST =
-      Pattern.compile("[\\w.-]{1,253}|(\\p{XDigit}*:){2,7}[\\p{XDigit}.]*");
 
   public ClusterSpec {
     folderNames = folderNames.stream().map(ClusterSpec::parseFolderName).toList();
@@ -40,7 +36,7 @@ public record ClusterSpec(
     checkRange("--devices", deviceCount, 0, MAX_DEVICE_COUNT);
     checkHosts(serverHosts);
     checkRange("--folders-per-device", foldersPerDevice, 1, folderNames.size());
-    checkRange("--base-port", basePort, 1, MAX_PORT - serverCount + 1);
+    checkRange("--base-port", basePort, 1, Addresses.MAX_PORT - serverCount + 1);
     if (folderNames.stream().map(name -> name.toLowerCase(Locale.ROOT)).distinct().count()
         < folderNames.size()) {
       throw new IllegalArgumentException(
@@ -66,16 +62,6 @@ public record ClusterSpec(
     return new Address(serverHosts.get(serverIndex % serverHosts.size()), basePort + serverIndex);
   }
 
-  /**
-   * Returns the address that a server binds. Unless it is loopback, that is every interface: on the
-   * host itself, its name may resolve to loopback or to an address that it does not own.
-   */
-  public Address getListenAddress(int serverIndex) {
-    Address address = getServerAddress(serverIndex);
-    boolean isLoopback = address.host().matches("localhost|127(\\.\\d+){3}|::1");
-    return isLoopback ? address : new Address("0.0.0.0", address.port());
-  }
-
   public List<String> listFolderNames(int deviceIndex) {
     return IntStream.range(deviceIndex, deviceIndex + foldersPerDevice)
         .mapToObj(index -> folderNames.get(index % folderNames.size()))
@@ -90,19 +76,15 @@ public record ClusterSpec(
   }
 
   private static String parseFolderName(String text) {
-    if (text.contains("=")) {
-      // The name is part of a key in the configuration file.
-      throw new IllegalArgumentException("--folders: '%s' must not contain '='".formatted(text));
-    }
     try {
-      return Names.normalizeFolderName(text.strip());
+      return DeviceSettings.normalizeFolderName(text.strip());
     } catch (IOException error) {
       throw new IllegalArgumentException("--folders: " + error.getMessage(), error);
     }
   }
 
   private static void checkHosts(List<String> hosts) {
-    if (hosts.isEmpty() || !hosts.stream().allMatch(HOST.asMatchPredicate())) {
+    if (hosts.isEmpty() || !hosts.stream().allMatch(Addresses.HOST.asMatchPredicate())) {
       throw new IllegalArgumentException(
           "--server-hosts must be host names or IP addresses without ports, found " + hosts);
     }

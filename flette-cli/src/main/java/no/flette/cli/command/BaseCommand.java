@@ -26,6 +26,10 @@ abstract class BaseCommand implements Callable<Integer> {
     spec.commandLine().getOut().println(Terminal.escapeText(line));
   }
 
+  final void printWarning(String line) {
+    spec.commandLine().getErr().println("flette: warning: " + Terminal.escapeText(line));
+  }
+
   final void printJson(Object value) {
     PrintWriter output = spec.commandLine().getOut();
     Json.format(value).lines().forEach(line -> output.print(Terminal.escapeText(line) + "\n"));

@@ -2,13 +2,13 @@ package no.flette.cli.command;
 
 import java.io.IOException;
 import no.flette.cli.daemon.Daemon;
-import no.flette.cli.daemon.DeviceNode;
+import no.flette.cli.daemon.PendingNode;
 import picocli.CommandLine.Command;
 
 @Command(
     name = "device",
-    description = "Run a device's daemon.",
-    subcommands = DeviceCommand.Run.class)
+    description = "Set up a device and run its daemon.",
+    subcommands = {InitCommands.InitDevice.class, DeviceCommand.Run.class})
 final class DeviceCommand {
   private DeviceCommand() {}
 
@@ -21,7 +21,7 @@ final class DeviceCommand {
   static final class Run extends HomeCommand {
     @Override
     void runCommand() throws IOException {
-      Daemon.runNode(getHome(), DeviceNode.load(getHome()), this::printLine);
+      Daemon.runNode(getHome(), PendingNode.loadDevice(getHome()), this::printLine);
     }
   }
 }

@@ -5,8 +5,11 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import no.flette.cli.api.Errors;
+import no.flette.cli.home.Addresses;
 import no.flette.cli.home.Durations;
+import no.flette.platform.net.Address;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -26,8 +29,12 @@ public final class FletteCommand {
       List.of(
           DemoCommand.class,
           ClusterCommand.class,
+          AdminCommand.class,
           ServerCommand.class,
           DeviceCommand.class,
+          FolderCommand.class,
+          ReloadCommand.class,
+          CompletionCommand.class,
           StatusCommand.class,
           WaitCommand.class,
           PauseCommand.class,
@@ -56,7 +63,8 @@ public final class FletteCommand {
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
-        .registerConverter(Duration.class, FletteCommand::parseDuration)
+        .registerConverter(Duration.class, createConverter(Durations::parse))
+        .registerConverter(Address.class, createConverter(Addresses::parse))
         .setParameterExceptionHandler((error, _) -> reportUsageError(error))
         .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command))
         .execute(arguments);
@@ -66,6 +74,7 @@ public final class FletteCommand {
   private static List<Class<?>> selectSubcommands(String[] arguments) {
     for (Class<?> subcommand : SUBCOMMANDS) {
       if (arguments.length > 0
+          && subcommand != CompletionCommand.class
           && subcommand.getAnnotation(Command.class).name().equals(arguments[0])) {
         return List.of(subcommand);
       }
@@ -73,12 +82,14 @@ public final class FletteCommand {
     return SUBCOMMANDS;
   }
 
-  private static Duration parseDuration(String text) {
-    try {
-      return Durations.parse(text);
-    } catch (IllegalArgumentException error) {
-      throw new TypeConversionException(error.getMessage());
-    }
+  private static <T> CommandLine.ITypeConverter<T> createConverter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException error) {
+        throw new TypeConversionException(error.getMessage());
+      }
+    };
   }
 
   private static int reportUsageError(ParameterException error) {

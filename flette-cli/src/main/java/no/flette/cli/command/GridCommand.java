@@ -1,27 +1,20 @@
 package no.flette.cli.command;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import no.flette.cli.home.Directories;
 import no.flette.cli.home.Home;
+import no.flette.cli.setup.GridConnection;
 import no.flette.grid.inspect.GridInspector;
 import no.flette.grid.inspect.GridStatus;
 import no.flette.grid.inspect.VerifyReport;
-import no.flette.grid.trust.Identity;
-import no.flette.grid.trust.MembershipStore;
-import no.flette.platform.EventLoop;
-import no.flette.platform.fs.FileSystem;
-import no.flette.platform.fs.FileSystems;
-import no.flette.platform.net.NettyNetwork;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "grid",
-    description = "Inspect the storage servers, with the identity of any server or device.",
+    description =
+        "Inspect the storage servers, from the home of any server, device or administrator.",
     subcommands = {GridCommand.Status.class, GridCommand.Verify.class})
 final class GridCommand {
   private GridCommand() {}
@@ -65,27 +58,10 @@ final class GridCommand {
     }
   }
 
-  /** Uses a temporary copy of the membership, because a running daemon owns the home's file. */
   private static <T> T runInspection(
       Home home, Function<GridInspector, CompletableFuture<T>> inspection) throws IOException {
-    FileSystem homeFiles = FileSystems.open(home.directory());
-    Identity identity = Identity.load(homeFiles);
-    CompletableFuture<T> result = new CompletableFuture<>();
-    Path directory = Files.createTempDirectory("flette-grid-");
-    try (EventLoop eventLoop = new EventLoop("flette", result::completeExceptionally);
-        NettyNetwork network = new NettyNetwork(eventLoop, identity.toTlsCredentials())) {
-      FileSystem copy = FileSystems.open(directory);
-      MembershipStore.create(copy, MembershipStore.load(homeFiles));
-      GridInspector inspector =
-          new GridInspector(
-              eventLoop.createEnvironment(),
-              network,
-              identity,
-              MembershipStore.open(eventLoop, copy));
-      eventLoop.execute(() -> eventLoop.observe(inspection.apply(inspector), result::complete));
-      return result.join();
-    } finally {
-      Directories.deleteRecursively(directory);
+    try (GridConnection connection = new GridConnection(home)) {
+      return connection.runInspection(inspection);
     }
   }
 }

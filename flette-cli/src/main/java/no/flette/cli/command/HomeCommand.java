@@ -11,8 +11,9 @@ abstract class HomeCommand extends BaseCommand {
   @Option(
       names = "--home",
       required = true,
+      defaultValue = "${env:FLETTE_HOME}",
       paramLabel = "DIR",
-      description = "The node's home directory, such as CLUSTER/devices/d000.")
+      description = "The home directory. Default: the variable FLETTE_HOME.")
   Path homeDirectory;
 
   final Home getHome() {

@@ -2,13 +2,13 @@ package no.flette.cli.command;
 
 import java.io.IOException;
 import no.flette.cli.daemon.Daemon;
-import no.flette.cli.daemon.ServerNode;
+import no.flette.cli.daemon.PendingNode;
 import picocli.CommandLine.Command;
 
 @Command(
     name = "server",
-    description = "Run a storage server.",
-    subcommands = ServerCommand.Run.class)
+    description = "Set up and run a storage server.",
+    subcommands = {InitCommands.InitServer.class, ServerCommand.Run.class})
 final class ServerCommand {
   private ServerCommand() {}
 
@@ -21,7 +21,7 @@ final class ServerCommand {
   static final class Run extends HomeCommand {
     @Override
     void runCommand() throws IOException {
-      Daemon.runNode(getHome(), ServerNode.load(getHome()), this::printLine);
+      Daemon.runNode(getHome(), PendingNode.loadServer(getHome()), this::printLine);
     }
   }
 }

@@ -2,12 +2,14 @@ package no.flette.cli.daemon;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import no.flette.cli.api.Errors;
 import no.flette.cli.api.LocalApiServer;
 import no.flette.cli.api.LoopBridge;
 import no.flette.cli.home.DaemonInfo.ApiEndpoint;
@@ -32,51 +34,80 @@ public final class Daemon implements Closeable {
   /** Closed in the reverse order of their start. */
   private final Deque<Closeable> resources = new ArrayDeque<>();
 
+  private final Home home;
+  private final HomeLock lock;
   private String summary = "";
 
-  private Daemon() {}
+  private Daemon(Home home) throws IOException {
+    this.home = home;
+    this.lock = HomeLock.acquire(home);
+  }
 
   /** Runs {@code node} until a signal or a defect ends the process. Returns only by throwing. */
   public static void runNode(Home home, Node node, Consumer<String> output) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, defect) -> haltAfterDefect(defect));
     Daemon daemon = start(home, node);
     Runtime.getRuntime().addShutdownHook(new Thread(daemon::stopProcess, "shutdown"));
-    output.accept("ready: " + daemon.summary);
-    new CompletableFuture<Void>().join();
+    for (Node current = node; ; current = daemon.replaceNode(current.awaitSuccessor().join())) {
+      output.accept("ready: " + daemon.summary);
+    }
   }
 
   /** Starts {@code node}. After a failure the process must exit, which releases its resources. */
   public static Daemon start(Home home, Node node) throws IOException {
-    Daemon daemon = new Daemon();
-    HomeLock lock = daemon.addResource(HomeLock.acquire(home));
+    Daemon daemon = new Daemon(home);
+    daemon.startNode(node);
+    return daemon;
+  }
+
+  @Override
+  public void close() throws IOException {
+    stopNode();
+    lock.close();
+  }
+
+  private void startNode(Node node) throws IOException {
     FileSystem homeFiles = FileSystems.open(home.directory());
     Identity identity = Identity.load(homeFiles);
-    EventLoop eventLoop = daemon.addResource(new EventLoop("flette", Daemon::haltAfterDefect));
+    EventLoop eventLoop = addResource(new EventLoop("flette", Daemon::haltAfterDefect));
     LoopBridge loop = new LoopBridge(eventLoop);
     Node.Context context =
         new Node.Context(
             eventLoop.createEnvironment(),
-            daemon.addResource(new NettyNetwork(eventLoop, identity.toTlsCredentials())),
+            addResource(new NettyNetwork(eventLoop, identity.toTlsCredentials())),
             identity,
             MembershipStore.open(eventLoop, homeFiles),
             loop);
     Node.Running running = loop.runOperation(() -> node.start(context));
-    daemon.resources.push(() ->
+    resources.push(() ->
         loop.runOperation(() -> {
           // No task may run on a closed service.
           eventLoop.close();
           running.service().close();
           return running;
         }));
-    daemon.summary = running.summary();
-    lock.publishReady(daemon.startApi(running));
-    return daemon;
+    summary = running.summary();
+    lock.publishReady(startApi(running));
   }
 
-  @Override
-  public void close() throws IOException {
+  private void stopNode() throws IOException {
     while (!resources.isEmpty()) {
       resources.pop().close();
+    }
+  }
+
+  /** Keeps the lock, so that no client takes the restart for the end of the daemon. */
+  private synchronized Node replaceNode(Node.Loader successor) {
+    try {
+      lock.publishStarting();
+      stopNode();
+      Node node = successor.load();
+      startNode(node);
+      return node;
+    } catch (IOException error) {
+      LOGGER.error("the node did not start again: {}", Errors.describe(error));
+      Runtime.getRuntime().halt(EXIT_FAILURE);
+      throw new UncheckedIOException(error);
     }
   }
 
@@ -92,7 +123,7 @@ public final class Daemon implements Closeable {
   }
 
   /** Ends with halt, because the JVM would otherwise report a requested stop as 128 + signal. */
-  private void stopProcess() {
+  private synchronized void stopProcess() {
     CompletableFuture.delayedExecutor(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .execute(() -> {
           LOGGER.error("the node did not stop within {} seconds", STOP_TIMEOUT.toSeconds());

@@ -2,9 +2,12 @@ package no.flette.cli.daemon;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import no.flette.cli.api.DeviceRoutes;
+import no.flette.cli.api.LocalApiServer;
 import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.Home;
 import no.flette.device.Device;
@@ -15,9 +18,15 @@ import no.flette.platform.fs.FileSystems;
 import no.flette.platform.store.SqliteStore;
 
 /** Runs a {@link Device} in a home. */
-public record DeviceNode(Home home, DeviceSettings settings) implements Node {
+public record DeviceNode(
+    Home home, DeviceSettings settings, CompletableFuture<Node.Loader> successor) implements Node {
   public static DeviceNode load(Home home) throws IOException {
-    return new DeviceNode(home, DeviceSettings.read(home));
+    return new DeviceNode(home, DeviceSettings.read(home), new CompletableFuture<>());
+  }
+
+  @Override
+  public CompletableFuture<Node.Loader> awaitSuccessor() {
+    return successor;
   }
 
   @Override
@@ -37,9 +46,13 @@ public record DeviceNode(Home home, DeviceSettings settings) implements Node {
             roots,
             new DeviceConfig(settings.selectionsByFolderName()));
     Thread.ofPlatform().name("warm-up").daemon().start(CodingWarmUp::warmUp);
+    Map<String, LocalApiServer.Handler> routes =
+        new HashMap<>(DeviceRoutes.create(device, context.loop()));
+    routes.put(
+        "POST reload",
+        new SettingsReloader(
+            home, settings, device, context.loop(), () -> successor.complete(() -> load(home))));
     return new Running(
-        device,
-        DeviceRoutes.create(device, context.loop()),
-        "device syncing folders " + String.join(", ", roots.keySet()));
+        device, routes, "device syncing folders " + String.join(", ", roots.keySet()));
   }
 }

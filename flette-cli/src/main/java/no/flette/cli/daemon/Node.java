@@ -3,6 +3,7 @@ package no.flette.cli.daemon;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import no.flette.cli.api.LocalApiServer;
 import no.flette.cli.api.LoopBridge;
 import no.flette.grid.trust.Identity;
@@ -28,6 +29,16 @@ public interface Node {
    * @param summary what the node serves, for the line that announces readiness
    */
   record Running(Closeable service, Map<String, LocalApiServer.Handler> routes, String summary) {}
+
+  /** Reads a node's configuration. */
+  interface Loader {
+    Node load() throws IOException;
+  }
+
+  /** Completes if this node is to be stopped and another started in the same process. */
+  default CompletableFuture<Loader> awaitSuccessor() {
+    return new CompletableFuture<>();
+  }
 
   /** Starts the node. Called on its event loop. */
   Running start(Context context) throws IOException;

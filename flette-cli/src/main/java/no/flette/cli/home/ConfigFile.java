@@ -2,9 +2,11 @@ package no.flette.cli.home;
 
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -81,6 +83,35 @@ final class ConfigFile {
       }
     }
     return values;
+  }
+
+  /** Appends a line for each of {@code values} to the file. */
+  void appendValues(Map<String, String> values) throws IOException {
+    List<String> lines = new ArrayList<>(readText(file).lines().toList());
+    for (Map.Entry<String, String> entry : values.entrySet()) {
+      if (!entry.getValue().matches("[^\"\\v]*")) {
+        throw new IOException(
+            "'%s' must not contain a double quote or a line break".formatted(entry.getValue()));
+      }
+      lines.add("%s = \"%s\"".formatted(entry.getKey(), entry.getValue()));
+    }
+    writeLines(lines);
+  }
+
+  /** Removes the lines of all keys that have {@code name} after their dot from the file. */
+  void removeNamedValues(String name) throws IOException {
+    List<String> lines = new ArrayList<>(readText(file).lines().toList());
+    for (Map.Entry<String, Entry> entry : List.copyOf(entries.entrySet()).reversed()) {
+      if (entry.getKey().replaceFirst("^[^.]*", "").equals("." + name)) {
+        lines.remove(entry.getValue().lineNumber() - 1);
+      }
+    }
+    writeLines(lines);
+  }
+
+  private void writeLines(List<String> lines) throws IOException {
+    DurableFiles.writeFile(
+        file, (String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
   private static String readText(Path file) throws IOException {

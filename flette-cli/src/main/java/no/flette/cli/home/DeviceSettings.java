@@ -7,9 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.Selection;
+import no.flette.grid.trust.Names;
 import no.flette.platform.fs.FileSystems;
 import no.flette.platform.net.BandwidthLimit;
 
@@ -49,7 +51,7 @@ public record DeviceSettings(
     StringBuilder text =
         new StringBuilder(
             """
-            # Flette device. Restart the daemon after a change.
+            # Flette device. Run 'flette reload' after a change.
             version = %d
 
             # folder.NAME = the working copy's directory, absolute or relative to this file
@@ -61,6 +63,50 @@ public record DeviceSettings(
       text.append("folder.%s = \"%s\"\n".formatted(name, home.directory().relativize(root)));
     }
     Files.writeString(home.getConfigFile(NodeKind.DEVICE), text);
+  }
+
+  /** Returns {@code name} in NFC, or fails if a configuration file cannot name such a folder. */
+  public static String normalizeFolderName(String name) throws IOException {
+    if (name.contains("=")) {
+      throw new IOException("folder name '%s' must not contain '='".formatted(name));
+    }
+    return Names.normalizeFolderName(name);
+  }
+
+  /** Appends the keys of a folder to the configuration file. */
+  public static void addFolder(
+      Home home, String name, Path root, List<String> includedPaths, List<String> excludedPaths)
+      throws IOException {
+    Map<String, String> values = new LinkedHashMap<>();
+    values.put("folder." + name, root.toString());
+    try {
+      values.put("include." + name, formatPaths(includedPaths));
+      values.put("exclude." + name, formatPaths(excludedPaths));
+    } catch (IllegalArgumentException error) {
+      throw new IOException(error.getMessage(), error);
+    }
+    values.values().removeIf(String::isEmpty);
+    ConfigFile.read(home.getConfigFile(NodeKind.DEVICE), KEYS).appendValues(values);
+  }
+
+  /** Removes the keys of a folder from the configuration file. */
+  public static void removeFolder(Home home, String name) throws IOException {
+    ConfigFile.read(home.getConfigFile(NodeKind.DEVICE), KEYS).removeNamedValues(name);
+  }
+
+  /** Returns these settings with only the folders in {@code folderNames}. */
+  public DeviceSettings retainFolders(Set<String> folderNames) {
+    Map<String, Path> roots = new LinkedHashMap<>(rootsByFolderName);
+    Map<String, Selection> selections = new LinkedHashMap<>(selectionsByFolderName);
+    roots.keySet().retainAll(folderNames);
+    selections.keySet().retainAll(folderNames);
+    return new DeviceSettings(roots, selections, uploadLimit, downloadLimit);
+  }
+
+  private static String formatPaths(List<String> paths) {
+    return paths.stream()
+        .flatMap(path -> parsePaths(path).stream())
+        .collect(Collectors.joining(" | "));
   }
 
   private static Map<String, Selection> readSelections(
@@ -117,7 +163,8 @@ public record DeviceSettings(
         : home.directory().resolve(value);
   }
 
-  private static void checkRoot(Home home, Map<String, Path> otherRoots, String name, Path root)
+  /** Fails if {@code root} overlaps one of {@code otherRoots} or the files of {@code home}. */
+  public static void checkRoot(Home home, Map<String, Path> otherRoots, String name, Path root)
       throws IOException {
     Path file = home.getConfigFile(NodeKind.DEVICE);
     for (Map.Entry<String, Path> other : otherRoots.entrySet()) {

@@ -24,6 +24,11 @@ public record Home(Path directory) {
     return file;
   }
 
+  /** Returns the enrollment request, which exists until the node learns that it is approved. */
+  public Path getRequestFile() {
+    return directory.resolve("enrollment-request");
+  }
+
   /** Returns the directory of everything that a server stores. */
   public Path getDataDirectory() {
     return directory.resolve("data");

@@ -83,6 +83,11 @@ public final class HomeLock implements Closeable {
     writeInfo(true, api);
   }
 
+  /** Announces that the daemon is starting again. */
+  public void publishStarting() throws IOException {
+    writeInfo(false, null);
+  }
+
   @Override
   public void close() throws IOException {
     channel.close();

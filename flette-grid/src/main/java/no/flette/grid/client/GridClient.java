@@ -3,6 +3,7 @@ package no.flette.grid.client;
 import java.io.Closeable;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import no.flette.grid.FolderId;
 import no.flette.grid.content.GridFolderContent;
 import no.flette.grid.content.TransferBudget;
@@ -45,6 +46,11 @@ public final class GridClient implements Closeable {
 
   public int getReachableServerCount() {
     return pool.listReachableServers().size();
+  }
+
+  /** Returns a server's refusal. A revoked device gets no statements, so it learns only this. */
+  public Optional<String> findRefusal() {
+    return pool.findRefusal();
   }
 
   /** Returns the folder's log; the same instance on every call. */

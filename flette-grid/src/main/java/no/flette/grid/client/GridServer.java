@@ -62,6 +62,14 @@ final class GridServer {
     return interactiveLink.isUp() && bulkLink.isUp();
   }
 
+  /** Returns why the server refuses this device, if that ended the last connection attempt. */
+  Optional<String> findRefusal() {
+    IOException failure = interactiveLink.getLastFailure();
+    return !isReachable() && RemoteException.hasCode(failure, Failure.Code.FORBIDDEN)
+        ? Optional.of(this + " refuses this device: " + failure.getMessage())
+        : Optional.empty();
+  }
+
   /** Returns the index of the latest interactive connection among all that the pool has opened. */
   long getConnectionNumber() {
     return connectionNumber;

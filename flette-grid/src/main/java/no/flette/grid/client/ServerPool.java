@@ -99,6 +99,10 @@ final class ServerPool {
     return servers.values().stream().filter(GridServer::isReachable).toList();
   }
 
+  Optional<String> findRefusal() {
+    return servers.values().stream().flatMap(server -> server.findRefusal().stream()).findFirst();
+  }
+
   /** Returns the numbers of the reachable servers that accept new shares. */
   List<Integer> listWritableNumbers() {
     return store.get().listServers().stream()

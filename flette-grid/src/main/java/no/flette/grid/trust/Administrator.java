@@ -2,6 +2,7 @@ package no.flette.grid.trust;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -27,6 +28,7 @@ public final class Administrator {
   public static final String FILE_NAME = "administrator-key";
 
   private static final Envelope ENVELOPE = new Envelope("administrator key", 1, 4096);
+  private static final int IDENTITY_ENTROPY_BYTES = 256;
 
   private final ByteString secret;
   private final ByteString signingSecret;
@@ -63,6 +65,14 @@ public final class Administrator {
 
   public byte[] toBytes() {
     return ENVELOPE.wrap(AdministratorProto.newBuilder().setSecret(secret).build());
+  }
+
+  /** Returns the identity with which every copy of this key connects to servers. */
+  public Identity deriveIdentity() {
+    ByteBuffer entropy =
+        Secrets.deriveBytes(secret, "administrator identity", IDENTITY_ENTROPY_BYTES)
+            .asReadOnlyByteBuffer();
+    return Identity.generate(entropy::getLong);
   }
 
   /** Returns the membership of a new grid, which has no statements. */

@@ -9,6 +9,7 @@ import org.bouncycastle.math.ec.rfc8032.Ed25519;
 enum DigestDomain {
   STATEMENT("flette statement v1\0"),
   COMMIT("flette commit v1\0"),
+  ENROLLMENT_CODE("flette enrollment v1\0"),
   REPLICA_ID("flette replica v1\0");
 
   private final String prefix;

@@ -47,6 +47,7 @@ final class FactIndex {
   final Map<String, List<PublicIdentity>> devices = new TreeMap<>();
 
   final Map<Fingerprint, String> deviceNames = new HashMap<>();
+  final Set<Fingerprint> administratorKeys = new HashSet<>();
   final Set<String> revokedDevices = new HashSet<>();
   final Map<Long, FolderFacts> folders = new LinkedHashMap<>();
 
@@ -73,6 +74,9 @@ final class FactIndex {
                   fact.getKey().getDevice(),
                   fact.getKey(),
                   (previous, next) -> next.getEpoch() > previous.getEpoch() ? next : previous);
+      case ADMINISTRATOR_FINGERPRINT ->
+          administratorKeys.add(
+              PublicIdentity.decodeFingerprint(fact.getAdministratorFingerprint()));
       case BODY_NOT_SET -> {} // A later release added this kind; the statement is still forwarded.
     }
   }

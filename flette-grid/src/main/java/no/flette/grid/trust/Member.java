@@ -3,6 +3,6 @@ package no.flette.grid.trust;
 import no.flette.platform.net.Fingerprint;
 
 /** A node that the administrator enrolled. */
-public sealed interface Member permits ServerInfo, DeviceInfo {
+public sealed interface Member permits ServerInfo, DeviceInfo, AdministratorInfo {
   Fingerprint fingerprint();
 }

@@ -82,6 +82,19 @@ public final class Membership {
         entries);
   }
 
+  /**
+   * Reads the output of {@link #toBytes}, and checks that the keys in it signed every statement.
+   */
+  public static Membership parseAndVerify(byte[] bytes) throws IOException {
+    Membership claimed = parse(bytes, SignatureVerifier.ED25519);
+    return new Membership(claimed.authority, claimed.verifier, List.of())
+        .merge(claimed.listStatements());
+  }
+
+  public boolean hasSameAdministrator(Membership other) {
+    return authority.equals(other.authority);
+  }
+
   public byte[] toBytes() {
     return ENVELOPE.wrap(
         MembershipProto.newBuilder()
@@ -182,8 +195,11 @@ public final class Membership {
         .filter(device -> device.fingerprint().equals(fingerprint));
   }
 
-  /** Returns the node if it may connect: a server not removed, or a device not revoked. */
+  /** Returns the administrator, a server that is not removed or a device that is not revoked. */
   public Optional<Member> findMember(Fingerprint fingerprint) {
+    if (index.administratorKeys.contains(fingerprint)) {
+      return Optional.of(new AdministratorInfo(fingerprint));
+    }
     return findServer(fingerprint)
         .<Member>map(server -> server)
         .or(() -> findDevice(fingerprint).filter(device -> !device.isRevoked()));

@@ -8,7 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.DeviceFact;
@@ -46,6 +49,33 @@ public final class MembershipEdit {
     this.administrator = administrator;
     this.base = base;
     this.index = base.buildIndex();
+  }
+
+  /** Lets the administrator connect to servers with {@link Administrator#deriveIdentity}. */
+  public void addAdministrator() {
+    addFact(
+        Fact.newBuilder()
+            .setAdministratorFingerprint(
+                PublicIdentity.encodeFingerprint(administrator.deriveIdentity().getFingerprint())));
+  }
+
+  /**
+   * Returns the lowest number that no server has had, or else the lowest free one. A server that
+   * takes over a number also takes over the shares that are still assigned to it.
+   */
+  public int findFreeServerNumber() throws IOException {
+    Set<Integer> usedNumbers =
+        index.servers.values().stream().map(ServerFact::getNumber).collect(Collectors.toSet());
+    Set<Integer> excludedNumbers =
+        usedNumbers.size() > WireTypes.MAX_SERVER_NUMBER
+            ? index.indexServersByNumber().keySet()
+            : usedNumbers;
+    return IntStream.rangeClosed(0, WireTypes.MAX_SERVER_NUMBER)
+        .filter(number -> !excludedNumbers.contains(number))
+        .findFirst()
+        .orElseThrow(() ->
+            new IOException(
+                "all server numbers 0.." + WireTypes.MAX_SERVER_NUMBER + " are in use"));
   }
 
   /** Enrolls a server under a {@code number} that is unused or belonged to a removed server. */
@@ -292,7 +322,9 @@ public final class MembershipEdit {
   }
 
   private void requireUnusedKey(Fingerprint fingerprint) throws IOException {
-    if (index.servers.containsKey(fingerprint) || index.deviceNames.containsKey(fingerprint)) {
+    if (index.servers.containsKey(fingerprint)
+        || index.deviceNames.containsKey(fingerprint)
+        || index.administratorKeys.contains(fingerprint)) {
       throw new IOException("key " + fingerprint.hex() + " was already enrolled");
     }
   }

@@ -19,6 +19,7 @@ import no.flette.grid.proto.Response;
 import no.flette.grid.proto.Subscribe;
 import no.flette.grid.rpc.RemoteException;
 import no.flette.grid.rpc.RpcChannel;
+import no.flette.grid.trust.AdministratorInfo;
 import no.flette.grid.trust.DeviceInfo;
 import no.flette.grid.trust.Member;
 import no.flette.grid.trust.Membership;
@@ -29,6 +30,13 @@ import no.flette.server.store.DiskFullException;
 
 /** Authorizes and dispatches the requests of one connection, and owns its feeds. */
 public final class Session implements RpcChannel.Handler {
+  private static final List<Request.BodyCase> INSPECTION_REQUESTS =
+      List.of(
+          Request.BodyCase.GET_STATUS,
+          Request.BodyCase.LIST_SEGMENTS,
+          Request.BodyCase.CHECK_RANGES,
+          Request.BodyCase.GET_SHARES);
+
   private final ServerContext context;
   private final Member peer;
   private final RpcChannel channel;
@@ -92,6 +100,10 @@ public final class Session implements RpcChannel.Handler {
 
   /** Servers hold every folder's shares. A device needs a grant for the request's folder. */
   private void authorizeRequest(Request request) throws RemoteException {
+    if (peer instanceof AdministratorInfo && !INSPECTION_REQUESTS.contains(request.getBodyCase())) {
+      throw new RemoteException(
+          Failure.Code.FORBIDDEN, "the administrator may not send " + request.getBodyCase());
+    }
     if (!(peer instanceof DeviceInfo device)) {
       return;
     }

@@ -1,0 +1,138 @@
+package no.flette.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import no.flette.cli.home.DurableFiles;
+import no.flette.cli.setup.AdminHome;
+import no.flette.cli.setup.AdminSession;
+import no.flette.cli.setup.GridConnection;
+import no.flette.cli.setup.GridEditor;
+import no.flette.cli.setup.MembershipListing;
+import no.flette.cli.setup.SetupFiles;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "admin",
+    description = {
+      "Create a grid and change its servers, devices and folders.",
+      "--home is the directory of the administrator key. Each command first fetches the newest"
+          + " membership from the servers, and changes nothing that is already in effect."
+    },
+    subcommands = {
+      AdminCommand.Init.class,
+      AdminCommand.Invite.class,
+      ApproveCommand.class,
+      AdminCommand.ListMembers.class,
+      AdminCommand.Publish.class,
+      AdminFolderCommands.CreateFolder.class,
+      AdminFolderCommands.SetRetention.class,
+      AdminFolderCommands.Share.class,
+      AdminFolderCommands.Unshare.class,
+      AdminFolderCommands.RotateKey.class,
+      AdminCommand.Revoke.class,
+      AdminServerCommands.Drain.class,
+      AdminServerCommands.RemoveServer.class,
+      AdminServerCommands.SetAddress.class,
+      AdminKeyCommands.Backup.class,
+      AdminKeyCommands.Recover.class,
+    })
+final class AdminCommand {
+  private AdminCommand() {}
+
+  @Command(name = "init", description = "Create the administrator key of a new grid.")
+  static final class Init extends HomeCommand {
+    @Override
+    void runCommand() throws IOException {
+      AdminHome home = new AdminHome(getHome());
+      if (home.hasKey()) {
+        printLine(getHome() + " already has an administrator key, which is kept");
+      } else {
+        home.createGrid();
+        printLine("created a grid in %s; next, run 'flette admin backup'".formatted(getHome()));
+      }
+    }
+  }
+
+  @Command(
+      name = "invite",
+      description = {
+        "Write the file that 'server init' and 'device init' need.",
+        "It holds the administrator's public key and the membership, and no secret. One file serves"
+            + " any number of nodes. For devices, write it after the servers are approved."
+      })
+  @SuppressWarnings("NullAway.Init") // picocli sets the fields.
+  static final class Invite extends AdminSessionCommand {
+    @Parameters(paramLabel = "FILE", description = "The file to write.")
+    Path file;
+
+    @Override
+    void runInSession(AdminSession session) throws IOException {
+      warnIfDisconnected(session);
+      DurableFiles.writeFile(file, session.getMembership().toBytes());
+      printLine(
+          "wrote %s with %d servers".formatted(file, session.getMembership().listServers().size()));
+    }
+  }
+
+  @Command(name = "list", description = "List the servers, devices, folders and their access.")
+  static final class ListMembers extends AdminSessionCommand {
+    @Option(names = "--json", description = "Print JSON.")
+    boolean isJson;
+
+    @Override
+    void runInSession(AdminSession session) {
+      warnIfDisconnected(session);
+      MembershipListing listing = MembershipListing.create(session);
+      if (isJson) {
+        printJson(listing);
+      } else {
+        listing.formatLines().forEach(this::printLine);
+      }
+    }
+  }
+
+  @Command(
+      name = "publish",
+      description = "Send changes that no server has received yet. Fail if none is reached.")
+  static final class Publish extends AdminSessionCommand {
+    @Option(
+        names = "--merge",
+        paramLabel = "FILE",
+        description =
+            "First add the statements in an invitation or any node's membership file, if none of"
+                + " the servers known here exists any more.")
+    @Nullable Path membershipFile;
+
+    @Override
+    void runInSession(AdminSession session) throws IOException {
+      session.publishMembership(
+          membershipFile == null
+              ? session.getMembership()
+              : SetupFiles.readInvitation(membershipFile));
+      if (session.isDisconnected()) {
+        throw new IOException(GridConnection.describeFailure(session.getLastExchange()));
+      }
+      reportPublication(session);
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description = {
+        "Revoke lost or retired devices permanently, and rotate the keys of their folders.",
+        "Their saved files stay. Before retiring a device, run 'flette wait --until acknowledged' on it."
+      })
+  static final class Revoke extends AdminChangeCommand {
+    @Parameters(paramLabel = "DEVICE", arity = "1..*", description = "The devices' names.")
+    List<String> deviceNames = List.of();
+
+    @Override
+    void editGrid(GridEditor editor, AdminSession session) throws IOException {
+      editor.revokeDevices(deviceNames);
+    }
+  }
+}

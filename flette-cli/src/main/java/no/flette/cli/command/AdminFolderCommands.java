@@ -1,0 +1,93 @@
+package no.flette.cli.command;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import no.flette.cli.cluster.ClusterSpec;
+import no.flette.cli.setup.AdminSession;
+import no.flette.cli.setup.GridEditor;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The subcommands of {@code admin} that change folders and access to them. */
+final class AdminFolderCommands {
+  private AdminFolderCommands() {}
+
+  @Command(name = "create-folder", description = "Create shared folders.")
+  static final class CreateFolder extends AdminChangeCommand {
+    @Parameters(paramLabel = "FOLDER", arity = "1..*", description = "The folders' names.")
+    List<String> folderNames = List.of();
+
+    @Option(
+        names = "--retention",
+        paramLabel = "DURATION",
+        description = "How long replaced versions stay restorable, in s, m, h or d. Default: 30d.")
+    Duration retention = ClusterSpec.DEFAULT_RETENTION;
+
+    @Override
+    void editGrid(GridEditor editor, AdminSession session) throws IOException {
+      editor.createFolders(folderNames, retention);
+    }
+  }
+
+  abstract static class FolderChange extends AdminChangeCommand {
+    @Parameters(index = "0", paramLabel = "FOLDER", description = "The folder's name.")
+    String folderName = "";
+  }
+
+  @Command(
+      name = "set-retention",
+      description = {
+        "Change how long a folder's replaced and deleted versions stay restorable.",
+        "A shorter retention lets the servers delete older versions permanently."
+      })
+  static final class SetRetention extends FolderChange {
+    @Parameters(index = "1", paramLabel = "DURATION", description = "In s, m, h or d.")
+    Duration retention = ClusterSpec.DEFAULT_RETENTION;
+
+    @Override
+    void editGrid(GridEditor editor, AdminSession session) throws IOException {
+      editor.setRetention(folderName, retention);
+    }
+  }
+
+  @Command(
+      name = "share",
+      description = "Give devices access to a folder, or change their access. They then 'join' it.")
+  static final class Share extends FolderChange {
+    @Parameters(index = "1..*", arity = "1..*", paramLabel = "DEVICE", description = "Their names.")
+    List<String> deviceNames = List.of();
+
+    @Option(names = "--read-only", description = "Let the devices read but not write.")
+    boolean isReadOnly;
+
+    @Override
+    void editGrid(GridEditor editor, AdminSession session) throws IOException {
+      editor.shareFolder(folderName, deviceNames, !isReadOnly);
+    }
+  }
+
+  @Command(
+      name = "unshare",
+      description = "End devices' access to a folder and rotate its key. They keep their copies.")
+  static final class Unshare extends FolderChange {
+    @Parameters(index = "1..*", arity = "1..*", paramLabel = "DEVICE", description = "Their names.")
+    List<String> deviceNames = List.of();
+
+    @Override
+    void editGrid(GridEditor editor, AdminSession session) throws IOException {
+      editor.unshareFolder(folderName, deviceNames);
+    }
+  }
+
+  @Command(
+      name = "rotate-key",
+      description = "Encrypt a folder's future versions with a new key. Each call makes another.")
+  static final class RotateKey extends FolderChange {
+    @Override
+    void editGrid(GridEditor editor, AdminSession session) throws IOException {
+      editor.rotateKey(folderName);
+    }
+  }
+}

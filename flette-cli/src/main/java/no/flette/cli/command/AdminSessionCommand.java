@@ -1,0 +1,41 @@
+package no.flette.cli.command;
+
+import java.io.IOException;
+import no.flette.cli.setup.AdminHome;
+import no.flette.cli.setup.AdminSession;
+import no.flette.cli.setup.GridConnection;
+import no.flette.grid.rpc.MembershipExchange;
+
+/** An administrative command that starts from the newest membership that the servers have. */
+abstract class AdminSessionCommand extends HomeCommand {
+  abstract void runInSession(AdminSession session) throws IOException;
+
+  @Override
+  final void runCommand() throws IOException {
+    try (AdminSession session = new AdminSession(new AdminHome(getHome()))) {
+      runInSession(session);
+    }
+  }
+
+  final void warnIfDisconnected(AdminSession session) {
+    if (session.isDisconnected()) {
+      printWarning(
+          GridConnection.describeFailure(session.getLastExchange())
+              + "; the local membership may be out of date");
+    }
+  }
+
+  final void reportPublication(AdminSession session) {
+    MembershipExchange.Result result = session.getLastExchange();
+    result
+        .failures()
+        .forEach((server, cause) ->
+            printWarning("server %d was not reached: %s".formatted(server.number(), cause)));
+    printLine(
+        "published to %d of %d servers%s"
+            .formatted(
+                result.reachedServers().size(),
+                session.getMembership().listServers().size(),
+                result.failures().isEmpty() ? "" : "; the others get it from their peers"));
+  }
+}

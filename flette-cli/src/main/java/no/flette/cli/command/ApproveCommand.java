@@ -1,0 +1,113 @@
+package no.flette.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import no.flette.cli.setup.AdminSession;
+import no.flette.cli.setup.GridEditor;
+import no.flette.cli.setup.SetupFiles;
+import no.flette.grid.trust.EnrollmentRequest;
+import no.flette.grid.trust.EnrollmentRequests;
+import no.flette.grid.trust.Membership;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "approve",
+    sortOptions = false,
+    description = {
+      "Enroll servers and devices from the requests that their 'init' wrote.",
+      "Get each code from the node's own screen, in person or by phone. A matching code proves that"
+          + " the request is unchanged and that the node has this grid's key."
+    })
+final class ApproveCommand extends AdminChangeCommand {
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "Files with one request per line. Servers are numbered in this order.")
+  List<Path> files = List.of();
+
+  @Option(
+      names = "--code",
+      paramLabel = "CODE",
+      split = ",",
+      description = "The code of each request, in any order.")
+  List<String> codes = List.of();
+
+  @Option(
+      names = "--trust-channel",
+      description =
+          "Check no codes, because the invitation and the requests both went over a channel that"
+              + " authenticates its ends, such as SSH.")
+  boolean isChannelTrusted;
+
+  @Option(
+      names = "--share",
+      paramLabel = "FOLDER",
+      description = "Also share this folder read-write with the devices. Repeatable.")
+  List<String> folderNames = List.of();
+
+  @Option(
+      names = "--replace",
+      paramLabel = "NUMBER",
+      description =
+          "Remove this lost server and give its number to the one in FILE, which rebuilds its"
+              + " shares. Drain a server that still works instead.")
+  @Nullable Integer replacedNumber;
+
+  @Override
+  void editGrid(GridEditor editor, AdminSession session) throws IOException {
+    List<EnrollmentRequest> requests = readRequests(session.getMembership());
+    if (replacedNumber == null) {
+      editor.approveRequests(requests);
+    } else if (requests.size() == 1
+        && requests.getFirst() instanceof EnrollmentRequest.ForServer server) {
+      editor.replaceServer(replacedNumber, server);
+    } else {
+      throw createUsageError("--replace needs exactly one request, of a server");
+    }
+    List<String> deviceNames = new ArrayList<>();
+    for (EnrollmentRequest request : requests) {
+      if (request instanceof EnrollmentRequest.ForDevice device) {
+        deviceNames.add(device.name());
+      }
+    }
+    for (String folderName : folderNames) {
+      editor.shareFolder(folderName, deviceNames, true);
+    }
+  }
+
+  /** A mismatch does not print the expected code, which would invite copying it. */
+  private List<EnrollmentRequest> readRequests(Membership membership) throws IOException {
+    if (codes.isEmpty() != isChannelTrusted) {
+      throw createUsageError("give either --code or --trust-channel");
+    }
+    Set<String> normalizedCodes =
+        codes.stream().map(EnrollmentRequests::normalizeCode).collect(Collectors.toSet());
+    List<EnrollmentRequest> requests = new ArrayList<>();
+    for (Path file : files) {
+      for (EnrollmentRequest request : SetupFiles.readRequests(file)) {
+        if (!isChannelTrusted
+            && !normalizedCodes.contains(EnrollmentRequests.computeCode(request, membership))) {
+          throw new IOException(
+              "no --code matches the request of %s in %s: the code is mistyped, the request was changed, or the node has another grid's invitation"
+                  .formatted(describeNode(request), file));
+        }
+        requests.add(request);
+      }
+    }
+    return requests;
+  }
+
+  private static String describeNode(EnrollmentRequest request) {
+    return switch (request) {
+      case EnrollmentRequest.ForServer server -> "the server at " + server.address();
+      case EnrollmentRequest.ForDevice device -> "device '" + device.name() + "'";
+    };
+  }
+}

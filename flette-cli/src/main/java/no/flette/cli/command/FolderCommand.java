@@ -1,0 +1,103 @@
+package no.flette.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import no.flette.cli.setup.FolderJoiner;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "folder",
+    description = "Choose the folders that a device syncs. Its daemon may be running.",
+    subcommands = {
+      FolderCommand.ListFolders.class,
+      FolderCommand.Join.class,
+      FolderCommand.Leave.class
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class FolderCommand {
+  private FolderCommand() {}
+
+  @Command(name = "list", description = "List the folders that are shared with this device.")
+  static final class ListFolders extends HomeCommand {
+    @Option(names = "--json", description = "Print JSON.")
+    boolean isJson;
+
+    @Override
+    void runCommand() throws IOException {
+      FolderJoiner.FolderList list = new FolderJoiner(getHome()).listFolders();
+      if (isJson) {
+        printJson(list);
+        return;
+      }
+      if (list.warning() != null) {
+        printWarning(list.warning());
+      }
+      for (FolderJoiner.FolderState folder : list.folders()) {
+        printLine(
+            "%s: access %s, %s"
+                .formatted(
+                    folder.name(),
+                    folder.access(),
+                    folder.directory() == null ? "not joined" : "at " + folder.directory()));
+      }
+    }
+  }
+
+  @Command(
+      name = "join",
+      description = {
+        "Start syncing a shared folder in a directory.",
+        "Files that are already there are compared with the grid. Equal files are not transferred,"
+            + " new ones are uploaded, and different ones become conflicts."
+      })
+  static final class Join extends HomeCommand {
+    @Parameters(index = "0", paramLabel = "FOLDER", description = "The folder's name.")
+    String folderName;
+
+    @Parameters(index = "1", paramLabel = "DIRECTORY", description = "Created if it is missing.")
+    Path directory;
+
+    @Option(
+        names = "--include",
+        paramLabel = "PATH",
+        description = "Download only this subdirectory of a newly joined folder. Repeatable.")
+    List<String> includedPaths = List.of();
+
+    @Option(
+        names = "--exclude",
+        paramLabel = "PATH",
+        description = "Do not download this subdirectory of a newly joined folder. Repeatable.")
+    List<String> excludedPaths = List.of();
+
+    @Override
+    void runCommand() throws IOException {
+      new FolderJoiner(getHome()).joinFolder(folderName, directory, includedPaths, excludedPaths);
+      printLine("folder '%s' is joined at %s".formatted(folderName, directory.toAbsolutePath()));
+    }
+  }
+
+  @Command(
+      name = "leave",
+      description = "Stop syncing a folder. Its files stay on this device and on the grid.")
+  static final class Leave extends HomeCommand {
+    @Parameters(paramLabel = "FOLDER", description = "The folder's name.")
+    String folderName;
+
+    @Option(
+        names = "--force",
+        description = "Leave without waiting until the device's changes are saved on the grid.")
+    boolean isForced;
+
+    @Override
+    void runCommand() throws IOException {
+      boolean wasJoined = new FolderJoiner(getHome()).leaveFolder(folderName, isForced);
+      printLine(
+          wasJoined
+              ? "left folder '%s'; its directory is no longer synced".formatted(folderName)
+              : "folder '%s' is not joined".formatted(folderName));
+    }
+  }
+}

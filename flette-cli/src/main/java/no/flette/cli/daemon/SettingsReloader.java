@@ -1,0 +1,61 @@
+package no.flette.cli.daemon;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import no.flette.cli.api.ApiMessages;
+import no.flette.cli.api.ApiRequest;
+import no.flette.cli.api.LocalApiServer;
+import no.flette.cli.api.LoopBridge;
+import no.flette.cli.home.DeviceSettings;
+import no.flette.cli.home.Home;
+import no.flette.device.Device;
+import no.flette.device.DeviceConfig;
+import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.FileSystems;
+
+/**
+ * Applies a changed configuration file to a running device. A new folder is opened beside the
+ * others. Any other change restarts the node inside its process, because folders share transfers
+ * that cannot be cancelled one by one.
+ */
+final class SettingsReloader implements LocalApiServer.Handler {
+  private final Home home;
+  private final Device device;
+  private final LoopBridge loop;
+  private final Runnable requestRestart;
+  private DeviceSettings applied;
+
+  SettingsReloader(
+      Home home, DeviceSettings applied, Device device, LoopBridge loop, Runnable requestRestart) {
+    this.home = home;
+    this.applied = applied;
+    this.device = device;
+    this.loop = loop;
+    this.requestRestart = requestRestart;
+  }
+
+  @Override
+  public synchronized ApiMessages.ReloadResult handle(ApiRequest request) throws IOException {
+    DeviceSettings settings = DeviceSettings.read(home);
+    if (!settings.retainFolders(applied.rootsByFolderName().keySet()).equals(applied)) {
+      requestRestart.run();
+      return new ApiMessages.ReloadResult(false);
+    }
+    Set<String> folderNames = new HashSet<>(applied.rootsByFolderName().keySet());
+    for (Map.Entry<String, Path> folder : settings.rootsByFolderName().entrySet()) {
+      if (folderNames.add(folder.getKey())) {
+        FileSystem root = FileSystems.open(folder.getValue());
+        loop.runOperation(() -> {
+          device.addFolder(
+              folder.getKey(), root, new DeviceConfig(settings.selectionsByFolderName()));
+          return root;
+        });
+        applied = settings.retainFolders(folderNames);
+      }
+    }
+    return new ApiMessages.ReloadResult(true);
+  }
+}

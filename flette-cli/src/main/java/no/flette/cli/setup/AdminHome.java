@@ -1,0 +1,54 @@
+package no.flette.cli.setup;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.security.SecureRandom;
+import no.flette.cli.home.Home;
+import no.flette.cli.home.PrivateFiles;
+import no.flette.grid.trust.Administrator;
+import no.flette.grid.trust.Identity;
+import no.flette.grid.trust.Membership;
+import no.flette.grid.trust.MembershipEdit;
+import no.flette.grid.trust.MembershipStore;
+import no.flette.platform.fs.FileSystems;
+
+/** The directory with the administrator key and the statements that the administrator knows. */
+public record AdminHome(Home home) {
+  /** Creates the key of a new grid. */
+  public Membership createGrid() throws IOException {
+    Administrator administrator = Administrator.generate(new SecureRandom());
+    MembershipEdit edit = administrator.startEdit(administrator.createMembership());
+    edit.addAdministrator();
+    Membership membership = edit.toMembership();
+    create(administrator, membership);
+    return membership;
+  }
+
+  /** Writes the home's files. Fails if it has a key of any kind, so that none is overwritten. */
+  public void create(Administrator administrator, Membership membership) throws IOException {
+    if (hasKey() || Files.exists(home.directory().resolve(Identity.FILE_NAME))) {
+      throw new IOException(home + " already has a key; choose a new directory with --home");
+    }
+    MembershipStore.create(PrivateFiles.createDirectory(home.directory()), membership);
+    PrivateFiles.writeKey(
+        home.directory(), Identity.FILE_NAME, administrator.deriveIdentity().toBytes());
+    PrivateFiles.writeKey(home.directory(), Administrator.FILE_NAME, administrator.toBytes());
+  }
+
+  public boolean hasKey() {
+    return Files.exists(home.directory().resolve(Administrator.FILE_NAME));
+  }
+
+  public Administrator loadKey() throws IOException {
+    if (!hasKey()) {
+      throw new IOException(
+          "%s is not an administrator's home: it has no %s"
+              .formatted(home, Administrator.FILE_NAME));
+    }
+    return Administrator.load(FileSystems.open(home.directory()));
+  }
+
+  public void saveMembership(Membership membership) throws IOException {
+    MembershipStore.create(FileSystems.open(home.directory()), membership);
+  }
+}

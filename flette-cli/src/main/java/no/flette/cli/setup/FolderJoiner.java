@@ -1,0 +1,160 @@
+package no.flette.cli.setup;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import no.flette.cli.api.DeviceClient;
+import no.flette.cli.api.WaitCondition;
+import no.flette.cli.home.DeviceSettings;
+import no.flette.cli.home.Home;
+import no.flette.cli.home.HomeLock;
+import no.flette.device.Device;
+import no.flette.device.disk.RootMarker;
+import no.flette.grid.FolderId;
+import no.flette.grid.rpc.MembershipExchange;
+import no.flette.grid.trust.FolderAccess;
+import no.flette.grid.trust.Identity;
+import no.flette.grid.trust.MembershipStore;
+import no.flette.grid.trust.Names;
+import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.FileSystems;
+import org.jspecify.annotations.Nullable;
+
+/** Adds folders to a device and removes them, whether or not its daemon runs. */
+public record FolderJoiner(Home home) {
+  private static final Duration ACKNOWLEDGE_TIMEOUT = Duration.ofSeconds(30);
+
+  /**
+   * A folder that is shared with the device or in its configuration.
+   *
+   * @param access {@code read-write}, {@code read-only} or {@code none}
+   * @param directory null unless the device has joined the folder
+   */
+  public record FolderState(String name, String access, @Nullable String directory) {}
+
+  /**
+   * The folders of a device.
+   *
+   * @param warning why the list may be out of date, or null
+   */
+  public record FolderList(List<FolderState> folders, @Nullable String warning) {}
+
+  private record SharedFolders(List<FolderAccess> folders, Optional<String> failure) {}
+
+  public FolderList listFolders() throws IOException {
+    Map<String, FolderState> folders = new TreeMap<>();
+    Map<String, Path> roots = DeviceSettings.read(home).rootsByFolderName();
+    roots.forEach(
+        (name, root) -> folders.put(name, new FolderState(name, "none", root.toString())));
+    SharedFolders shared = fetchSharedFolders();
+    for (FolderAccess folder : shared.folders()) {
+      Path root = roots.get(folder.name());
+      folders.put(
+          folder.name(),
+          new FolderState(
+              folder.name(),
+              folder.canWrite() ? "read-write" : "read-only",
+              root == null ? null : root.toString()));
+    }
+    return new FolderList(List.copyOf(folders.values()), shared.failure().orElse(null));
+  }
+
+  /** Starts syncing a folder at {@code directory}, which may hold a copy of its files. */
+  public void joinFolder(
+      String folderName, Path directory, List<String> includedPaths, List<String> excludedPaths)
+      throws IOException {
+    String name = DeviceSettings.normalizeFolderName(folderName);
+    Path root = FileSystems.canonicalizePath(directory.toAbsolutePath());
+    DeviceSettings settings = DeviceSettings.read(home);
+    Path joinedRoot = settings.rootsByFolderName().get(name);
+    if (joinedRoot == null) {
+      FolderId folderId = getSharedFolder(name).id();
+      DeviceSettings.checkRoot(home, settings.rootsByFolderName(), name, root);
+      checkDirectory(root, folderId);
+      // The daemon may still have the folder open after a manual edit of the configuration.
+      new DeviceClient(home).reloadSettings();
+      deleteIndex(folderId);
+      DeviceSettings.addFolder(home, name, root, includedPaths, excludedPaths);
+    } else if (!joinedRoot.equals(root)) {
+      throw new IOException(
+          "folder '%s' is already joined at %s; leave it first".formatted(name, joinedRoot));
+    }
+    new DeviceClient(home).reloadSettings();
+  }
+
+  /**
+   * Stops syncing a folder and deletes its index. The files stay.
+   *
+   * @param isForced whether to leave even if local changes are not acknowledged
+   * @return whether the folder was joined
+   */
+  public boolean leaveFolder(String folderName, boolean isForced) throws IOException {
+    String name = Names.normalizeFolderName(folderName);
+    if (!DeviceSettings.read(home).rootsByFolderName().containsKey(name)) {
+      new DeviceClient(home).reloadSettings();
+      return false;
+    }
+    if (!isForced
+        && (HomeLock.findDaemon(home).isEmpty()
+            || !new DeviceClient(home)
+                .waitUntil(WaitCondition.ACKNOWLEDGED, ACKNOWLEDGE_TIMEOUT))) {
+      throw new IOException(
+          "local changes may not be saved on the grid; check 'flette status', or add --force to leave anyway");
+    }
+    DeviceSettings.removeFolder(home, name);
+    new DeviceClient(home).reloadSettings();
+    FileSystem files = FileSystems.open(home.directory());
+    for (FolderAccess folder : MembershipStore.load(files).listFolders(Identity.load(files))) {
+      if (folder.name().equals(name)) {
+        deleteIndex(folder.id());
+      }
+    }
+    return true;
+  }
+
+  private FolderAccess getSharedFolder(String name) throws IOException {
+    SharedFolders shared = fetchSharedFolders();
+    List<String> names = shared.folders().stream().map(FolderAccess::name).toList();
+    if (!names.contains(name)) {
+      throw new IOException(
+          "folder '%s' is not shared with this device; its folders are %s%s"
+              .formatted(name, names, shared.failure().map(text -> "; " + text).orElse("")));
+    }
+    return shared.folders().get(names.indexOf(name));
+  }
+
+  private SharedFolders fetchSharedFolders() throws IOException {
+    try (GridConnection connection = new GridConnection(home)) {
+      MembershipExchange.Result result = connection.exchangeStatements(Map.of());
+      return new SharedFolders(
+          connection.getMembership().listFolders(connection.getIdentity()),
+          result.reachedServers().isEmpty()
+              ? Optional.of(GridConnection.describeFailure(result))
+              : Optional.empty());
+    }
+  }
+
+  /** Creates {@code root}, and fails if it is the working copy of another folder. */
+  private static void checkDirectory(Path root, FolderId folderId) throws IOException {
+    Files.createDirectories(root);
+    RootMarker.findName(FileSystems.open(root), folderId);
+  }
+
+  /** With an index of an earlier join, files removed since then would be published as deletes. */
+  private void deleteIndex(FolderId folderId) throws IOException {
+    Files.createDirectories(home.getStateDirectory());
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(home.getStateDirectory(), Device.getStoreName(folderId) + "*")) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
+    FileSystems.open(home.getStateDirectory()).sync(List.of(""));
+  }
+}

@@ -1,0 +1,103 @@
+package no.flette.cli.setup;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import no.flette.cli.api.LoopBridge;
+import no.flette.cli.home.Directories;
+import no.flette.cli.home.Home;
+import no.flette.grid.inspect.GridInspector;
+import no.flette.grid.rpc.MembershipExchange;
+import no.flette.grid.trust.Identity;
+import no.flette.grid.trust.Membership;
+import no.flette.grid.trust.MembershipStore;
+import no.flette.grid.trust.ServerInfo;
+import no.flette.platform.EventLoop;
+import no.flette.platform.Futures;
+import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.FileSystems;
+import no.flette.platform.net.NettyNetwork;
+import org.jspecify.annotations.Nullable;
+
+/** An event loop and a network on which a command talks to the servers, with a home's identity. */
+public final class GridConnection implements Closeable {
+  private final Identity identity;
+  private final Path storeDirectory;
+  private final CompletableFuture<Void> defect = new CompletableFuture<>();
+  private final EventLoop eventLoop = new EventLoop("flette", defect::completeExceptionally);
+  private final NettyNetwork network;
+  private final MembershipStore store;
+
+  /** Works on a temporary copy of the membership, because a daemon may own the home's file. */
+  public GridConnection(Home home) throws IOException {
+    FileSystem homeFiles = FileSystems.open(home.directory());
+    identity = Identity.load(homeFiles);
+    Membership membership = MembershipStore.load(homeFiles);
+    network = new NettyNetwork(eventLoop, identity.toTlsCredentials());
+    storeDirectory = Files.createTempDirectory("flette-grid-");
+    FileSystem copy = FileSystems.open(storeDirectory);
+    MembershipStore.create(copy, membership);
+    store = MembershipStore.open(eventLoop, copy);
+  }
+
+  public Identity getIdentity() {
+    return identity;
+  }
+
+  public Membership getMembership() {
+    return store.get();
+  }
+
+  public void mergeMembership(Membership membership) throws IOException {
+    runOperation(() -> store.merge(membership.listStatements()));
+  }
+
+  /** Fetches statements from, and publishes them to, each server not in {@code knownFailures}. */
+  public MembershipExchange.Result exchangeStatements(Map<ServerInfo, String> knownFailures)
+      throws IOException {
+    MembershipExchange exchange =
+        new MembershipExchange(eventLoop, network, identity.getFingerprint(), store);
+    return runOperation(() -> exchange.exchangeStatements(knownFailures));
+  }
+
+  public <T> T runInspection(Function<GridInspector, CompletableFuture<T>> inspection)
+      throws IOException {
+    GridInspector inspector =
+        new GridInspector(eventLoop.createEnvironment(), network, identity, store);
+    return runOperation(() -> inspection.apply(inspector));
+  }
+
+  /** Returns a sentence for an exchange that reached no server. */
+  public static String describeFailure(MembershipExchange.Result result) {
+    return result.failures().entrySet().stream()
+        .min(Comparator.comparingInt(failure -> failure.getKey().number()))
+        .map(failure ->
+            "no server was reached (%d tried; server %d: %s)"
+                .formatted(result.failures().size(), failure.getKey().number(), failure.getValue()))
+        .orElse("the grid has no servers yet");
+  }
+
+  @Override
+  public void close() throws IOException {
+    network.close();
+    eventLoop.close();
+    Directories.deleteRecursively(storeDirectory);
+  }
+
+  private <T extends @Nullable Object> T runOperation(
+      LoopBridge.Operation<CompletableFuture<T>> operation) throws IOException {
+    CompletableFuture<T> result = new LoopBridge(eventLoop).startOperation(operation);
+    try {
+      CompletableFuture.anyOf(result, defect).join();
+      return result.join();
+    } catch (CompletionException error) {
+      throw Futures.requireIoException(error);
+    }
+  }
+}

@@ -1,0 +1,270 @@
+package no.flette.cli.setup;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import no.flette.cli.home.DeviceSettings;
+import no.flette.cli.home.Durations;
+import no.flette.grid.FolderId;
+import no.flette.grid.placement.Placement;
+import no.flette.grid.trust.Administrator;
+import no.flette.grid.trust.DeviceInfo;
+import no.flette.grid.trust.EnrollmentRequest;
+import no.flette.grid.trust.FolderAccess;
+import no.flette.grid.trust.Membership;
+import no.flette.grid.trust.MembershipEdit;
+import no.flette.grid.trust.Names;
+import no.flette.grid.trust.ServerInfo;
+import no.flette.platform.net.Address;
+
+/**
+ * Signs administrative changes, with no I/O. A change that is already in effect signs nothing, so
+ * every command is safe to repeat.
+ */
+public final class GridEditor {
+  private final Administrator administrator;
+  private final List<String> messages = new ArrayList<>();
+  private Membership membership;
+
+  public GridEditor(Administrator administrator, Membership membership) {
+    this.administrator = administrator;
+    this.membership = membership;
+  }
+
+  public Membership getMembership() {
+    return membership;
+  }
+
+  /** Returns a line for each requested change. */
+  public List<String> listMessages() {
+    return List.copyOf(messages);
+  }
+
+  /** Enrolls nodes. Servers get their numbers in the order of {@code requests}. */
+  public void approveRequests(List<EnrollmentRequest> requests) throws IOException {
+    MembershipEdit edit = administrator.startEdit(membership);
+    for (EnrollmentRequest request : new LinkedHashSet<>(requests)) {
+      switch (request) {
+        case EnrollmentRequest.ForDevice device -> addDevice(edit, device);
+        case EnrollmentRequest.ForServer server -> {
+          if (!reportEnrolledServer(server)) {
+            addServer(edit, edit.findFreeServerNumber(), server);
+          }
+        }
+      }
+    }
+    applyEdit(edit);
+  }
+
+  /**
+   * Removes server {@code number} and enrolls another, which rebuilds the shares of that number.
+   */
+  public void replaceServer(int number, EnrollmentRequest.ForServer request) throws IOException {
+    if (!reportEnrolledServer(request)) {
+      MembershipEdit edit = administrator.startEdit(membership);
+      edit.removeServer(number);
+      messages.add("removed the previous server " + number);
+      addServer(edit, number, request);
+      applyEdit(edit);
+    }
+  }
+
+  public void setDraining(List<Integer> numbers, boolean isDraining) throws IOException {
+    MembershipEdit edit = administrator.startEdit(membership);
+    for (int number : numbers) {
+      if (getServer(number).isDraining() != isDraining) {
+        edit.setServerDraining(number, isDraining);
+      }
+      messages.add("server %d is %s".formatted(number, isDraining ? "draining" : "active"));
+    }
+    applyEdit(edit);
+  }
+
+  public void removeServers(List<Integer> numbers) throws IOException {
+    MembershipEdit edit = administrator.startEdit(membership);
+    for (int number : new LinkedHashSet<>(numbers)) {
+      if (membership.findServer(number).isPresent()) {
+        edit.removeServer(number);
+        messages.add("removed server " + number);
+      } else {
+        messages.add("no server has number " + number);
+      }
+    }
+    applyEdit(edit);
+  }
+
+  public void setServerAddress(int number, Address address) throws IOException {
+    MembershipEdit edit = administrator.startEdit(membership);
+    if (!getServer(number).address().equals(address)) {
+      edit.setServerAddress(number, address);
+    }
+    messages.add("server %d is at %s".formatted(number, address));
+    applyEdit(edit);
+  }
+
+  /** Creates the folders that do not exist. The others keep their retention. */
+  public void createFolders(List<String> names, Duration retention) throws IOException {
+    MembershipEdit edit = administrator.startEdit(membership);
+    for (String name : new LinkedHashSet<>(names)) {
+      Optional<FolderAccess> folder = findFolder(DeviceSettings.normalizeFolderName(name));
+      if (folder.isEmpty()) {
+        edit.createFolder(name, retention, new SecureRandom());
+      }
+      messages.add(
+          "folder '%s' %s with retention %s"
+              .formatted(
+                  name,
+                  folder.isEmpty() ? "is created" : "already exists",
+                  Durations.format(folder.map(FolderAccess::retention).orElse(retention))));
+    }
+    applyEdit(edit);
+  }
+
+  public void setRetention(String folderName, Duration retention) throws IOException {
+    MembershipEdit edit = administrator.startEdit(membership);
+    FolderAccess folder = getFolder(folderName);
+    if (!folder.retention().equals(retention)) {
+      edit.setRetention(folder.id(), retention);
+    }
+    messages.add("folder '%s' has retention %s".formatted(folderName, Durations.format(retention)));
+    applyEdit(edit);
+  }
+
+  public void rotateKey(String folderName) throws IOException {
+    MembershipEdit edit = administrator.startEdit(membership);
+    edit.rotateKey(getFolder(folderName).id());
+    messages.add("folder '%s' has a new key".formatted(folderName));
+    applyEdit(edit);
+  }
+
+  public void shareFolder(String folderName, List<String> deviceNames, boolean canWrite)
+      throws IOException {
+    MembershipEdit edit = administrator.startEdit(membership);
+    FolderId folderId = getFolder(folderName).id();
+    for (String name : resolveDeviceNames(deviceNames)) {
+      if (!membership.canRead(name, folderId) || membership.canWrite(name, folderId) != canWrite) {
+        edit.grantAccess(name, folderId, canWrite);
+      }
+      messages.add(
+          "folder '%s' is shared with device '%s', %s"
+              .formatted(folderName, name, canWrite ? "read-write" : "read-only"));
+    }
+    applyEdit(edit);
+  }
+
+  public void unshareFolder(String folderName, List<String> deviceNames) throws IOException {
+    MembershipEdit edit = administrator.startEdit(membership);
+    FolderId folderId = getFolder(folderName).id();
+    for (String name : resolveDeviceNames(deviceNames)) {
+      if (membership.canRead(name, folderId)) {
+        edit.revokeAccess(name, folderId);
+      }
+      messages.add("folder '%s' is not shared with device '%s'".formatted(folderName, name));
+    }
+    applyEdit(edit);
+  }
+
+  public void revokeDevices(List<String> deviceNames) throws IOException {
+    MembershipEdit edit = administrator.startEdit(membership);
+    for (String name : resolveDeviceNames(deviceNames)) {
+      if (!membership.findDevice(name).orElseThrow().isRevoked()) {
+        edit.revokeDevice(name);
+      }
+      messages.add("device '%s' is revoked, and its folders have new keys".formatted(name));
+    }
+    applyEdit(edit);
+  }
+
+  private void addDevice(MembershipEdit edit, EnrollmentRequest.ForDevice request)
+      throws IOException {
+    DeviceInfo device = new DeviceInfo(request.name(), request.identity(), false);
+    if (membership.findDevice(request.name()).filter(device::equals).isEmpty()) {
+      edit.addDevice(request.name(), request.identity());
+    }
+    messages.add("device '%s' is enrolled".formatted(request.name()));
+  }
+
+  private void addServer(MembershipEdit edit, int number, EnrollmentRequest.ForServer request)
+      throws IOException {
+    edit.addServer(number, request.address(), request.identity().fingerprint());
+    messages.add("server %d at %s is enrolled".formatted(number, request.address()));
+  }
+
+  private boolean reportEnrolledServer(EnrollmentRequest.ForServer request) {
+    Optional<ServerInfo> server = membership.findServer(request.identity().fingerprint());
+    server.ifPresent(info ->
+        messages.add(
+            "server %d at %s is already enrolled".formatted(info.number(), info.address())));
+    return server.isPresent();
+  }
+
+  private void applyEdit(MembershipEdit edit) throws IOException {
+    Membership edited = edit.toMembership();
+    if (!edited.listServers().equals(membership.listServers())) {
+      checkAddresses(edited.listServers());
+      checkActiveServerCount(edited);
+    }
+    membership = edited;
+  }
+
+  private static void checkAddresses(List<ServerInfo> servers) throws IOException {
+    Map<Address, Integer> numbersByAddress = new HashMap<>();
+    for (ServerInfo server : servers) {
+      Integer other = numbersByAddress.put(server.address(), server.number());
+      if (other != null) {
+        throw new IOException(
+            "servers %d and %d would both be at %s; to replace a server, use 'approve --replace'"
+                .formatted(other, server.number(), server.address()));
+      }
+    }
+  }
+
+  private void checkActiveServerCount(Membership edited) throws IOException {
+    long activeCount = countActiveServers(edited);
+    if (activeCount < Placement.HOLDER_COUNT && activeCount < countActiveServers(membership)) {
+      throw new IOException(
+          "%d active servers would remain, and writing requires %d; add a server first"
+              .formatted(activeCount, Placement.HOLDER_COUNT));
+    }
+  }
+
+  private static long countActiveServers(Membership membership) {
+    return membership.listServers().stream().filter(server -> !server.isDraining()).count();
+  }
+
+  private ServerInfo getServer(int number) throws IOException {
+    return membership
+        .findServer(number)
+        .orElseThrow(() -> new IOException("no server has number " + number));
+  }
+
+  private Set<String> resolveDeviceNames(List<String> names) throws IOException {
+    Set<String> result = new LinkedHashSet<>();
+    for (String name : names) {
+      result.add(
+          membership
+              .findDevice(Names.normalizeDeviceName(name))
+              .orElseThrow(() -> new IOException("no device is named '" + name + "'"))
+              .name());
+    }
+    return result;
+  }
+
+  private FolderAccess getFolder(String name) throws IOException {
+    return findFolder(Names.normalizeFolderName(name))
+        .orElseThrow(() -> new IOException("no folder is named '" + name + "'"));
+  }
+
+  private Optional<FolderAccess> findFolder(String normalizedName) {
+    return administrator.listFolders(membership).stream()
+        .filter(folder -> folder.name().equals(normalizedName))
+        .findFirst();
+  }
+}

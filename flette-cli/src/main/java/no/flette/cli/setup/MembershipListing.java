@@ -1,0 +1,92 @@
+package no.flette.cli.setup;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import no.flette.cli.home.Durations;
+import no.flette.grid.trust.DeviceInfo;
+import no.flette.grid.trust.FolderAccess;
+import no.flette.grid.trust.Membership;
+import no.flette.grid.trust.ServerInfo;
+
+/** The membership as the administrator sees it, with the folders' names. */
+public record MembershipListing(
+    int reachedServerCount, List<Server> servers, List<Device> devices, List<Folder> folders) {
+  /** A server that is not removed. */
+  public record Server(int number, String address, boolean isDraining, boolean isReached) {}
+
+  public record Device(String name, boolean isRevoked) {}
+
+  /** A folder with the names of its read-write and its read-only devices. */
+  public record Folder(
+      String name,
+      String id,
+      long retentionSeconds,
+      int keyEpoch,
+      List<String> readWrite,
+      List<String> readOnly) {}
+
+  public static MembershipListing create(AdminSession session) {
+    Membership membership = session.getMembership();
+    List<ServerInfo> reached = session.getLastExchange().reachedServers();
+    return new MembershipListing(
+        reached.size(),
+        membership.listServers().stream()
+            .map(server ->
+                new Server(
+                    server.number(),
+                    server.address().toString(),
+                    server.isDraining(),
+                    reached.contains(server)))
+            .toList(),
+        membership.listDevices().stream()
+            .map(device -> new Device(device.name(), device.isRevoked()))
+            .toList(),
+        session.getAdministrator().listFolders(membership).stream()
+            .map(folder -> describeFolder(membership, folder))
+            .toList());
+  }
+
+  public List<String> formatLines() {
+    List<String> lines = new ArrayList<>();
+    for (Server server : servers) {
+      lines.add(
+          "server %d: %s%s%s"
+              .formatted(
+                  server.number(),
+                  server.address(),
+                  server.isDraining() ? ", draining" : "",
+                  server.isReached() ? "" : ", not reached"));
+    }
+    for (Device device : devices) {
+      lines.add("device " + device.name() + (device.isRevoked() ? ": revoked" : ""));
+    }
+    for (Folder folder : folders) {
+      lines.add(
+          "folder %s: ID %s, retention %s, key epoch %d"
+              .formatted(
+                  folder.name(),
+                  folder.id(),
+                  Durations.format(Duration.ofSeconds(folder.retentionSeconds())),
+                  folder.keyEpoch()));
+      lines.add("  read-write: " + String.join(", ", folder.readWrite()));
+      lines.add("  read-only: " + String.join(", ", folder.readOnly()));
+    }
+    return lines;
+  }
+
+  private static Folder describeFolder(Membership membership, FolderAccess folder) {
+    List<String> readers =
+        membership.listDevices().stream()
+            .map(DeviceInfo::name)
+            .filter(name -> membership.canRead(name, folder.id()))
+            .toList();
+    return new Folder(
+        folder.name(),
+        folder.id().toString(),
+        folder.retention().toSeconds(),
+        folder.keys().getCurrentEpoch(),
+        readers.stream().filter(name -> membership.canWrite(name, folder.id())).toList(),
+        readers.stream().filter(name -> !membership.canWrite(name, folder.id())).toList());
+  }
+}

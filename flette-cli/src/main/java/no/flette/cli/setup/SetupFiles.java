@@ -1,0 +1,58 @@
+package no.flette.cli.setup;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import no.flette.grid.trust.EnrollmentRequest;
+import no.flette.grid.trust.EnrollmentRequests;
+import no.flette.grid.trust.Membership;
+
+/** Reads the files that people carry between machines. Errors name the file. */
+public final class SetupFiles {
+  private static final long MAX_FILE_BYTES = 256 << 20;
+
+  private SetupFiles() {}
+
+  public static Membership readInvitation(Path file) throws IOException {
+    byte[] bytes = readBytes(file);
+    try {
+      return Membership.parseAndVerify(bytes);
+    } catch (IOException error) {
+      throw new IOException(file + " is not a valid invitation: " + error.getMessage(), error);
+    }
+  }
+
+  /** Reads one request from each line that is not blank. */
+  public static List<EnrollmentRequest> readRequests(Path file) throws IOException {
+    List<String> lines = readLines(file).stream().filter(line -> !line.isBlank()).toList();
+    if (lines.isEmpty()) {
+      throw new IOException(file + " has no enrollment request");
+    }
+    List<EnrollmentRequest> requests = new ArrayList<>();
+    try {
+      for (String line : lines) {
+        requests.add(EnrollmentRequests.parse(line.strip()));
+      }
+    } catch (IOException error) {
+      throw new IOException(file + ": " + error.getMessage(), error);
+    }
+    return requests;
+  }
+
+  public static List<String> readLines(Path file) throws IOException {
+    return new String(readBytes(file), StandardCharsets.UTF_8)
+        .replaceFirst("^\\uFEFF", "")
+        .lines()
+        .toList();
+  }
+
+  public static byte[] readBytes(Path file) throws IOException {
+    if (Files.size(file) > MAX_FILE_BYTES) {
+      throw new IOException("%s exceeds %d bytes".formatted(file, MAX_FILE_BYTES));
+    }
+    return Files.readAllBytes(file);
+  }
+}

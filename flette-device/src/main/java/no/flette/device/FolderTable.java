@@ -1,0 +1,125 @@
+package no.flette.device;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import no.flette.device.filter.Selection;
+import no.flette.device.index.FolderIndex;
+import no.flette.grid.trust.FolderAccess;
+import no.flette.grid.trust.Identity;
+import no.flette.grid.trust.MembershipStore;
+import no.flette.platform.fs.FileSystem;
+import no.flette.platform.store.KeyValueStore;
+
+/** A device's folders. One that is not shared with the device opens when a grant arrives. */
+final class FolderTable {
+  private record PendingFolder(
+      FileSystem root, Selection selection, CompletableFuture<Folder> opened) {}
+
+  private final Folder.Shared shared;
+  private final Identity identity;
+  private final MembershipStore membership;
+  private final KeyValueStore.Factory stores;
+  private final Map<String, Folder> openFolders = new TreeMap<>();
+  private final Map<String, PendingFolder> pendingFolders = new TreeMap<>();
+  private final Map<String, FolderAccess> accessByName = new TreeMap<>();
+
+  FolderTable(
+      Folder.Shared shared,
+      Identity identity,
+      MembershipStore membership,
+      KeyValueStore.Factory stores) {
+    this.shared = shared;
+    this.identity = identity;
+    this.membership = membership;
+    this.stores = stores;
+  }
+
+  void followMembership() {
+    applyMembership();
+    membership.addListener(this::applyMembership);
+  }
+
+  /** Returns a live view, by name, of the folders whose index is open. */
+  Map<String, Folder> getOpenFolders() {
+    return Collections.unmodifiableMap(openFolders);
+  }
+
+  void addFolder(String name, FileSystem root, Selection selection) throws IOException {
+    if (openFolders.containsKey(name) || pendingFolders.containsKey(name)) {
+      throw new IOException("this device already has folder '" + name + "'");
+    }
+    PendingFolder folder = new PendingFolder(root, selection, new CompletableFuture<>());
+    FolderAccess access = accessByName.get(name);
+    if (access == null) {
+      pendingFolders.put(name, folder);
+    } else {
+      openFolder(access, folder);
+    }
+  }
+
+  /** Returns a future for each folder, which completes when it is open. */
+  Stream<CompletableFuture<Folder>> awaitFolders() {
+    return Stream.concat(
+        openFolders.values().stream().map(CompletableFuture::completedFuture),
+        pendingFolders.values().stream().map(PendingFolder::opened));
+  }
+
+  Map<String, DeviceApi.FolderStatus> getStatuses() {
+    Map<String, DeviceApi.FolderStatus> statuses = new TreeMap<>();
+    openFolders.forEach((name, folder) -> statuses.put(name, folder.getStatus()));
+    pendingFolders.keySet().forEach(name -> statuses.put(name, DeviceApi.FolderStatus.EMPTY));
+    statuses.replaceAll(
+        (name, status) -> findAccessProblem(name).map(status::withProblem).orElse(status));
+    return statuses;
+  }
+
+  /** Returns why this device may not change the folder {@code name}. */
+  Optional<String> findWriteProblem(String name) {
+    FolderAccess access = accessByName.get(name);
+    return access == null || access.canWrite()
+        ? findAccessProblem(name)
+        : Optional.of("folder " + name + " is read-only on this device");
+  }
+
+  private Optional<String> findAccessProblem(String name) {
+    if (membership.get().findMember(identity.getFingerprint()).isEmpty()) {
+      return Optional.of("device '" + shared.deviceName() + "' is revoked");
+    }
+    return accessByName.containsKey(name)
+        ? shared.grid().findRefusal()
+        : Optional.of(
+            "folder '%s' is not shared with device '%s'".formatted(name, shared.deviceName()));
+  }
+
+  private void applyMembership() {
+    accessByName.clear();
+    for (FolderAccess access : membership.get().listFolders(identity)) {
+      accessByName.putIfAbsent(access.name(), access);
+      PendingFolder folder = pendingFolders.remove(access.name());
+      if (folder != null) {
+        try {
+          openFolder(access, folder);
+        } catch (IOException e) {
+          // Like every other failure of an index, this stops the device.
+          throw new UncheckedIOException("cannot open the index of folder " + access.name(), e);
+        }
+      }
+    }
+  }
+
+  private void openFolder(FolderAccess access, PendingFolder pending) throws IOException {
+    FolderIndex index =
+        new FolderIndex(
+            shared.environment().scheduler(), stores.open(Device.getStoreName(access.id())));
+    Folder folder = new Folder(shared, access, pending.root(), pending.selection(), index);
+    openFolders.put(access.name(), folder);
+    folder.open();
+    pending.opened().complete(folder);
+  }
+}

@@ -1,0 +1,107 @@
+package no.flette.grid.rpc;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import no.flette.grid.trust.MembershipStore;
+import no.flette.grid.trust.ServerInfo;
+import no.flette.platform.Scheduler;
+import no.flette.platform.net.Fingerprint;
+import no.flette.platform.net.Network;
+
+/**
+ * Exchanges statements once with each server, including the servers that the exchange itself adds
+ * to the membership. Confined to the event loop.
+ */
+public final class MembershipExchange {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+
+  /**
+   * The outcome of one exchange.
+   *
+   * @param reachedServers each durably holds the statements that the store held at the start
+   * @param failures the cause for every other server that was tried
+   */
+  public record Result(List<ServerInfo> reachedServers, Map<ServerInfo, String> failures) {}
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final Fingerprint self;
+  private final MembershipStore store;
+
+  public MembershipExchange(
+      Scheduler scheduler, Network network, Fingerprint self, MembershipStore store) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.self = self;
+    this.store = store;
+  }
+
+  /** Tries every server that is not a key of {@code knownFailures}. Never fails. */
+  public CompletableFuture<Result> exchangeStatements(Map<ServerInfo, String> knownFailures) {
+    return tryRemainingServers(new Result(new ArrayList<>(), new LinkedHashMap<>(knownFailures)));
+  }
+
+  private CompletableFuture<Result> tryRemainingServers(Result result) {
+    List<ServerInfo> servers = store.get().listServers();
+    result.reachedServers().retainAll(servers);
+    result.failures().keySet().retainAll(servers);
+    CompletableFuture<?>[] attempts =
+        servers.stream()
+            .filter(server -> !result.reachedServers().contains(server))
+            .filter(server -> !result.failures().containsKey(server))
+            .map(server -> tryServer(server, result))
+            .toArray(CompletableFuture<?>[]::new);
+    return attempts.length == 0
+        ? CompletableFuture.completedFuture(result)
+        : CompletableFuture.allOf(attempts).thenCompose(_ -> tryRemainingServers(result));
+  }
+
+  private CompletableFuture<Void> tryServer(ServerInfo server, Result result) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    scheduler.observe(
+        connect(server).thenCompose(this::synchronizeAndClose),
+        _ -> {
+          result.reachedServers().add(server);
+          done.complete(null);
+        },
+        error -> {
+          result.failures().put(server, Objects.toString(error.getMessage(), error.toString()));
+          done.complete(null);
+        });
+    return done;
+  }
+
+  private CompletableFuture<RpcChannel> connect(ServerInfo server) {
+    CompletableFuture<RpcChannel> connected = new CompletableFuture<>();
+    Scheduler.Timer timer =
+        scheduler.schedule(
+            CONNECT_TIMEOUT,
+            () ->
+                connected.completeExceptionally(
+                    new IOException("no answer within " + CONNECT_TIMEOUT.toSeconds() + " s")));
+    scheduler.observe(
+        network.connect(server.address(), server.fingerprint()),
+        connection -> {
+          RpcChannel channel =
+              new RpcChannel(
+                  scheduler, connection, new RefusingHandler("a client serves no requests"));
+          channel.start();
+          if (!connected.complete(channel)) {
+            channel.close(new IOException("the connection opened after its timeout"));
+          }
+        },
+        connected::completeExceptionally);
+    return connected.whenComplete((_, _) -> timer.cancel());
+  }
+
+  private CompletableFuture<Void> synchronizeAndClose(RpcChannel channel) {
+    return Gossip.synchronize(channel, store, self)
+        .whenComplete((_, _) -> channel.close(new IOException("the exchange has ended")));
+  }
+}

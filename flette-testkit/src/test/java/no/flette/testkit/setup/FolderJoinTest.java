@@ -1,0 +1,107 @@
+package no.flette.testkit.setup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import no.flette.cli.api.DeviceClient;
+import no.flette.cli.home.NodeKind;
+import no.flette.device.DeviceApi;
+import no.flette.testkit.process.CommandResult;
+import org.junit.jupiter.api.Test;
+
+/** Joining and leaving folders while the daemon runs, and the messages for wrong settings. */
+class FolderJoinTest extends SharedGridTest {
+  @Test
+  void joinsWithAnExistingCopyAndNoFalseConflict() throws IOException {
+    Files.writeString(ownerRoot.resolve("edited.txt"), "on the grid");
+    grid.syncDevices(OWNER);
+    Path root = Files.createDirectories(grid.getRoot(GUEST, folder));
+    Files.writeString(root.resolve("plan.txt"), "first");
+    Files.writeString(root.resolve("edited.txt"), "in the copy");
+    Files.writeString(root.resolve("new.txt"), "only in the copy");
+
+    grid.runAdmin("share", folder, GUEST);
+    grid.joinFolder(GUEST, folder);
+    grid.joinFolder(GUEST, folder);
+    grid.syncDevices(GUEST, OWNER);
+
+    assertThat(ownerRoot.resolve("new.txt")).hasContent("only in the copy");
+    assertThat(new DeviceClient(grid.getHome(OWNER)).listConflicts())
+        .filteredOn(conflict -> conflict.folder().equals(folder))
+        .extracting(DeviceApi.Conflict::path)
+        .containsExactly("edited.txt");
+  }
+
+  @Test
+  void publishesNoDeleteForFilesRemovedAfterLeaving() throws IOException {
+    grid.runAdmin("share", folder, GUEST);
+    Path root = grid.joinFolder(GUEST, folder);
+    grid.syncDevices(GUEST);
+    Files.writeString(root.resolve("last.txt"), "saved just before leaving");
+
+    grid.run(GUEST, "folder", "leave", folder);
+    assertThat(grid.run(GUEST, "status")).doesNotContain(folder);
+    assertThat(listNames(root)).containsExactlyInAnyOrder("plan.txt", "last.txt");
+    Files.delete(root.resolve("plan.txt"));
+    grid.joinFolder(GUEST, folder);
+    grid.syncDevices(GUEST, OWNER);
+
+    assertThat(listNames(ownerRoot)).containsExactlyInAnyOrder("plan.txt", "last.txt");
+    assertThat(listNames(root)).containsExactlyInAnyOrder("plan.txt", "last.txt");
+  }
+
+  @Test
+  void joinsOnlyTheIncludedDirectory() throws IOException {
+    Files.writeString(Files.createDirectory(ownerRoot.resolve("site")).resolve("a.txt"), "a");
+    Files.writeString(Files.createDirectory(ownerRoot.resolve("archive")).resolve("b.txt"), "b");
+    grid.runAdmin("share", folder, GUEST);
+    Path root = grid.getRoot(GUEST, folder);
+
+    grid.run(GUEST, "folder", "join", folder, root.toString(), "--include", "site");
+    grid.syncDevices(OWNER, GUEST);
+
+    assertThat(root.resolve("site/a.txt")).hasContent("a");
+    assertThat(root.resolve("archive/b.txt")).doesNotExist();
+    grid.run(GUEST, "folder", "leave", folder);
+    assertThat(grid.getHome(GUEST).getConfigFile(NodeKind.DEVICE)).content().doesNotContain(folder);
+  }
+
+  @Test
+  void namesTheCauseOfAWrongRoot() throws IOException {
+    grid.runAdmin("create-folder", "second");
+    grid.runAdmin("share", "second", OWNER, GUEST);
+
+    assertFailure(OWNER, "nested", "folder", "join", "second", ownerRoot + "/inner");
+    assertFailure(OWNER, "private directory", "folder", "join", "second", OWNER + "/state/x");
+    assertFailure(OWNER, "already joined", "folder", "join", folder, "elsewhere");
+    assertFailure(GUEST, "another folder", "folder", "join", "second", ownerRoot.toString());
+    assertThat(listNames(ownerRoot)).containsExactly("plan.txt");
+  }
+
+  @Test
+  void namesATypoAndKeepsRunning() throws IOException {
+    Path file = grid.getHome(OWNER).getConfigFile(NodeKind.DEVICE);
+    String original = Files.readString(file);
+    Files.writeString(file, original + "uplaod_limit = 10 Mbit/s\n");
+    String expectedMessage =
+        "device.conf:%d: unknown key 'uplaod_limit'".formatted(original.lines().count() + 1);
+
+    assertFailure(OWNER, expectedMessage, "reload");
+    assertFailure(OWNER, expectedMessage, "device", "run");
+    Files.writeString(file, original + "folder.inner = " + ownerRoot.resolve("inner"));
+    assertFailure(OWNER, "nested", "device", "run");
+    Files.writeString(file, original);
+    assertFailure(OWNER, "already running", "device", "run");
+    assertFailure("s0", "already running", "server", "run");
+    grid.syncDevices(OWNER);
+  }
+
+  private void assertFailure(String nodeName, String expectedMessage, String... arguments)
+      throws IOException {
+    CommandResult result = grid.tryRun(nodeName, arguments);
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains(expectedMessage).hasLineCount(1);
+  }
+}
