@@ -39,6 +39,7 @@ final class FolderSync implements Closeable {
   private static final int MAX_INTERACTIVE_BACKLOG = 8192;
 
   private static final int MAX_REPORTED_PATH_COUNT = 100;
+  private static final Duration IGNORE_FILE_RETRY_DELAY = Duration.ofSeconds(5);
   private static final Duration IGNORE_FILE_POLL_INTERVAL = Duration.ofMillis(100);
   private static final int MAX_IGNORE_FILE_POLL_COUNT = 600;
 
@@ -57,6 +58,7 @@ final class FolderSync implements Closeable {
   private final CompletableFuture<Void> adopted = new CompletableFuture<>();
 
   private Adoption.Phase adoptionPhase;
+  private boolean isIgnoreFileRetryScheduled;
 
   FolderSync(FolderContext context, TransferLimits uploadLimits, TransferLimits downloadLimits)
       throws IOException {
@@ -187,11 +189,18 @@ final class FolderSync implements Closeable {
     }
   }
 
+  /** Polls after a failure, because the end of a read error produces no event. */
   private boolean loadIgnoreFile() {
-    return context
-        .filter()
-        .reload(
-            context.getFileSystem(), index.getEntry(PathFilter.IGNORE_FILE_PATH).local() != null);
+    boolean isIndexed = index.getEntry(PathFilter.IGNORE_FILE_PATH).local() != null;
+    boolean hasChanged = context.filter().reload(context.getFileSystem(), isIndexed);
+    if (context.filter().getProblem().isPresent() && !isIgnoreFileRetryScheduled) {
+      isIgnoreFileRetryScheduled = true;
+      context.getScheduler().schedule(IGNORE_FILE_RETRY_DELAY, () -> {
+        isIgnoreFileRetryScheduled = false;
+        reloadIgnoreFile();
+      });
+    }
+    return hasChanged;
   }
 
   private void reloadIgnoreFile() {
@@ -292,6 +301,11 @@ final class FolderSync implements Closeable {
     @Override
     public void rescan(String path, Ticket ticket) {
       scanner.scanPath(path, Lane.INTERACTIVE, ticket);
+    }
+
+    @Override
+    public void nominate(String path) {
+      changes.add(path);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package no.flette.device.index;
 
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import no.flette.device.work.Workers;
@@ -21,6 +22,7 @@ public final class Transactions {
   private final Runnable beforeCommit;
   private final Runnable onIdle;
   private boolean isDirty;
+  private @Nullable UncheckedIOException failure;
   private Scheduler.@Nullable Timer timer;
 
   Transactions(Scheduler scheduler, KeyValueStore store, Runnable beforeCommit, Runnable onIdle) {
@@ -43,10 +45,23 @@ public final class Transactions {
     }
   }
 
+  /**
+   * A failed commit loses writes that the caches still reflect, so it stops the node even if the
+   * caller is a future chain that would handle the exception, and no later commit may succeed.
+   */
   void commit() {
+    if (failure != null) {
+      throw failure;
+    }
     if (isDirty) {
-      beforeCommit.run();
-      store.commit();
+      try {
+        beforeCommit.run();
+        store.commit();
+      } catch (UncheckedIOException e) {
+        failure = e;
+        scheduler.execute(this::commit);
+        throw e;
+      }
       isDirty = false;
       restartTimer(IDLE_DELAY, onIdle);
     }

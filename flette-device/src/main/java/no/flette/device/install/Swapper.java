@@ -254,6 +254,10 @@ final class Swapper {
     }
     context.swapLocks().unlock(path);
     handleDisplaced(intent, result.displaced(), garbage);
+    if (kind == Kind.CHANGED && intent.previous() != null) {
+      // A scan alone can starve: each retry of the swap locks the path before its result arrives.
+      localChanges.nominate(path);
+    }
     if (kind == Kind.CHANGED
         || (kind == Kind.APPLIED && intent.next() != null && intent.next().isUnpublished())) {
       localChanges.rescan(path, context.localWork().openTicket());

@@ -45,6 +45,9 @@ final class Change {
 
   Scheduler.@Nullable Timer timer;
   int failureCount;
+
+  /** Excludes failures of the grid, so that one read error after an outage ends no wait. */
+  int readFailureCount;
   @Nullable String blockedReason;
   @Nullable Long absentSinceNanos;
 

@@ -1,5 +1,7 @@
 package no.flette.device.publish;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -63,7 +65,7 @@ public final class ChangeQueue {
   private final TransferLimits.TransferQueue<Change> captures;
   private final RenameTracker renames = new RenameTracker();
   private final Map<String, Change> changesByPath = new LinkedHashMap<>();
-  private final Map<String, Integer> countByDirectory = new HashMap<>();
+  private final Map<String, Set<String>> pathsByDirectory = new HashMap<>();
   private int parkedCount;
   private @Nullable String lastFailure;
 
@@ -105,7 +107,7 @@ public final class ChangeQueue {
     if (change == null) {
       change = new Change(entry.path(), lane, context.getMonotonicNanos());
       changesByPath.put(change.path, change);
-      countByDirectory.merge(PathKeys.getParent(change.path), 1, Integer::sum);
+      pathsByDirectory.computeIfAbsent(PathKeys.getParent(change.path), _ -> new LinkedHashSet<>()).add(change.path);
       renames.noteDeparture(change.path, entry.local(), stat);
     }
     if (stat != null) {
@@ -186,8 +188,13 @@ public final class ChangeQueue {
     }
   }
 
+  /** Returns the children of {@code directory} that have a change, whether indexed or not. */
+  public List<String> listChildPaths(String directory) {
+    return List.copyOf(pathsByDirectory.getOrDefault(directory, Set.of()));
+  }
+
   boolean hasChildChanges(String directory) {
-    return countByDirectory.containsKey(directory);
+    return pathsByDirectory.containsKey(directory);
   }
 
   void requeue(Change change) {
@@ -232,7 +239,7 @@ public final class ChangeQueue {
   void block(Change change, String reason) {
     separate(change);
     delay(change, Backoff.getDelay(change.failureCount++));
-    if (change.failureCount >= BLOCKED_FAILURE_COUNT && change.state == Change.State.DELAYED) {
+    if (++change.readFailureCount >= BLOCKED_FAILURE_COUNT && change.state == Change.State.DELAYED) {
       change.blockedReason = reason;
       closeTicket(change);
     }
@@ -273,8 +280,10 @@ public final class ChangeQueue {
     changesByPath.remove(change.path);
     lastFailure = null;
     String parentPath = PathKeys.getParent(change.path);
-    if (countByDirectory.merge(parentPath, -1, Integer::sum) == 0) {
-      countByDirectory.remove(parentPath);
+    Set<String> siblingPaths = Objects.requireNonNull(pathsByDirectory.get(parentPath));
+    siblingPaths.remove(change.path);
+    if (siblingPaths.isEmpty()) {
+      pathsByDirectory.remove(parentPath);
       Change parent = changesByPath.get(parentPath);
       if (parent != null && parent.state == Change.State.PARKED) {
         requeue(parent);

@@ -1,5 +1,6 @@
 package no.flette.device.scan;
 
+import java.util.function.Predicate;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -115,6 +116,7 @@ public final class ChangeDetector {
         compareAbsent(child, scanner.classify(child.path()), request.ticket());
       }
     }
+    compareUnindexedChanges(request, _ -> true);
     request.ticket().close();
   }
 
@@ -193,6 +195,8 @@ public final class ChangeDetector {
         compareAbsent(entry, scanner.classify(entry.path()), request.ticket());
       }
     }
+    compareUnindexedChanges(
+        request, path -> !listing.children().containsKey(path) && !listing.unknownPaths().contains(path));
     listing
         .children()
         .forEach((path, child) ->
@@ -202,6 +206,15 @@ public final class ChangeDetector {
                 isRecursive,
                 () -> scanner.classify(path),
                 request.ticket()));
+  }
+
+  /** A new file is indexed only when it is sealed, and can be removed while it is uploaded. */
+  private void compareUnindexedChanges(Request request, Predicate<String> isAbsent) {
+    for (String path : changes.listChildPaths(request.path())) {
+      if (isAbsent.test(path) && index.getEntry(path).local() == null) {
+        compareAbsent(index.getEntry(path), scanner.classify(path), request.ticket());
+      }
+    }
   }
 
   private void compareAbsent(Entry entry, Lane lane, Ticket ticket) {

@@ -104,12 +104,14 @@ final class DeviceChecks {
             ? callSequence
             : Long.MAX_VALUE;
     context.wire.checkAcknowledged(station.name, station.indexResetSequence, coveredSequence);
+    List<DeviceApi.BlockedPath> blocked = station.device.getFolderStatus().blocked();
     context.acknowledgedCount +=
         context.history.acknowledge(
             station.name,
             write ->
                 write.completedSequence < callSequence
-                    && !station.wasOpenSince(write.path, callSequence));
+                    && !station.wasOpenSince(write.path, callSequence)
+ && blocked.stream().noneMatch(b -> b.path().isEmpty() || Oracle.areRelated(b.path(), write.path)));
     if (context.history.listUnacknowledged(station.name).isEmpty()) {
       station.acknowledgedSequence = Math.max(station.acknowledgedSequence, callSequence);
     }

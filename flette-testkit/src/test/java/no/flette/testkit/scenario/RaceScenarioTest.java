@@ -1,5 +1,9 @@
 package no.flette.testkit.scenario;
 
+import java.util.concurrent.CompletableFuture;
+import no.flette.testkit.simulator.SimulatedDevice;
+import no.flette.testkit.simulator.SimulatedCluster;
+import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +16,6 @@ import java.util.Map;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.DelayRange;
-import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.WatcherFaults;
@@ -115,54 +118,112 @@ class RaceScenarioTest extends BaseScenarioTest {
     cluster.awaitSynced();
     alpha.getDisk().makeUnreadable("d");
     waitUntil(() -> alpha.getFolderStatus().blockedCount() > 0);
+    // Without events, the installer removes the directory before a scan lists it again.
+    alpha.getDisk().setWatcherFaults(new WatcherFaults(SLOW_WATCHER.delay(), 0, 1, Integer.MAX_VALUE));
     alpha.getDisk().makeAllReadable();
-    alpha.getDisk().deleteDirectory("d");
-    runFor(20);
+    beta.getDisk().deleteDirectory("d");
     waitUntil(() -> alpha.getFolderStatus().blockedCount() == 0);
     assertEverywhere(Map.of());
   }
 
   @Test
   void acknowledgementCoversSaveThatInstallerFoundFirst() throws IOException {
-    for (int seed = 0; seed < 100; seed++) {
-      startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
-      writeAndSync(alpha, "plan.dwg", "original");
+    // Slow and uneven workers let the installer's scan overtake the watcher's.
+    beta.getNode().setWorkDelay(DelayRange.of(Duration.ZERO, Duration.ofMillis(20)));
+    cluster.getWorld().getNetwork().setLatency(DelayRange.of(Duration.ofMillis(20), Duration.ofMillis(20)));
+    for (int attempt = 0; attempt < 40; attempt++) {
+      String path = "plan" + attempt + ".dwg";
+      String text = "from beta " + attempt;
+      writeAndSync(alpha, path, "original");
       runFor(1);
-      assertThat(countQueuedAtAcknowledgement()).as("seed %d", seed).isZero();
+      saveDuringInstallAndIsolate(path, text);
+      waitUntil(() -> containsText(alpha, text));
+      beta.setIsolated(false);
     }
   }
 
-  /** Saves and waits on {@code beta} just before it swaps in a concurrent edit. */
-  private long countQueuedAtAcknowledgement() throws IOException {
-    List<Long> queuedCounts = new ArrayList<>();
+  /** Saves on {@code beta} while it installs a concurrent edit, and isolates it once acknowledged. */
+  private void saveDuringInstallAndIsolate(String path, String text) throws IOException {
+    List<CompletableFuture<Void>> waits = new ArrayList<>();
     beta.getNode()
-        .setOperationHook((operation, _, _) -> {
-          if (operation == Operation.STORE_SYNC) {
-            beta.getNode().setOperationHook(OperationHook.NONE);
-            beta.writeText("plan.dwg", "from beta");
-            beta.getEnvironment()
-                .scheduler()
-                .observe(
-                    beta.getProgram().awaitAcknowledged(),
-                    _ -> queuedCounts.add(beta.getFolderStatus().queuedCount()));
-          }
-        });
-    alpha.writeText("plan.dwg", "from alpha");
-    waitUntil(() -> !queuedCounts.isEmpty());
-    return queuedCounts.getFirst();
+        .setOperationHook(
+            (operation, _, _) -> {
+              if (operation == Operation.SYNC && waits.isEmpty()) {
+                beta.writeText(path, text);
+                waits.add(beta.getProgram().awaitAcknowledged());
+              }
+            });
+    alpha.writeText(path, "from alpha");
+    waitUntil(() -> !waits.isEmpty() && waits.getFirst().isDone());
+    beta.setIsolated(true);
+  }
+
+  @Test
+  void failedIndexCommitStopsDeviceEvenInsideCommand() throws IOException {
+    createConflict("plan.dwg");
+    runFor(5);
+    alpha.getNode().setExpectedExit(UncheckedIOException.class::isInstance);
+    failOnce(alpha, Operation.STORE_COMMIT, "");
+    var _ = alpha.getProgram().resolveConflict(SimulatedCluster.FOLDER, "plan.dwg", "plan.dwg");
+    waitUntil(() -> !alpha.isRunning());
+    alpha.start();
+    assertConflictEverywhere("plan.dwg", "from alpha", "from beta");
+  }
+
+  @Test
+  void newFileWhoseDirectoryIsRenamedDuringUploadIsDeleted() throws IOException {
+    writeAndSync(alpha, "d/old.txt", "old");
+    cluster.getWorld().getNetwork().setLatency(DelayRange.of(Duration.ofMillis(100), Duration.ofMillis(100)));
+    alpha.writeText("d/new.txt", "new");
+    cluster.getWorld().runFor(Duration.ofMillis(50));
+    alpha.getDisk().rename("d", "e");
+    alpha.awaitAcknowledged();
+    alpha.setIsolated(true);
+    beta.awaitSynced();
+    assertThat(beta.readAllTexts()).containsOnlyKeys("e/new.txt", "e/old.txt");
+  }
+
+  @Test
+  void newFileWhoseDeleteEventIsLostDuringUploadIsDeleted() throws IOException {
+    cluster.getWorld().getNetwork().setLatency(DelayRange.of(Duration.ofMillis(100), Duration.ofMillis(100)));
+    alpha.writeText("d/new.txt", "new");
+    alpha.getNode().setPaused(true);
+    runFor(1);
+    alpha.getNode().setPaused(false);
+    cluster.getWorld().runFor(Duration.ofMillis(50));
+    alpha.getDisk().setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 1, 0, Integer.MAX_VALUE));
+    alpha.getDisk().deleteFile("d/new.txt");
+    cluster.getWorld().runFor(Duration.ofMillis(50));
+    alpha.getDisk().setWatcherFaults(WatcherFaults.NONE);
+    runFor(5);
+    assertEverywhere(Map.of());
+  }
+
+  @Test
+  void failureToReadIgnoreFileIsRetried() throws IOException {
+    alpha.getNode().crash();
+    failOnce(alpha, Operation.STAT, ".fletteignore");
+    alpha.start();
+    alpha.writeText("plan.dwg", "original");
+    waitUntil(() -> containsText(beta, "original"));
+  }
+
+  private static void failOnce(SimulatedDevice device, Operation failing, String failingPath) {
+    device
+        .getNode()
+        .setOperationHook(
+            (operation, _, path) -> {
+              if (operation == failing && path.equals(failingPath)) {
+                device.getNode().setOperationHook(OperationHook.NONE);
+                throw new IOException("injected failure of " + operation);
+              }
+            });
   }
 
   @Test
   void failureToStartWatcherIsRetried() throws IOException {
     alpha.getNode().crash();
-    alpha
-        .getNode()
-        .setOperationHook((operation, _, _) -> {
-          if (operation == Operation.WATCH) {
-            alpha.getNode().setOperationHook(OperationHook.NONE);
-            throw new IOException("too many watchers");
-          }
-        });
+    failOnce(alpha, Operation.WATCH, "");
     alpha.start();
     alpha.writeText("plan.dwg", "original");
     assertEverywhere(Map.of("plan.dwg", "original"));
