@@ -195,10 +195,14 @@ final class FolderSync implements Closeable {
     boolean hasChanged = context.filter().reload(context.getFileSystem(), isIndexed);
     if (context.filter().getProblem().isPresent() && !isIgnoreFileRetryScheduled) {
       isIgnoreFileRetryScheduled = true;
-      context.getScheduler().schedule(IGNORE_FILE_RETRY_DELAY, () -> {
-        isIgnoreFileRetryScheduled = false;
-        reloadIgnoreFile();
-      });
+      context
+          .getScheduler()
+          .schedule(
+              IGNORE_FILE_RETRY_DELAY,
+              () -> {
+                isIgnoreFileRetryScheduled = false;
+                reloadIgnoreFile();
+              });
     }
     return hasChanged;
   }

@@ -55,7 +55,9 @@ public final class Installer {
     /** Requests a scan of {@code path}, and passes ownership of {@code ticket}. */
     void rescan(String path, Ticket ticket);
 
-    /** Queues a capture of an indexed path at once, which keeps the installer away until it ends. */
+    /**
+     * Queues a capture of an indexed path at once, which keeps the installer away until it ends.
+     */
     void nominate(String path);
 
     /**

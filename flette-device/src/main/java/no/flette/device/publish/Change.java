@@ -48,6 +48,7 @@ final class Change {
 
   /** Excludes failures of the grid, so that one read error after an outage ends no wait. */
   int readFailureCount;
+
   @Nullable String blockedReason;
   @Nullable Long absentSinceNanos;
 

@@ -1,15 +1,15 @@
 package no.flette.device.publish;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.core.Hash;
@@ -107,7 +107,9 @@ public final class ChangeQueue {
     if (change == null) {
       change = new Change(entry.path(), lane, context.getMonotonicNanos());
       changesByPath.put(change.path, change);
-      pathsByDirectory.computeIfAbsent(PathKeys.getParent(change.path), _ -> new LinkedHashSet<>()).add(change.path);
+      pathsByDirectory
+          .computeIfAbsent(PathKeys.getParent(change.path), _ -> new LinkedHashSet<>())
+          .add(change.path);
       renames.noteDeparture(change.path, entry.local(), stat);
     }
     if (stat != null) {
@@ -239,7 +241,8 @@ public final class ChangeQueue {
   void block(Change change, String reason) {
     separate(change);
     delay(change, Backoff.getDelay(change.failureCount++));
-    if (++change.readFailureCount >= BLOCKED_FAILURE_COUNT && change.state == Change.State.DELAYED) {
+    if (++change.readFailureCount >= BLOCKED_FAILURE_COUNT
+        && change.state == Change.State.DELAYED) {
       change.blockedReason = reason;
       closeTicket(change);
     }

@@ -1,6 +1,5 @@
 package no.flette.device.scan;
 
-import java.util.function.Predicate;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
@@ -196,7 +196,8 @@ public final class ChangeDetector {
       }
     }
     compareUnindexedChanges(
-        request, path -> !listing.children().containsKey(path) && !listing.unknownPaths().contains(path));
+        request,
+        path -> !listing.children().containsKey(path) && !listing.unknownPaths().contains(path));
     listing
         .children()
         .forEach((path, child) ->

@@ -111,7 +111,9 @@ final class DeviceChecks {
             write ->
                 write.completedSequence < callSequence
                     && !station.wasOpenSince(write.path, callSequence)
- && blocked.stream().noneMatch(b -> b.path().isEmpty() || Oracle.areRelated(b.path(), write.path)));
+                    && blocked.stream()
+                        .noneMatch(
+                            b -> b.path().isEmpty() || Oracle.areRelated(b.path(), write.path)));
     if (context.history.listUnacknowledged(station.name).isEmpty()) {
       station.acknowledgedSequence = Math.max(station.acknowledgedSequence, callSequence);
     }

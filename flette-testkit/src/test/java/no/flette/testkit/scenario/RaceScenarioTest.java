@@ -1,24 +1,24 @@
 package no.flette.testkit.scenario;
 
-import java.util.concurrent.CompletableFuture;
-import no.flette.testkit.simulator.SimulatedDevice;
-import no.flette.testkit.simulator.SimulatedCluster;
-import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.WatcherFaults;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 
 /** Minimal forms of the interleavings in which the seeded simulator found bugs. */
@@ -119,7 +119,9 @@ class RaceScenarioTest extends BaseScenarioTest {
     alpha.getDisk().makeUnreadable("d");
     waitUntil(() -> alpha.getFolderStatus().blockedCount() > 0);
     // Without events, the installer removes the directory before a scan lists it again.
-    alpha.getDisk().setWatcherFaults(new WatcherFaults(SLOW_WATCHER.delay(), 0, 1, Integer.MAX_VALUE));
+    alpha
+        .getDisk()
+        .setWatcherFaults(new WatcherFaults(SLOW_WATCHER.delay(), 0, 1, Integer.MAX_VALUE));
     alpha.getDisk().makeAllReadable();
     beta.getDisk().deleteDirectory("d");
     waitUntil(() -> alpha.getFolderStatus().blockedCount() == 0);
@@ -130,7 +132,10 @@ class RaceScenarioTest extends BaseScenarioTest {
   void acknowledgementCoversSaveThatInstallerFoundFirst() throws IOException {
     // Slow and uneven workers let the installer's scan overtake the watcher's.
     beta.getNode().setWorkDelay(DelayRange.of(Duration.ZERO, Duration.ofMillis(20)));
-    cluster.getWorld().getNetwork().setLatency(DelayRange.of(Duration.ofMillis(20), Duration.ofMillis(20)));
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setLatency(DelayRange.of(Duration.ofMillis(20), Duration.ofMillis(20)));
     for (int attempt = 0; attempt < 40; attempt++) {
       String path = "plan" + attempt + ".dwg";
       String text = "from beta " + attempt;
@@ -142,17 +147,18 @@ class RaceScenarioTest extends BaseScenarioTest {
     }
   }
 
-  /** Saves on {@code beta} while it installs a concurrent edit, and isolates it once acknowledged. */
+  /**
+   * Saves on {@code beta} while it installs a concurrent edit, and isolates it once acknowledged.
+   */
   private void saveDuringInstallAndIsolate(String path, String text) throws IOException {
     List<CompletableFuture<Void>> waits = new ArrayList<>();
     beta.getNode()
-        .setOperationHook(
-            (operation, _, _) -> {
-              if (operation == Operation.SYNC && waits.isEmpty()) {
-                beta.writeText(path, text);
-                waits.add(beta.getProgram().awaitAcknowledged());
-              }
-            });
+        .setOperationHook((operation, _, _) -> {
+          if (operation == Operation.SYNC && waits.isEmpty()) {
+            beta.writeText(path, text);
+            waits.add(beta.getProgram().awaitAcknowledged());
+          }
+        });
     alpha.writeText(path, "from alpha");
     waitUntil(() -> !waits.isEmpty() && waits.getFirst().isDone());
     beta.setIsolated(true);
@@ -173,7 +179,10 @@ class RaceScenarioTest extends BaseScenarioTest {
   @Test
   void newFileWhoseDirectoryIsRenamedDuringUploadIsDeleted() throws IOException {
     writeAndSync(alpha, "d/old.txt", "old");
-    cluster.getWorld().getNetwork().setLatency(DelayRange.of(Duration.ofMillis(100), Duration.ofMillis(100)));
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setLatency(DelayRange.of(Duration.ofMillis(100), Duration.ofMillis(100)));
     alpha.writeText("d/new.txt", "new");
     cluster.getWorld().runFor(Duration.ofMillis(50));
     alpha.getDisk().rename("d", "e");
@@ -185,13 +194,18 @@ class RaceScenarioTest extends BaseScenarioTest {
 
   @Test
   void newFileWhoseDeleteEventIsLostDuringUploadIsDeleted() throws IOException {
-    cluster.getWorld().getNetwork().setLatency(DelayRange.of(Duration.ofMillis(100), Duration.ofMillis(100)));
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setLatency(DelayRange.of(Duration.ofMillis(100), Duration.ofMillis(100)));
     alpha.writeText("d/new.txt", "new");
     alpha.getNode().setPaused(true);
     runFor(1);
     alpha.getNode().setPaused(false);
     cluster.getWorld().runFor(Duration.ofMillis(50));
-    alpha.getDisk().setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 1, 0, Integer.MAX_VALUE));
+    alpha
+        .getDisk()
+        .setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 1, 0, Integer.MAX_VALUE));
     alpha.getDisk().deleteFile("d/new.txt");
     cluster.getWorld().runFor(Duration.ofMillis(50));
     alpha.getDisk().setWatcherFaults(WatcherFaults.NONE);
@@ -211,13 +225,12 @@ class RaceScenarioTest extends BaseScenarioTest {
   private static void failOnce(SimulatedDevice device, Operation failing, String failingPath) {
     device
         .getNode()
-        .setOperationHook(
-            (operation, _, path) -> {
-              if (operation == failing && path.equals(failingPath)) {
-                device.getNode().setOperationHook(OperationHook.NONE);
-                throw new IOException("injected failure of " + operation);
-              }
-            });
+        .setOperationHook((operation, _, path) -> {
+          if (operation == failing && path.equals(failingPath)) {
+            device.getNode().setOperationHook(OperationHook.NONE);
+            throw new IOException("injected failure of " + operation);
+          }
+        });
   }
 
   @Test
