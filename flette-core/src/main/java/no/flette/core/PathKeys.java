@@ -38,6 +38,13 @@ public final class PathKeys {
     return parent.isEmpty() ? name : parent + '/' + name;
   }
 
+  /** Returns whether {@code path} is {@code directory} or one of its descendants. */
+  public static boolean isWithin(String path, String directory) {
+    return directory.isEmpty()
+        || (path.startsWith(directory)
+            && (path.length() == directory.length() || path.charAt(directory.length()) == '/'));
+  }
+
   /** Returns the NFC form of a name or path. */
   public static String normalize(String text) {
     for (int i = 0; i < text.length(); i++) {

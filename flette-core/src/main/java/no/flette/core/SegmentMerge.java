@@ -76,7 +76,8 @@ public final class SegmentMerge {
     return new PathState(List.copyOf(live), pending);
   }
 
-  private boolean isReplacedBy(Dot dot, LogRecord record) {
+  /** Returns whether {@code record}, of this segment, replaces {@code dot} at its path. */
+  public boolean isReplacedBy(Dot dot, LogRecord record) {
     return (committed.segment().context().contains(dot) || record.extraContext().contains(dot))
         && !record.survivors().contains(dot);
   }

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import no.flette.core.PathKeys;
 import no.flette.device.DeviceApi.Conflict;
 import no.flette.device.DeviceApi.Status;
+import no.flette.device.history.HistoryApi;
 import no.flette.device.work.TransferLimits;
 import no.flette.device.work.Workers;
 import no.flette.grid.FolderId;
@@ -80,9 +81,9 @@ public final class Device implements DeviceApi, Closeable {
             grid,
             new TransferLimits(scheduler),
             new TransferLimits(scheduler));
-    FolderTable folders = new FolderTable(shared, identity, membership, stores);
-    Device device =
-        new Device(scheduler, membership, grid, stores.open(SETTINGS_STORE_NAME), folders);
+    KeyValueStore settings = stores.open(SETTINGS_STORE_NAME);
+    FolderTable folders = new FolderTable(shared, identity, membership, stores, settings);
+    Device device = new Device(scheduler, membership, grid, settings, folders);
     folders.followMembership();
     for (Map.Entry<String, FileSystem> root : new TreeMap<>(rootsByFolderName).entrySet()) {
       device.addFolder(root.getKey(), root.getValue(), config);
@@ -143,11 +144,8 @@ public final class Device implements DeviceApi, Closeable {
 
   @Override
   public CompletableFuture<Void> resolveConflict(String folderName, String path, String keepFile) {
-    Folder folder = foldersByName.get(folderName);
     try {
-      if (folder == null) {
-        throw new IOException("this device has no folder " + folderName);
-      }
+      Folder folder = getFolder(folderName);
       Optional<String> problem = folders.findWriteProblem(folderName);
       if (problem.isPresent()) {
         throw new IOException(problem.get());
@@ -158,6 +156,18 @@ public final class Device implements DeviceApi, Closeable {
     }
   }
 
+  @Override
+  public HistoryApi getHistory(String folderName) throws IOException {
+    return getFolder(folderName).getHistory();
+  }
+
+  @Override
+  public List<HistoryApi.MassDelete> listMassDeletes() {
+    return foldersByName.values().stream()
+        .flatMap(folder -> folder.listMassDeletes().stream())
+        .toList();
+  }
+
   /** Closes the stores. The event loop must run no further task of this device. */
   @Override
   public void close() throws IOException {
@@ -166,6 +176,14 @@ public final class Device implements DeviceApi, Closeable {
       folder.close();
     }
     settings.close();
+  }
+
+  private Folder getFolder(String name) throws IOException {
+    Folder folder = foldersByName.get(name);
+    if (folder == null) {
+      throw new IOException("this device has no folder " + name);
+    }
+    return folder;
   }
 
   private boolean isPaused() {

@@ -1,9 +1,11 @@
 package no.flette.device;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import no.flette.device.history.HistoryApi;
 
 /** The operations of a running device. Call on its event loop; futures complete there. */
 public interface DeviceApi {
@@ -81,6 +83,12 @@ public interface DeviceApi {
   CompletableFuture<Void> setPaused(boolean isPaused);
 
   List<Conflict> listConflicts();
+
+  /** Returns the history of a running folder, or throws with the reason why there is none. */
+  HistoryApi getHistory(String folder) throws IOException;
+
+  /** Returns the recent mass deletes of all folders, each with the time to restore to. */
+  List<HistoryApi.MassDelete> listMassDeletes();
 
   /**
    * Queues a version with the content of {@code keepFile} that replaces all versions of {@code

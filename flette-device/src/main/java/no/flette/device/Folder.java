@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import no.flette.core.CopyNames;
 import no.flette.core.Item;
@@ -16,6 +17,9 @@ import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.filter.Selection;
+import no.flette.device.history.FolderHistory;
+import no.flette.device.history.HistoryApi;
+import no.flette.device.history.MassDeletes;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -47,18 +51,30 @@ final class Folder implements Closeable {
   private final FolderAccess access;
   private final FileSystem root;
   private final Selection selection;
+  private final MassDeletes massDeletes;
+  private final Supplier<Optional<String>> findWriteProblem;
   private final FolderIndex index;
   private final CompletableFuture<FolderSync> started = new CompletableFuture<>();
   private @Nullable FolderSync sync;
+  private @Nullable FolderHistory history;
   private String problem = "the folder is being opened";
 
   Folder(
-      Shared shared, FolderAccess access, FileSystem root, Selection selection, FolderIndex index) {
+      Shared shared,
+      FolderAccess access,
+      FileSystem root,
+      Selection selection,
+      MassDeletes massDeletes,
+      Supplier<Optional<String>> findWriteProblem,
+      FolderIndex index) {
+    this.findWriteProblem = findWriteProblem;
+    this.massDeletes = massDeletes;
     this.selection = selection;
     this.shared = shared;
     this.access = access;
     this.root = root;
     this.index = index;
+    index.setSegmentObserver(massDeletes::observeSegment);
   }
 
   void open() {
@@ -92,6 +108,17 @@ final class Folder implements Closeable {
     return index.listConflictPaths().stream()
         .map(path -> describeConflict(index.getEntry(path)))
         .toList();
+  }
+
+  HistoryApi getHistory() throws IOException {
+    if (history == null) {
+      throw new IOException(problem);
+    }
+    return history;
+  }
+
+  List<HistoryApi.MassDelete> listMassDeletes() {
+    return massDeletes.listNotices();
   }
 
   CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
@@ -143,6 +170,15 @@ final class Folder implements Closeable {
       retryOpen(e);
       return;
     }
+    history =
+        new FolderHistory(
+            context,
+            access.name(),
+            findWriteProblem,
+            shared.grid().openSearch(access.id()),
+            sync.createRestorations(),
+            massDeletes,
+            sync::awaitSynced);
     sync.start();
     started.complete(sync);
   }

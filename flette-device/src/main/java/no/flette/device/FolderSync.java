@@ -18,6 +18,7 @@ import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Snapshot;
 import no.flette.device.install.Installer;
+import no.flette.device.install.Restorations;
 import no.flette.device.publish.Adoption;
 import no.flette.device.publish.ChangeQueue;
 import no.flette.device.publish.Spool;
@@ -142,6 +143,10 @@ final class FolderSync implements Closeable {
           installer.retryAll();
           return context.remoteWork().awaitOpenTickets();
         });
+  }
+
+  Restorations createRestorations() {
+    return installer.createRestorations();
   }
 
   CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
@@ -303,8 +308,8 @@ final class FolderSync implements Closeable {
     }
 
     @Override
-    public void rescan(String path, Ticket ticket) {
-      scanner.scanPath(path, Lane.INTERACTIVE, ticket);
+    public void rescan(String path, Lane lane, Ticket ticket) {
+      scanner.scanPath(path, lane, ticket);
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.device.filter.Selection;
+import no.flette.device.history.MassDeletes;
 import no.flette.device.index.FolderIndex;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.grid.trust.Identity;
@@ -25,6 +26,7 @@ final class FolderTable {
   private final Identity identity;
   private final MembershipStore membership;
   private final KeyValueStore.Factory stores;
+  private final KeyValueStore settings;
   private final Map<String, Folder> openFolders = new TreeMap<>();
   private final Map<String, PendingFolder> pendingFolders = new TreeMap<>();
   private final Map<String, FolderAccess> accessByName = new TreeMap<>();
@@ -33,7 +35,9 @@ final class FolderTable {
       Folder.Shared shared,
       Identity identity,
       MembershipStore membership,
-      KeyValueStore.Factory stores) {
+      KeyValueStore.Factory stores,
+      KeyValueStore settings) {
+    this.settings = settings;
     this.shared = shared;
     this.identity = identity;
     this.membership = membership;
@@ -117,7 +121,21 @@ final class FolderTable {
     FolderIndex index =
         new FolderIndex(
             shared.environment().scheduler(), stores.open(Device.getStoreName(access.id())));
-    Folder folder = new Folder(shared, access, pending.root(), pending.selection(), index);
+    MassDeletes massDeletes =
+        new MassDeletes(
+            access,
+            membership.get().findFolder(access.id()).orElseThrow().retention(),
+            shared.environment().clock(),
+            settings);
+    Folder folder =
+        new Folder(
+            shared,
+            access,
+            pending.root(),
+            pending.selection(),
+            massDeletes,
+            () -> findWriteProblem(access.name()),
+            index);
     openFolders.put(access.name(), folder);
     folder.open();
     pending.opened().complete(folder);

@@ -2,6 +2,7 @@ package no.flette.cli.api;
 
 import java.util.List;
 import no.flette.device.DeviceApi.Conflict;
+import no.flette.device.history.HistoryApi.MassDelete;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON bodies of the local API that are not records of the device itself. */
@@ -24,6 +25,8 @@ public final class ApiMessages {
   public record ReloadResult(boolean isApplied) {}
 
   public record ConflictList(List<Conflict> conflicts) {}
+
+  public record MassDeleteList(List<MassDelete> massDeletes) {}
 
   /**
    * The outcome of a wait.

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URLDecoder;
+import java.util.Optional;
 import no.flette.cli.home.Json;
 
 /** One authorized request to the local API. Its arguments are query parameters. */
@@ -18,13 +19,37 @@ public final class ApiRequest {
 
   /** Returns the decoded value of a required query parameter. */
   public String getParameter(String name) throws IOException {
+    return findParameter(name)
+        .orElseThrow(() -> new IOException("the query parameter '%s' is missing".formatted(name)));
+  }
+
+  /** Returns a required query parameter that is a whole number of at least 0. */
+  public long getNumber(String name) throws IOException {
+    String value = getParameter(name);
+    if (!value.matches("[0-9]{1,18}")) {
+      throw new IOException("%s '%s' is not a number".formatted(name, value));
+    }
+    return Long.parseLong(value);
+  }
+
+  /** Returns a Boolean query parameter, which is false if it is absent. */
+  public boolean getFlag(String name) throws IOException {
+    String value = findParameter(name).orElse("false");
+    if (!value.equals("true") && !value.equals("false")) {
+      throw new IOException("%s '%s' is neither true nor false".formatted(name, value));
+    }
+    return value.equals("true");
+  }
+
+  /** Returns the decoded value of an optional query parameter. */
+  public Optional<String> findParameter(String name) {
     String query = exchange.getRequestURI().getRawQuery();
     for (String parameter : query == null ? new String[0] : query.split("&", -1)) {
       if (parameter.startsWith(name + "=")) {
-        return URLDecoder.decode(parameter.substring(name.length() + 1), UTF_8);
+        return Optional.of(URLDecoder.decode(parameter.substring(name.length() + 1), UTF_8));
       }
     }
-    throw new IOException("the query parameter '%s' is missing".formatted(name));
+    return Optional.empty();
   }
 
   /**

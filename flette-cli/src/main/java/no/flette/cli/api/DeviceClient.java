@@ -1,5 +1,6 @@
 package no.flette.cli.api;
 
+import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -14,9 +15,11 @@ import no.flette.cli.home.DaemonInfo;
 import no.flette.cli.home.DaemonInfo.ApiEndpoint;
 import no.flette.cli.home.Home;
 import no.flette.cli.home.HomeLock;
+import no.flette.cli.home.Json;
 import no.flette.cli.home.NodeKind;
 import no.flette.device.DeviceApi.Conflict;
 import no.flette.device.DeviceApi.Status;
+import no.flette.device.history.HistoryApi.History;
 
 /** Calls the device daemon of a home. Each call finds the daemon anew, so it may restart. */
 public final class DeviceClient {
@@ -45,6 +48,20 @@ public final class DeviceClient {
 
   public List<Conflict> listConflicts() throws IOException {
     return sendRequest("GET", "conflicts", Map.of(), ConflictList.class).conflicts();
+  }
+
+  /** Returns the newest {@code limit} changes at and below {@code path}. */
+  public History readHistory(String folder, String path, int limit) throws IOException {
+    JsonObject response =
+        sendRequest(
+            "GET",
+            "history",
+            Map.of("folder", folder, "path", path, "limit", Integer.toString(limit)),
+            JsonObject.class);
+    if (response.has("error")) {
+      throw new IOException(response.get("error").getAsString());
+    }
+    return Json.parse(response.toString(), History.class);
   }
 
   public void setPaused(boolean isPaused) throws IOException {

@@ -3,6 +3,7 @@ package no.flette.cli.api;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -30,14 +31,19 @@ public final class DeviceRoutes {
 
   public static Map<String, LocalApiServer.Handler> create(DeviceApi device, LoopBridge loop) {
     DeviceRoutes routes = new DeviceRoutes(device, loop);
-    return Map.of(
-        "GET status", _ -> loop.runOperation(device::getStatus),
-        "GET conflicts", _ -> new ConflictList(loop.runOperation(device::listConflicts)),
-        "GET wait/acknowledged", request -> routes.waitUntil(request, device::awaitAcknowledged),
-        "GET wait/synced", request -> routes.waitUntil(request, device::awaitSynced),
-        "POST pause", _ -> routes.setPaused(true),
-        "POST resume", _ -> routes.setPaused(false),
-        "POST resolve", routes::resolveConflict);
+    Map<String, LocalApiServer.Handler> handlers =
+        new HashMap<>(HistoryRoutes.createRoutes(device, loop));
+    handlers.putAll(
+        Map.of(
+            "GET status", _ -> loop.runOperation(device::getStatus),
+            "GET conflicts", _ -> new ConflictList(loop.runOperation(device::listConflicts)),
+            "GET wait/acknowledged",
+                request -> routes.waitUntil(request, device::awaitAcknowledged),
+            "GET wait/synced", request -> routes.waitUntil(request, device::awaitSynced),
+            "POST pause", _ -> routes.setPaused(true),
+            "POST resume", _ -> routes.setPaused(false),
+            "POST resolve", routes::resolveConflict));
+    return handlers;
   }
 
   private Empty setPaused(boolean isPaused) throws IOException {
@@ -55,13 +61,10 @@ public final class DeviceRoutes {
 
   private WaitResult waitUntil(ApiRequest request, Supplier<CompletableFuture<Void>> condition)
       throws IOException {
-    String timeoutMillis = request.getParameter("timeout_millis");
-    if (!timeoutMillis.matches("[0-9]{1,18}")) {
-      throw new IOException("timeout_millis '%s' is not a number".formatted(timeoutMillis));
-    }
+    long timeoutMillis = request.getNumber("timeout_millis");
     CompletableFuture<Void> future = loop.startOperation(condition::get);
     try {
-      for (long remainingMillis = Long.parseLong(timeoutMillis);
+      for (long remainingMillis = timeoutMillis;
           remainingMillis > 0;
           remainingMillis -= HEARTBEAT_INTERVAL.toMillis()) {
         try {

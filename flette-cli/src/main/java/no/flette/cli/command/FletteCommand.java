@@ -41,6 +41,8 @@ public final class FletteCommand {
           ResumeCommand.class,
           ConflictsCommand.class,
           ResolveCommand.class,
+          HistoryCommand.class,
+          RestoreCommand.class,
           GridCommand.class);
 
   @Option(

@@ -26,20 +26,15 @@ public record Selection(List<String> includedPaths, List<String> excludedPaths) 
   boolean contains(String path, boolean isDirectory) {
     String folded = foldPath(path);
     String directory = isDirectory ? folded : PathKeys.getParent(folded);
-    return excludedPaths.stream().noneMatch(excluded -> isWithin(folded, excluded))
+    return excludedPaths.stream().noneMatch(excluded -> PathKeys.isWithin(folded, excluded))
         && (includedPaths.isEmpty()
             || includedPaths.stream()
-                .anyMatch(
-                    included -> isWithin(directory, included) || isWithin(included, directory)));
+                .anyMatch(included ->
+                    PathKeys.isWithin(directory, included)
+                        || PathKeys.isWithin(included, directory)));
   }
 
   static String foldPath(String path) {
     return PathKeys.normalize(path).toLowerCase(Locale.ROOT);
-  }
-
-  private static boolean isWithin(String path, String directory) {
-    return directory.isEmpty()
-        || (path.startsWith(directory)
-            && (path.length() == directory.length() || path.charAt(directory.length()) == '/'));
   }
 }

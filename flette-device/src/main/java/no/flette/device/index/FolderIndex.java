@@ -41,6 +41,7 @@ public final class FolderIndex implements Closeable {
   private DotSet knowledge;
   private List<String> rootMarkers = List.of();
   private boolean isAdopting = true;
+  private Consumer<CommittedSegment> segmentObserver = _ -> {};
 
   public FolderIndex(Scheduler scheduler, KeyValueStore store) throws IOException {
     this.store = store;
@@ -67,6 +68,11 @@ public final class FolderIndex implements Closeable {
       intervals.addAll(WireTypes.fromProto(DotSetProto.parseFrom(row.value())).listIntervals());
     }
     knowledge = DotSet.ofIntervals(intervals);
+  }
+
+  /** Reports each later segment, local or remote, before it is merged. */
+  public void setSegmentObserver(Consumer<CommittedSegment> observer) {
+    segmentObserver = observer;
   }
 
   public Transactions getTransactions() {
@@ -130,6 +136,7 @@ public final class FolderIndex implements Closeable {
    * @param onChange receives each path whose projection may have changed, parents first
    */
   public void merge(CommittedSegment committed, Consumer<String> onChange) {
+    segmentObserver.accept(committed);
     SegmentMerge merge = new SegmentMerge(committed, knowledge);
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {

@@ -53,7 +53,11 @@ public final class Installer {
     @Nullable Hash findModifiedHash(String path);
 
     /** Requests a scan of {@code path}, and passes ownership of {@code ticket}. */
-    void rescan(String path, Ticket ticket);
+    void rescan(String path, Lane lane, Ticket ticket);
+
+    default void rescan(String path, Ticket ticket) {
+      rescan(path, Lane.INTERACTIVE, ticket);
+    }
 
     /**
      * Queues a capture of an indexed path at once, which keeps the installer away until it ends.
@@ -157,6 +161,10 @@ public final class Installer {
     }
     task.resolution = resolution;
     return resolution.result().thenCompose(_ -> index.getTransactions().sync(Lane.INTERACTIVE));
+  }
+
+  public Restorations createRestorations() {
+    return new Restorations(context, localChanges, tasks, runner);
   }
 
   public long getBacklogCount() {

@@ -42,6 +42,12 @@ final class JobRunner {
     start(task, operations, isValid, _ -> {});
   }
 
+  /** Starts an operation with an unpublished target, and reports its outcome in a new task. */
+  void startUnpublished(
+      Task task, Operation operation, Predicate<Operation> isValid, Consumer<Outcome> onOutcome) {
+    start(task, List.of(operation), isValid, onOutcome);
+  }
+
   void startResolution(Task task, Operation operation, Resolution resolution) {
     start(
         task,

@@ -258,9 +258,12 @@ final class Swapper {
       // A scan alone can starve: each retry of the swap locks the path before its result arrives.
       localChanges.nominate(path);
     }
-    if (kind == Kind.CHANGED
-        || (kind == Kind.APPLIED && intent.next() != null && intent.next().isUnpublished())) {
+    if (kind == Kind.CHANGED) {
       localChanges.rescan(path, context.localWork().openTicket());
+    } else if (kind == Kind.APPLIED && intent.next() != null && intent.next().isUnpublished()) {
+      // A restored directory is a bulk change, which must not delay saves.
+      localChanges.rescan(
+          path, swap.job() == null ? Lane.BULK : swap.job().lane, context.localWork().openTicket());
     } else if (result.installed() != null && result.installed().isRacy()) {
       context
           .getScheduler()

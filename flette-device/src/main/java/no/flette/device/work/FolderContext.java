@@ -76,8 +76,17 @@ public record FolderContext(
   /** Opens a file on a worker, runs {@code action}, and closes the file however that ends. */
   public <T extends @Nullable Object> CompletableFuture<T> useFile(
       String path, FileSystem.OpenMode mode, Function<FileHandle, CompletableFuture<T>> action) {
+    return useFile(getFileSystem(), path, mode, action);
+  }
+
+  /** The same for a file outside the working copy. */
+  public <T extends @Nullable Object> CompletableFuture<T> useFile(
+      FileSystem fileSystem,
+      String path,
+      FileSystem.OpenMode mode,
+      Function<FileHandle, CompletableFuture<T>> action) {
     return getScheduler()
-        .offload(Lane.BULK, () -> getFileSystem().open(path, mode))
+        .offload(Lane.BULK, () -> fileSystem.open(path, mode))
         .thenCompose(file -> {
           CompletableFuture<T> result = action.apply(file);
           return result

@@ -20,7 +20,7 @@ import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.ParsedHeader;
 import no.flette.grid.format.SegmentCodec;
 import no.flette.grid.format.WireTypes;
-import no.flette.grid.history.PathFilter;
+import no.flette.grid.history.CommitFilter;
 import no.flette.grid.proto.SegmentHeader;
 import no.flette.grid.trust.FolderKeys;
 
@@ -83,6 +83,6 @@ record SegmentDraft(
         Hash.compute(header),
         body,
         inlinePacks,
-        PathFilter.encodeFilter(segment, keys.getKey(body.getFirst().keyEpoch())));
+        CommitFilter.encodeFilter(segment, keys.getKey(body.getFirst().keyEpoch())));
   }
 }

@@ -12,8 +12,8 @@ import no.flette.core.DotSet;
 import no.flette.core.Segment;
 import no.flette.grid.client.CommitListing.Match;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.history.CommitFilter;
 import no.flette.grid.history.LogSearch;
-import no.flette.grid.history.PathFilter;
 import no.flette.grid.proto.Announcement;
 import no.flette.grid.proto.FeedBatch;
 import no.flette.grid.proto.FindCommits;
@@ -66,7 +66,7 @@ final class SegmentSearch implements SegmentLoader.Listener {
       ServerPool pool, FolderPermissions permissions, ShareTransfer transfer) {
     return (path, visitor) -> {
       try {
-        List<FindCommits.Token> tokens = PathFilter.createTokens(path, permissions.getKeys());
+        List<FindCommits.Token> tokens = CommitFilter.createTokens(path, permissions.getKeys());
         SegmentSearch search = new SegmentSearch(pool, permissions, transfer, tokens, visitor);
         search.advance();
         return search.result;

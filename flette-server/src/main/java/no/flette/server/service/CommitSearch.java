@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
-import no.flette.grid.history.PathFilter;
+import no.flette.grid.history.CommitFilter;
 import no.flette.grid.proto.Commit;
 import no.flette.grid.proto.CommitMatches;
 import no.flette.grid.proto.FindCommits;
@@ -19,13 +19,13 @@ final class CommitSearch {
   private static final int TARGET_MATCH_COUNT = 4096;
 
   private final ServerContext context;
-  private final PathFilter filter;
+  private final CommitFilter filter;
   private final CommitMatches.Builder page = CommitMatches.newBuilder();
   private final CompletableFuture<Response> result = new CompletableFuture<>();
   private CommitKey cursor;
   private int rowCount;
 
-  private CommitSearch(ServerContext context, PathFilter filter, CommitKey cursor) {
+  private CommitSearch(ServerContext context, CommitFilter filter, CommitKey cursor) {
     this.context = context;
     this.filter = filter;
     this.cursor = cursor;
@@ -36,7 +36,7 @@ final class CommitSearch {
     CommitSearch search =
         new CommitSearch(
             context,
-            new PathFilter(request.getTokensList()),
+            new CommitFilter(request.getTokensList()),
             new CommitKey(folderId, request.getAfterReplicaId(), request.getAfterCounter()));
     search.page.setIsRecovering(context.healing().getRecovery().isRecovering());
     search.scanSlice();

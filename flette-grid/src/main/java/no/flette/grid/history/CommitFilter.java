@@ -30,7 +30,7 @@ import no.flette.grid.trust.FolderKeys;
  * term's keyed <em>token</em> and the commit's first dot, so equal paths look unrelated until a
  * device sends the token. There are no false negatives, and an empty filter matches every query.
  */
-public final class PathFilter {
+public final class CommitFilter {
   private static final int FINGERPRINT_BYTES = 3;
   private static final int TOKEN_BYTES = 16;
   private static final int MAX_TERM_COUNT = 2048;
@@ -46,7 +46,7 @@ public final class PathFilter {
   private final Map<Integer, List<ByteString>> tokensByEpoch = new HashMap<>();
 
   /** Prepares the evaluation of a query. */
-  public PathFilter(List<FindCommits.Token> tokens) throws FormatException {
+  public CommitFilter(List<FindCommits.Token> tokens) throws FormatException {
     for (FindCommits.Token token : tokens) {
       List<ByteString> values =
           tokensByEpoch.computeIfAbsent(token.getKeyEpoch(), _ -> new ArrayList<>());

@@ -1,0 +1,123 @@
+package no.flette.cli.api;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import no.flette.cli.api.ApiMessages.MassDeleteList;
+import no.flette.device.DeviceApi;
+import no.flette.device.history.HistoryApi;
+import no.flette.device.history.HistoryApi.RestoreStatus;
+import no.flette.platform.Futures;
+import no.flette.platform.fs.FileSystems;
+
+/** Exposes {@link HistoryApi} as routes of the local API. */
+final class HistoryRoutes {
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 1000;
+
+  /** How long a request for a restore's status waits for its end. */
+  private static final long STATUS_WAIT_MILLIS = 200;
+
+  private final DeviceApi device;
+  private final LoopBridge loop;
+
+  private HistoryRoutes(DeviceApi device, LoopBridge loop) {
+    this.device = device;
+    this.loop = loop;
+  }
+
+  static Map<String, LocalApiServer.Handler> createRoutes(DeviceApi device, LoopBridge loop) {
+    HistoryRoutes routes = new HistoryRoutes(device, loop);
+    return Map.of(
+        "GET history", routes::readHistory,
+        "POST restore", routes::startRestore,
+        "GET restore", routes::getRestoreStatus,
+        "GET mass-deletes", _ -> new MassDeleteList(loop.runOperation(device::listMassDeletes)));
+  }
+
+  /** After a heartbeat the status is 200, so a late failure shows only in the body. */
+  private HistoryApi.History readHistory(ApiRequest request) throws IOException {
+    String folder = request.getParameter("folder");
+    String path = request.getParameter("path");
+    int limit = Math.clamp(request.getNumber("limit"), 0, Integer.MAX_VALUE);
+    CompletableFuture<HistoryApi.History> future =
+        loop.startOperation(() -> device.getHistory(folder).readHistory(path, limit));
+    try {
+      while (!awaitFuture(future, HEARTBEAT_INTERVAL_MILLIS)) {
+        request.sendHeartbeat();
+      }
+      return future.resultNow();
+    } finally {
+      future.cancel(false);
+    }
+  }
+
+  private RestoreStatus startRestore(ApiRequest request) throws IOException {
+    String folder = request.getParameter("folder");
+    String path = request.getParameter("path");
+    Optional<String> version = request.findParameter("version");
+    if (version.isPresent() == request.findParameter("time_millis").isPresent()) {
+      throw new IOException("exactly one of 'version' and 'time_millis' is required");
+    }
+    HistoryApi.Source source =
+        version.isPresent()
+            ? new HistoryApi.VersionId(version.get())
+            : new HistoryApi.Time(
+                request.getNumber("time_millis"),
+                request.getFlag("missing_only"),
+                request.getFlag("allow_partial"));
+    Optional<String> outputPath = request.findParameter("output");
+    HistoryApi.Output output = outputPath.isPresent() ? openOutput(outputPath.get()) : null;
+    return loop.runOperation(
+        () -> device.getHistory(folder).startRestore(path, source, output).getStatus());
+  }
+
+  private RestoreStatus getRestoreStatus(ApiRequest request) throws IOException {
+    String folder = request.getParameter("folder");
+    String id = request.getParameter("id");
+    HistoryApi.Restore restore = loop.runOperation(() -> device.getHistory(folder).getRestore(id));
+    CompletableFuture<RestoreStatus> completion = loop.startOperation(restore::awaitCompletion);
+    return awaitFuture(completion, STATUS_WAIT_MILLIS)
+        ? completion.resultNow()
+        : loop.runOperation(restore::getStatus);
+  }
+
+  private static HistoryApi.Output openOutput(String text) throws IOException {
+    Path path;
+    try {
+      path = Path.of(text);
+    } catch (InvalidPathException error) {
+      throw new IOException("output is invalid: " + error.getMessage(), error);
+    }
+    Path parent = path.getParent();
+    if (!path.isAbsolute() || parent == null || !Files.isDirectory(parent)) {
+      throw new IOException("output '%s' is not in an existing directory".formatted(text));
+    }
+    if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+      throw new IOException("output '%s' exists and is not overwritten".formatted(text));
+    }
+    return new HistoryApi.Output(FileSystems.open(parent), path.getFileName().toString());
+  }
+
+  private static boolean awaitFuture(CompletableFuture<?> future, long timeoutMillis)
+      throws IOException {
+    try {
+      future.get(timeoutMillis, TimeUnit.MILLISECONDS);
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    } catch (ExecutionException _) {
+      throw Futures.requireIoException(future.exceptionNow());
+    } catch (InterruptedException _) {
+      throw new InterruptedIOException("the daemon is stopping");
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package no.flette.cli.command;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import no.flette.cli.api.DeviceClient;
+import no.flette.cli.home.DeviceSettings;
+import no.flette.cli.home.FolderPath;
+import no.flette.cli.home.Times;
+import no.flette.device.history.HistoryApi.RestoreStatus;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "restore",
+    description = {
+      "Restore a file or a directory as new versions, or write it elsewhere.",
+      "Files that were created later, open files and unpublished changes stay as they are."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class RestoreCommand extends HomeCommand {
+  private static final int PROGRESS_BAR_WIDTH = 40;
+  private static final int PROGRESS_LINE_WIDTH = 72;
+
+  @Parameters(paramLabel = "PATH", description = "A file or directory, which may be deleted.")
+  Path path;
+
+  @Option(names = "--version", paramLabel = "ID", description = "An ID from 'flette history'.")
+  @Nullable String version;
+
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      description = "A time such as '2027-01-07 14:30', '2027-01-07T13:30:00Z', '14:30' or '2h'.")
+  @Nullable String time;
+
+  @Option(
+      names = "--output",
+      paramLabel = "FILE",
+      description = "Write to this new file or directory, and leave the folder as it is.")
+  @Nullable Path output;
+
+  @Option(names = "--missing-only", description = "With --at: restore only deleted paths.")
+  boolean isMissingOnly;
+
+  @Option(
+      names = "--allow-partial",
+      description = "With --at: continue although too few servers answer for a complete history.")
+  boolean allowsPartialView;
+
+  @Override
+  void runCommand() throws IOException {
+    Map<String, String> parameters = new LinkedHashMap<>();
+    String source = addSource(parameters);
+    FolderPath target =
+        FolderPath.parse(
+            DeviceSettings.read(getHome()), List.of(Path.of("").toAbsolutePath()), path);
+    parameters.put("folder", target.folder());
+    parameters.put("path", target.path());
+    if (output != null) {
+      parameters.put("output", output.toAbsolutePath().toString());
+    }
+    RestoreStatus status = runRestore(target.folder(), parameters);
+    status.warnings().forEach(warning -> printLine("warning: " + warning));
+    status
+        .skipped()
+        .forEach(skipped ->
+            printLine(
+                "skipped %s/%s: %s".formatted(target.folder(), skipped.path(), skipped.reason())));
+    if (status.totalCount() > 0) {
+      printLine(
+          "%s %s: %d restored, %d unchanged, %d skipped"
+              .formatted(
+                  target,
+                  source,
+                  status.restoredCount(),
+                  status.unchangedCount(),
+                  status.skippedCount()));
+    }
+    if (status.error() != null) {
+      throw new IOException(status.error());
+    }
+    if (status.skippedCount() > 0) {
+      throw new IOException(
+          "%d of %d paths were not restored; %s: %s"
+              .formatted(
+                  status.skippedCount(),
+                  status.totalCount(),
+                  status.skipped().getFirst().path(),
+                  status.skipped().getFirst().reason()));
+    }
+  }
+
+  /** Adds the parameters that select the version or time, and returns their description. */
+  private String addSource(Map<String, String> parameters) {
+    if (version != null && time == null && !isMissingOnly && !allowsPartialView) {
+      parameters.put("version", version.strip());
+      return "version " + version.strip();
+    }
+    if (version != null || time == null) {
+      throw createUsageError(
+          "give either --version, or --at with its options --missing-only and --allow-partial");
+    }
+    ZoneId zone = ZoneId.systemDefault();
+    long timeMillis;
+    try {
+      timeMillis = Times.parseTime(time, ZonedDateTime.now(zone)).toEpochMilli();
+    } catch (IllegalArgumentException error) {
+      throw createUsageError("--at: " + error.getMessage());
+    }
+    parameters.put("time_millis", Long.toString(timeMillis));
+    parameters.put("missing_only", Boolean.toString(isMissingOnly));
+    parameters.put("allow_partial", Boolean.toString(allowsPartialView));
+    return "at " + Times.formatTime(timeMillis, zone);
+  }
+
+  private RestoreStatus runRestore(String folder, Map<String, String> parameters)
+      throws IOException {
+    DeviceClient client = createDeviceClient();
+    RestoreStatus status = client.sendRequest("POST", "restore", parameters, RestoreStatus.class);
+    Map<String, String> query = Map.of("folder", folder, "id", status.id());
+    try {
+      while (!status.isDone()) {
+        showProgress(formatProgress(status));
+        status = client.sendRequest("GET", "restore", query, RestoreStatus.class);
+      }
+    } finally {
+      showProgress("");
+    }
+    return status;
+  }
+
+  private static String formatProgress(RestoreStatus status) {
+    if (status.totalCount() == 0) {
+      return "reading the history";
+    }
+    long doneCount = status.restoredCount() + status.unchangedCount() + status.skippedCount();
+    int filledWidth = (int) (doneCount * PROGRESS_BAR_WIDTH / status.totalCount());
+    return "[%s%s] %d/%d"
+        .formatted(
+            "#".repeat(filledWidth),
+            " ".repeat(PROGRESS_BAR_WIDTH - filledWidth),
+            doneCount,
+            status.totalCount());
+  }
+
+  /** Overwrites the current line of a terminal. Redirected output gets no progress. */
+  @SuppressWarnings("SystemConsoleNull") // Since JDK 25 there is a console only on a terminal.
+  private void showProgress(String line) {
+    if (System.console() != null) {
+      PrintWriter writer = spec.commandLine().getOut();
+      writer.print(line + " ".repeat(Math.max(0, PROGRESS_LINE_WIDTH - line.length())) + "\r");
+      writer.flush();
+    }
+  }
+}

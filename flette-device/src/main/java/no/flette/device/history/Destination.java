@@ -1,0 +1,23 @@
+package no.flette.device.history;
+
+import java.util.concurrent.CompletableFuture;
+import no.flette.device.index.Entry;
+import no.flette.platform.Lane;
+
+/** Where a restore writes. Each write tells whether it changed anything, or fails with a reason. */
+interface Destination {
+  /** Returns the state at the destination of {@code folderPath}, under its destination path. */
+  Entry getEntry(String folderPath);
+
+  /** Returns the number of paths that may be in progress. */
+  int getWindowSize();
+
+  /** Creates a directory whose parent exists. */
+  CompletableFuture<Boolean> createDirectory(String path, Lane lane);
+
+  /** Writes a file whose parent exists. */
+  CompletableFuture<Boolean> writeFile(RestorePlanner.Step step, Lane lane);
+
+  /** Makes the completed writes durable. */
+  CompletableFuture<Void> syncWrites();
+}

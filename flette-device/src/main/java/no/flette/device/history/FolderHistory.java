@@ -1,0 +1,321 @@
+package no.flette.device.history;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import no.flette.core.Dot;
+import no.flette.core.Item;
+import no.flette.core.PathKeys;
+import no.flette.core.Version;
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
+import no.flette.device.install.Restorations;
+import no.flette.device.work.FolderContext;
+import no.flette.grid.history.LogSearch;
+import no.flette.grid.history.PathChange;
+import no.flette.grid.history.PointInTime;
+import no.flette.grid.history.RecentChanges;
+import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/** Implements {@link HistoryApi} for one running folder. */
+public final class FolderHistory implements HistoryApi {
+  /** How long a request waits for changes that are on their way to or from the working copy. */
+  private static final Duration FILE_SYNC_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration DIRECTORY_SYNC_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A larger directory is restored in pages, each of which reads the history again. */
+  private static final int MAX_PAGE_PATH_COUNT = 150_000;
+
+  private static final int MAX_RUNNING_RESTORE_COUNT = 2;
+  private static final int MAX_REMEMBERED_RESTORE_COUNT = 32;
+  private static final int MAX_RUNNING_QUERY_COUNT = 8;
+
+  private final FolderContext context;
+  private final String folderName;
+  private final Supplier<Optional<String>> findWriteProblem;
+  private final LogSearch search;
+  private final Restorations restorations;
+  private final MassDeletes massDeletes;
+  private final Supplier<CompletableFuture<Void>> awaitSynced;
+  private final Map<String, RestoreRun> restoresById = new LinkedHashMap<>();
+  private int runningQueryCount;
+
+  public FolderHistory(
+      FolderContext context,
+      String folderName,
+      Supplier<Optional<String>> findWriteProblem,
+      LogSearch search,
+      Restorations restorations,
+      MassDeletes massDeletes,
+      Supplier<CompletableFuture<Void>> awaitSynced) {
+    this.context = context;
+    this.folderName = folderName;
+    this.findWriteProblem = findWriteProblem;
+    this.search = search;
+    this.restorations = restorations;
+    this.massDeletes = massDeletes;
+    this.awaitSynced = awaitSynced;
+  }
+
+  @Override
+  public CompletableFuture<History> readHistory(String argument, int limit) throws IOException {
+    String path = resolvePath(argument);
+    if (limit < 1 || limit > MAX_HISTORY_LIMIT) {
+      throw new IOException("limit is %d; it must be 1 to %d".formatted(limit, MAX_HISTORY_LIMIT));
+    }
+    if (runningQueryCount == MAX_RUNNING_QUERY_COUNT) {
+      throw new IOException(runningQueryCount + " history queries are already running");
+    }
+    runningQueryCount++;
+    Scheduler scheduler = context.getScheduler();
+    RecentChanges changes = RecentChanges.ofPath(path, limit);
+    CompletableFuture<History> result = new CompletableFuture<>();
+    CompletableFuture<Void> ended =
+        result.handle((_, _) -> true).thenRun(() -> runningQueryCount--);
+    scheduler.observe(
+        awaitSyncedWithin(FILE_SYNC_TIMEOUT),
+        _ -> {
+          CompletableFuture<List<String>> problems = changes.readChanges(search);
+          // Any result stops a search whose caller has cancelled.
+          scheduler.observe(ended, _ -> problems.complete(List.of()));
+          scheduler.observe(
+              problems,
+              reasons -> result.complete(describeHistory(path, changes, reasons)),
+              result::completeExceptionally);
+        });
+    return result;
+  }
+
+  @Override
+  public Restore startRestore(String argument, Source source, @Nullable Output output)
+      throws IOException {
+    String path = resolvePath(argument);
+    Optional<String> writeProblem = findWriteProblem.get();
+    if (output == null && writeProblem.isPresent()) {
+      throw new IOException(writeProblem.get());
+    }
+    Dot dot = source instanceof VersionId(String versionId) ? parseVersionId(versionId) : null;
+    Destination destination;
+    CompletableFuture<Void> isReady;
+    RestoreRun run;
+    boolean isMissingOnly = source instanceof Time time && time.isMissingOnly();
+    if (output == null) {
+      destination = new WorkingCopyDestination(context, restorations);
+      run = addRestore(destination, isMissingOnly);
+      isReady = awaitWorkingCopy(run, dot != null || context.index().getEntry(path).hasLiveFile());
+    } else {
+      OutputDestination outputDestination = new OutputDestination(context, path, output);
+      run = addRestore(outputDestination, isMissingOnly);
+      isReady = outputDestination.requireAbsent();
+    }
+    run.finishAfter(
+        isReady.thenCompose(_ ->
+            dot != null
+                ? restoreVersion(run, path, dot)
+                : restoreTime(run, path, (Time) source, path)));
+    if (output == null && source instanceof Time time) {
+      context
+          .getScheduler()
+          .observe(
+              run.awaitCompletion(),
+              status -> {
+                if (status.error() == null && status.skippedCount() == 0) {
+                  massDeletes.removeRestored(path, time.timeMillis());
+                }
+              });
+    }
+    return run;
+  }
+
+  @Override
+  public Restore getRestore(String id) throws IOException {
+    Restore restore = restoresById.get(id);
+    if (restore == null) {
+      throw new IOException(
+          "restore '%s' is unknown; if the device restarted, repeat the restore to complete it"
+              .formatted(id));
+    }
+    return restore;
+  }
+
+  /** Validates a path. A conflict copy stands for the path that it belongs to. */
+  private String resolvePath(String argument) throws IOException {
+    String path = PathKeys.normalize(argument);
+    if (path.isEmpty()) {
+      return path;
+    }
+    Optional<String> problem = PathKeys.findProblem(path);
+    if (problem.isPresent()) {
+      throw new IOException("invalid path '" + path + "': " + problem.get());
+    }
+    LocalFile local = context.index().getEntry(path).local();
+    return local != null && local.copy() != null ? local.copy().ownerPath() : path;
+  }
+
+  private static Dot parseVersionId(String id) throws IOException {
+    if (!id.matches("[0-9a-fA-F]{16}-[1-9][0-9]{0,17}")) {
+      throw new IOException(
+          "'%s' is not a version ID such as 3f9c2a7be0d14c55-17; 'flette history' lists them"
+              .formatted(id));
+    }
+    int separatorIndex = id.indexOf('-');
+    return new Dot(
+        HexFormat.fromHexDigitsToLong(id, 0, separatorIndex),
+        Long.parseLong(id.substring(separatorIndex + 1)));
+  }
+
+  private RestoreRun addRestore(Destination destination, boolean isMissingOnly) throws IOException {
+    List<RestoreStatus> finished =
+        restoresById.values().stream()
+            .map(RestoreRun::getStatus)
+            .filter(RestoreStatus::isDone)
+            .toList();
+    if (restoresById.size() - finished.size() >= MAX_RUNNING_RESTORE_COUNT) {
+      throw new IOException(
+          "%d restores are already running in folder %s"
+              .formatted(MAX_RUNNING_RESTORE_COUNT, folderName));
+    }
+    if (restoresById.size() >= MAX_REMEMBERED_RESTORE_COUNT) {
+      restoresById.remove(finished.getFirst().id());
+    }
+    String id = HexFormat.of().toHexDigits(context.environment().random().nextLong());
+    RestoreRun run = new RestoreRun(id, context, destination, isMissingOnly);
+    restoresById.put(id, run);
+    return run;
+  }
+
+  /** A delete that is still on its way would otherwise count as a path that needs no restore. */
+  private CompletableFuture<Void> awaitWorkingCopy(RestoreRun run, boolean isFile) {
+    return awaitSyncedWithin(isFile ? FILE_SYNC_TIMEOUT : DIRECTORY_SYNC_TIMEOUT)
+        .thenAccept(isSynced -> {
+          if (!isSynced && !isFile) {
+            run.addWarning(
+                "the folder was not in sync when the restore began; repeat the restore if files"
+                    + " were still being deleted");
+          }
+        });
+  }
+
+  /** Returns whether the folder came into sync. One that cannot publish is hardly awaited. */
+  private CompletableFuture<Boolean> awaitSyncedWithin(Duration timeout) {
+    CompletableFuture<Boolean> isSynced = new CompletableFuture<>();
+    Scheduler scheduler = context.getScheduler();
+    scheduler.schedule(
+        context.log().findWriteProblem().isEmpty() ? timeout : FILE_SYNC_TIMEOUT,
+        () -> isSynced.complete(false));
+    scheduler.observe(
+        awaitSynced.get(), _ -> isSynced.complete(true), _ -> isSynced.complete(false));
+    return isSynced;
+  }
+
+  private CompletableFuture<Void> restoreVersion(RestoreRun run, String path, Dot dot) {
+    RecentChanges changes = RecentChanges.ofDot(path, dot);
+    return changes
+        .readChanges(search)
+        .thenCompose(problems -> {
+          if (changes.listChanges().isEmpty()) {
+            return failedFuture(
+                new IOException(
+                    "'%s' has no retained version %s%s"
+                        .formatted(
+                            path,
+                            dot,
+                            problems.isEmpty() ? "" : ", but " + describePartialView(problems))));
+          }
+          PathChange change = changes.listChanges().getFirst();
+          Version version = change.toVersion();
+          if (version == null || !change.path().equals(path)) {
+            return failedFuture(
+                new IOException(
+                    version == null
+                        ? "version %s is a delete; choose an earlier version".formatted(dot)
+                        : "version %s belongs to '%s'".formatted(dot, change.path())));
+          }
+          if (version.item() instanceof Item.Directory) {
+            run.addWarning("a directory's version has no files; restore to a time to get them");
+          }
+          return run.restorePaths(new TreeMap<>(Map.of(path, List.of(version))));
+        });
+  }
+
+  private CompletableFuture<Void> restoreTime(
+      RestoreRun run, String path, Time time, String firstPath) {
+    return PointInTime.readPage(search, path, time.timeMillis(), firstPath, MAX_PAGE_PATH_COUNT)
+        .thenCompose(page -> {
+          if (!page.problems().isEmpty()) {
+            if (!time.allowsPartialView()) {
+              return failedFuture(new IOException(describePartialView(page.problems())));
+            }
+            run.addWarning(describePartialView(page.problems()));
+          }
+          String nextPath = page.nextPath();
+          return run.restorePaths(page.versionsByPath())
+              .thenCompose(_ -> {
+                if (nextPath != null) {
+                  return restoreTime(run, path, time, nextPath);
+                }
+                return run.getStatus().totalCount() > 0
+                    ? completedFuture(null)
+                    : failedFuture(
+                        new IOException(
+                            "the history has nothing at '%s' at %s"
+                                .formatted(path, Instant.ofEpochMilli(time.timeMillis()))));
+              });
+        });
+  }
+
+  private static String describePartialView(List<String> problems) {
+    return "the view of the history is partial: " + String.join("; ", problems);
+  }
+
+  private History describeHistory(String path, RecentChanges changes, List<String> problems) {
+    return new History(
+        folderName,
+        path,
+        changes.listChanges().stream().map(this::describeChange).toList(),
+        changes.getOmittedCount(),
+        !problems.isEmpty(),
+        problems);
+  }
+
+  private HistoryEntry describeChange(PathChange change) {
+    Item.File file = change.item() instanceof Item.File item ? item : null;
+    return new HistoryEntry(
+        change.dot().toString(),
+        change.path(),
+        change.author(),
+        change.timeMillis(),
+        switch (change.item()) {
+          case Item.File _ -> "file";
+          case Item.Directory _ -> "directory";
+          case Item.Symlink _ -> "symlink";
+          case null -> "delete";
+        },
+        file == null ? 0 : file.content().size(),
+        file == null ? null : TimeUnit.NANOSECONDS.toMillis(file.modifiedNanos()),
+        change.item() != null && isLive(change),
+        change.holders().numbers());
+  }
+
+  /** A version that the device has not merged is live unless it is known to be replaced. */
+  private boolean isLive(PathChange change) {
+    Entry entry = context.index().getEntry(change.path());
+    return context.index().getKnowledge().contains(change.dot())
+        ? entry.getLive().stream().anyMatch(version -> version.dot().equals(change.dot()))
+        : !entry.state().pending().contains(change.dot());
+  }
+}

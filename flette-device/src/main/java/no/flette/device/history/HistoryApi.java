@@ -1,0 +1,111 @@
+package no.flette.device.history;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The history of one folder. Call on the device's event loop. Paths are relative to the folder
+ * root, which is the empty string.
+ */
+public interface HistoryApi {
+  int MAX_HISTORY_LIMIT = 100_000;
+
+  /**
+   * The retained changes at and below a path, newest first.
+   *
+   * @param omittedCount older changes that exceed the limit
+   * @param isPartial whether changes may be missing, for the reasons in {@code problems}
+   */
+  record History(
+      String folder,
+      String path,
+      List<HistoryEntry> versions,
+      long omittedCount,
+      boolean isPartial,
+      List<String> problems) {}
+
+  /**
+   * A version or a delete.
+   *
+   * @param timeMillis when {@code device} published it
+   * @param kind {@code file}, {@code directory}, {@code symlink} or {@code delete}
+   * @param modifiedMillis a file's modification time
+   * @param servers the numbers of the servers that hold it
+   */
+  record HistoryEntry(
+      String version,
+      String path,
+      String device,
+      long timeMillis,
+      String kind,
+      long size,
+      @Nullable Long modifiedMillis,
+      boolean isLive,
+      List<Integer> servers) {}
+
+  /** Selects what to restore. */
+  sealed interface Source {}
+
+  /** One version, by the ID that {@link HistoryEntry#version} shows. */
+  record VersionId(String id) implements Source {}
+
+  /**
+   * Everything that was at and below the path at one time.
+   *
+   * @param isMissingOnly whether paths that exist now are left as they are
+   * @param allowsPartialView whether to continue although changes may be missing from the history
+   */
+  record Time(long timeMillis, boolean isMissingOnly, boolean allowsPartialView)
+      implements Source {}
+
+  /** The new entry {@code name} in {@code directory}. */
+  record Output(FileSystem directory, String name) {}
+
+  /**
+   * The progress of a restore, in paths. The total is 0 while the history is being read.
+   *
+   * @param skipped the first of the {@code skippedCount} paths that could not be restored
+   * @param error why the restore as a whole stopped
+   */
+  record RestoreStatus(
+      String id,
+      boolean isDone,
+      long totalCount,
+      long restoredCount,
+      long unchangedCount,
+      long skippedCount,
+      List<SkippedPath> skipped,
+      List<String> warnings,
+      @Nullable String error) {}
+
+  /** A path that a restore left as it was. */
+  record SkippedPath(String path, String reason) {}
+
+  /** A restore that continues until it is done or the device stops. */
+  interface Restore {
+    RestoreStatus getStatus();
+
+    /** Completes when the restored files are durable and queued for publishing. Never fails. */
+    CompletableFuture<RestoreStatus> awaitCompletion();
+  }
+
+  /**
+   * Many deletes by one device in quick succession, all at or below {@code directory}.
+   *
+   * @param restoreTimeMillis the last time before the first delete
+   */
+  record MassDelete(
+      String folder, String directory, String device, long deleteCount, long restoreTimeMillis) {}
+
+  /** Reads at most {@code limit} changes from the grid. The caller may cancel the future. */
+  CompletableFuture<History> readHistory(String path, int limit) throws IOException;
+
+  /** Starts a restore into the working copy or, if it is not null, into {@code output}. */
+  Restore startRestore(String path, Source source, @Nullable Output output) throws IOException;
+
+  /** Returns a running or recent restore. */
+  Restore getRestore(String id) throws IOException;
+}

@@ -1,0 +1,58 @@
+package no.flette.device.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import no.flette.core.CopyNames;
+import no.flette.core.Projection;
+import no.flette.core.Sibling;
+import no.flette.core.Version;
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+
+/** Decides where the former file versions of one path go. Pure. */
+final class RestorePlanner {
+  /**
+   * One file or symbolic link to write.
+   *
+   * @param mayReplace whether a published file at {@code path} is replaced
+   */
+  record Step(String path, Version version, boolean mayReplace) {}
+
+  private RestorePlanner() {}
+
+  /**
+   * One version takes the path's name, unless a directory has or had it. The others become ordinary
+   * files under the names of their conflict copies, unless their content is still live.
+   */
+  static List<Step> planSteps(Projection former, Entry current) {
+    List<Version> versions = new ArrayList<>();
+    if (former.main() != null && !former.isDirectory()) {
+      versions.add(former.main().version());
+    }
+    former.copies().stream().map(Sibling::version).forEach(versions::add);
+    List<Step> steps = new ArrayList<>(versions.size());
+    if (!versions.isEmpty() && !former.isDirectory() && !current.isLocalDirectory()) {
+      // A version that has the name now keeps it, or its sibling would replace it.
+      LocalFile main = current.getMain();
+      Version named =
+          versions.stream()
+              .filter(version -> main != null && main.snapshot().hasContentOf(version.item()))
+              .findFirst()
+              .orElse(versions.getFirst());
+      versions.remove(named);
+      steps.add(new Step(current.path(), named, true));
+    }
+    for (Version version : versions) {
+      if (current.getLive().stream().noneMatch(live -> hasSameContent(live, version))) {
+        steps.add(new Step(CopyNames.getConflictPath(current.path(), version), version, false));
+      }
+    }
+    return steps;
+  }
+
+  private static boolean hasSameContent(Version first, Version second) {
+    return Snapshot.getType(first.item()) == Snapshot.getType(second.item())
+        && Snapshot.getHash(first.item()).equals(Snapshot.getHash(second.item()));
+  }
+}

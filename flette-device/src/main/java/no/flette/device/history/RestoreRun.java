@@ -1,0 +1,200 @@
+package no.flette.device.history;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.PathKeys;
+import no.flette.core.Projection;
+import no.flette.core.Version;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.history.HistoryApi.RestoreStatus;
+import no.flette.device.history.HistoryApi.SkippedPath;
+import no.flette.device.index.Entry;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
+/** Writes former versions to a destination, a window of paths at a time, and counts the results. */
+final class RestoreRun implements HistoryApi.Restore {
+  private static final int MAX_INTERACTIVE_PATH_COUNT = 16;
+  private static final int MAX_REPORTED_PATH_COUNT = 100;
+
+  /** The paths started per loop task, so that a restore does not delay a save. */
+  private static final int SLICE_SIZE = 256;
+
+  private final String id;
+  private final FolderContext context;
+  private final Destination destination;
+  private final boolean isMissingOnly;
+  private final CompletableFuture<RestoreStatus> completion = new CompletableFuture<>();
+  private final Map<String, CompletableFuture<Boolean>> directoriesByPath = new HashMap<>();
+  private final List<SkippedPath> skipped = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
+  private NavigableMap<String, List<Version>> remaining = new TreeMap<>();
+  private CompletableFuture<Void> pageDone = completedFuture(null);
+  private boolean isSliceScheduled;
+  private int runningCount;
+  private long totalCount;
+  private long restoredCount;
+  private long unchangedCount;
+  private long skippedCount;
+
+  RestoreRun(String id, FolderContext context, Destination destination, boolean isMissingOnly) {
+    this.id = id;
+    this.context = context;
+    this.destination = destination;
+    this.isMissingOnly = isMissingOnly;
+  }
+
+  @Override
+  public RestoreStatus getStatus() {
+    return completion.isDone() ? completion.resultNow() : createStatus(false, null);
+  }
+
+  @Override
+  public CompletableFuture<RestoreStatus> awaitCompletion() {
+    return completion.copy();
+  }
+
+  void addWarning(String warning) {
+    if (!warnings.contains(warning)) {
+      warnings.add(warning);
+    }
+  }
+
+  /** Restores and empties {@code versionsByPath}. A path that fails is counted as skipped. */
+  CompletableFuture<Void> restorePaths(NavigableMap<String, List<Version>> versionsByPath) {
+    remaining = versionsByPath;
+    totalCount += versionsByPath.size();
+    pageDone = new CompletableFuture<>();
+    scheduleSlice();
+    return pageDone;
+  }
+
+  /** Ends the restore when {@code work}, which calls {@link #restorePaths}, has ended. */
+  void finishAfter(CompletableFuture<Void> work) {
+    context
+        .getScheduler()
+        .observe(
+            work.thenCompose(_ -> destination.syncWrites()),
+            _ -> finishRun(null),
+            error -> finishRun(WorkingCopy.describe(error)));
+  }
+
+  private void finishRun(@Nullable String error) {
+    directoriesByPath.clear();
+    completion.complete(createStatus(true, error));
+  }
+
+  private RestoreStatus createStatus(boolean isDone, @Nullable String error) {
+    return new RestoreStatus(
+        id,
+        isDone,
+        totalCount,
+        restoredCount,
+        unchangedCount,
+        skippedCount,
+        List.copyOf(skipped),
+        List.copyOf(warnings),
+        error);
+  }
+
+  private void scheduleSlice() {
+    if (!isSliceScheduled) {
+      isSliceScheduled = true;
+      context.getScheduler().execute(this::startSlice);
+    }
+  }
+
+  private void startSlice() {
+    isSliceScheduled = false;
+    for (int count = 0;
+        !remaining.isEmpty() && runningCount < destination.getWindowSize();
+        count++) {
+      if (count == SLICE_SIZE) {
+        scheduleSlice();
+        return;
+      }
+      Map.Entry<String, List<Version>> next = remaining.pollFirstEntry();
+      startPath(next.getKey(), next.getValue());
+    }
+    if (runningCount == 0) {
+      pageDone.complete(null);
+    }
+  }
+
+  private void startPath(String path, List<Version> versions) {
+    runningCount++;
+    context
+        .getScheduler()
+        .observe(
+            restorePath(path, versions),
+            isChanged -> {
+              restoredCount += isChanged ? 1 : 0;
+              unchangedCount += isChanged ? 0 : 1;
+              finishPath();
+            },
+            error -> {
+              skipPath(path, error);
+              finishPath();
+            });
+  }
+
+  private void skipPath(String path, IOException error) {
+    if (skippedCount++ < MAX_REPORTED_PATH_COUNT) {
+      skipped.add(new SkippedPath(path, WorkingCopy.describe(error)));
+    }
+  }
+
+  private void finishPath() {
+    runningCount--;
+    scheduleSlice();
+  }
+
+  private CompletableFuture<Boolean> restorePath(String path, List<Version> versions) {
+    Entry current = destination.getEntry(path);
+    String descendant = remaining.ceilingKey(path + "/");
+    Projection former =
+        Projection.project(
+            versions,
+            context.deviceName(),
+            descendant != null && PathKeys.isWithin(descendant, path));
+    CompletableFuture<Boolean> isChanged =
+        former.isDirectory() ? ensureDirectory(current.path()) : completedFuture(false);
+    if (isMissingOnly && (current.exists() || current.local() != null)) {
+      return isChanged;
+    }
+    for (RestorePlanner.Step step : RestorePlanner.planSteps(former, current)) {
+      RestorePlanner.Step allowed =
+          new RestorePlanner.Step(step.path(), step.version(), step.mayReplace() && !isMissingOnly);
+      isChanged =
+          ensureDirectory(PathKeys.getParent(step.path()))
+              .thenCompose(_ -> destination.writeFile(allowed, getLane()))
+              .thenCombine(isChanged, Boolean::logicalOr);
+    }
+    return isChanged;
+  }
+
+  private CompletableFuture<Boolean> ensureDirectory(String path) {
+    CompletableFuture<Boolean> created =
+        path.isEmpty() ? completedFuture(false) : directoriesByPath.get(path);
+    if (created == null) {
+      created =
+          ensureDirectory(PathKeys.getParent(path))
+              .thenCompose(_ -> destination.createDirectory(path, getLane()));
+      directoriesByPath.put(path, created);
+    }
+    return created;
+  }
+
+  private Lane getLane() {
+    return totalCount <= MAX_INTERACTIVE_PATH_COUNT ? Lane.INTERACTIVE : Lane.BULK;
+  }
+}

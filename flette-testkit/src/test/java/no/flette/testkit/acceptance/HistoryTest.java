@@ -1,0 +1,91 @@
+package no.flette.testkit.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonArray;
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParser;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import no.flette.cli.api.ApiMessages.MassDeleteList;
+import no.flette.cli.home.Directories;
+import no.flette.device.history.HistoryApi.MassDelete;
+import no.flette.testkit.process.CommandResult;
+import no.flette.testkit.process.TestFiles;
+import no.flette.testkit.process.TreeSnapshot;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands {@code history} and {@code restore}. */
+class HistoryTest extends SharedClusterTest {
+  @Test
+  void listsAndRestoresADeletedFile(@TempDir Path outputDirectory) throws IOException {
+    saveFile(first, "Blåbær.txt", "v1");
+    saveFile(first, "Blåbær.txt", "v2");
+    Files.delete(getPath(first, "Blåbær.txt"));
+    syncAll();
+    String path = getPath(second, "Blåbær.txt").toString();
+
+    JsonArray versions =
+        JsonParser.parseString(second.runFlette("history", path, "--json").requireSuccess())
+            .getAsJsonObject()
+            .getAsJsonArray("versions");
+
+    assertThat(versions.asList())
+        .extracting(version -> version.getAsJsonObject().get("kind").getAsString())
+        .containsExactly("delete", "file", "file");
+    JsonObject oldest = versions.get(2).getAsJsonObject();
+    assertThat(oldest.getAsJsonArray("servers")).hasSize(10);
+    String id = oldest.get("version").getAsString();
+    Path output = outputDirectory.resolve("copy.txt");
+    second
+        .runFlette("restore", path, "--version", id, "--output", output.toString())
+        .requireSuccess();
+    // The first column is a time at which the line's version was live.
+    String time =
+        second.runFlette("history", path).requireSuccess().lines().toList().get(1).split(" ", 2)[0];
+    CommandResult refusal =
+        second.runFlette("restore", path, "--at", time, "--output", output.toString());
+    assertThat(refusal.exitCode()).isEqualTo(1);
+    assertThat(refusal.errorOutput()).contains("exists");
+    assertThat(output).hasContent("v1");
+    assertThat(second.runFlette("restore", path, "--at", "07/01/2027").exitCode()).isEqualTo(2);
+    assertConverged();
+
+    assertThat(second.runFlette("restore", path, "--at", time).requireSuccess())
+        .contains("1 restored");
+    assertConverged("Blåbær.txt=v2");
+  }
+
+  @Test
+  void restoresADeletedDirectoryFromItsNotice() throws IOException {
+    TestFiles.writeImportTree(getPath(first, "site"), 500, 1);
+    syncAll();
+    TreeSnapshot expected = TreeSnapshot.read(getPath(first, "site"));
+    // Other tests delete on the first devices, and their deletes must not join this burst.
+    Directories.deleteRecursively(getPath(devices.getLast(), "site"));
+    syncAll();
+    MassDelete notice =
+        second
+            .getClient()
+            .sendRequest("GET", "mass-deletes", Map.of(), MassDeleteList.class)
+            .massDeletes()
+            .getFirst();
+    assertThat(notice.directory()).isEqualTo(testDirectory + "/site");
+
+    second
+        .runFlette(
+            "restore",
+            FOLDER + "/" + notice.directory(),
+            "--at",
+            Instant.ofEpochMilli(notice.restoreTimeMillis()).toString())
+        .requireSuccess();
+
+    syncAll();
+    expected.verifyTree(getPath(third, "site"));
+    assertThat(listConflicts(third)).isEmpty();
+  }
+}

@@ -1,0 +1,146 @@
+package no.flette.testkit.grid;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import no.flette.cli.api.Deadline;
+import no.flette.cli.api.LoopBridge;
+import no.flette.cli.home.Directories;
+import no.flette.core.Content;
+import no.flette.core.DotSet;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.grid.FolderId;
+import no.flette.grid.client.FolderLog;
+import no.flette.grid.client.GridClient;
+import no.flette.grid.history.RecentChanges;
+import no.flette.grid.trust.Identity;
+import no.flette.grid.trust.MembershipStore;
+import no.flette.platform.EventLoop;
+import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.FileSystems;
+import no.flette.platform.net.NettyNetwork;
+import no.flette.testkit.process.ClusterDevice;
+import no.flette.testkit.process.ProcessCluster;
+
+/**
+ * Fills one folder's log on real server processes, and times searches of it. The arguments are a
+ * new directory, the server count and the record count.
+ */
+public final class HistoryBenchmark {
+  private static final int WRITER_COUNT = 64;
+  private static final int RECORDS_PER_SEGMENT = 2;
+  private static final int CONTEXT_REPLICA_COUNT = 130;
+  private static final int PATH_COUNT = 130_000;
+
+  private final EventLoop loop = new EventLoop("client", Throwable::printStackTrace);
+  private final SplittableRandom random;
+  private final GridClient client;
+  private final FolderId folderId;
+
+  private HistoryBenchmark(ClusterDevice device, int seed) throws IOException {
+    random = new SplittableRandom(seed);
+    FileSystem home = FileSystems.open(device.getHome().directory());
+    Identity identity = Identity.load(home);
+    MembershipStore membership = MembershipStore.open(loop, home);
+    NettyNetwork network = new NettyNetwork(loop, identity.toTlsCredentials());
+    folderId = membership.get().listFolders().getFirst().id();
+    LoopBridge bridge = new LoopBridge(loop);
+    client =
+        bridge.runOperation(() -> {
+          GridClient created =
+              new GridClient(loop.createEnvironment(), network, identity, membership);
+          created.setOnline(true);
+          return created;
+        });
+    int serverCount = membership.get().listServers().size();
+    new Deadline(Duration.ofMinutes(1))
+        .pollUntil(() -> bridge.runOperation(client::getReachableServerCount) == serverCount);
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    Path directory = Path.of(arguments[0]);
+    int segmentCount = Integer.parseInt(arguments[2]) / RECORDS_PER_SEGMENT / WRITER_COUNT;
+    try (ProcessCluster cluster =
+        ProcessCluster.create(directory, Integer.parseInt(arguments[1]), WRITER_COUNT, "a")) {
+      ProcessCluster.startNodes(cluster.getServers());
+      List<HistoryBenchmark> clients = new ArrayList<>();
+      for (ClusterDevice device : cluster.getDevices()) {
+        clients.add(new HistoryBenchmark(device, clients.size()));
+      }
+      measure(
+          "write",
+          () ->
+              CompletableFuture.allOf(
+                      clients.stream()
+                          .map(writer -> writer.startWriting(segmentCount))
+                          .toArray(CompletableFuture<?>[]::new))
+                  .thenApply(_ -> segmentCount * WRITER_COUNT + " segments"));
+      for (int round = 0; round < 3; round++) {
+        for (String path : List.of(getPath(round), "site" + round + "/part0", "site" + round, "")) {
+          measure("search '" + path + "'", () -> clients.getFirst().searchPath(path));
+        }
+      }
+    }
+    Directories.deleteRecursively(directory);
+    System.exit(0);
+  }
+
+  private static void measure(String name, Supplier<CompletableFuture<String>> operation) {
+    long startNanos = System.nanoTime();
+    String result = operation.get().join();
+    System.out.printf("%s: %.2f s, %s%n", name, (System.nanoTime() - startNanos) / 1e9, result);
+  }
+
+  private static String getPath(int index) {
+    return "site%d/part%d/plan%d.dwg".formatted(index % 20, index / 20 % 50, index / 1000);
+  }
+
+  private CompletableFuture<String> searchPath(String path) {
+    RecentChanges changes = RecentChanges.ofPath(path, 1000);
+    return new LoopBridge(loop)
+        .startOperation(() -> changes.readChanges(client.openSearch(folderId)))
+        .thenApply(problems ->
+            changes.listChanges().size() + changes.getOmittedCount() + " changes " + problems);
+  }
+
+  private CompletableFuture<Void> startWriting(int segmentCount) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    DotSet context =
+        DotSet.ofIntervals(
+            LongStream.range(0, CONTEXT_REPLICA_COUNT)
+                .mapToObj(_ -> new DotSet.Interval(random.nextLong(), 1, random.nextInt(1, 9000)))
+                .toList());
+    loop.execute(() -> writeSegments(context, segmentCount, done));
+    return done;
+  }
+
+  private void writeSegments(DotSet context, int remainingCount, CompletableFuture<Void> done) {
+    if (remainingCount == 0) {
+      done.complete(null);
+      return;
+    }
+    Item item = new Item.File(Content.EMPTY, 0, false);
+    List<LogRecord> records =
+        random
+            .ints(0, PATH_COUNT)
+            .distinct()
+            .limit(RECORDS_PER_SEGMENT)
+            .mapToObj(index -> TestClient.createRecord(getPath(index), item))
+            .toList();
+    FolderLog log = client.openLog(folderId);
+    loop.observe(
+        log.prepare(context, records, List.of())
+            .thenCompose(prepared -> log.commit(prepared.commit())),
+        _ -> writeSegments(context, remainingCount - 1, done),
+        _ ->
+            loop.schedule(
+                Duration.ofSeconds(1), () -> writeSegments(context, remainingCount, done)));
+  }
+}

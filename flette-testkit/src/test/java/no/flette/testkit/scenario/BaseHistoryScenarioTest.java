@@ -1,0 +1,74 @@
+package no.flette.testkit.scenario;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.io.IOException;
+import java.util.List;
+import no.flette.device.history.HistoryApi;
+import no.flette.device.history.HistoryApi.History;
+import no.flette.device.history.HistoryApi.HistoryEntry;
+import no.flette.device.history.HistoryApi.RestoreStatus;
+import no.flette.platform.fs.FileSystem;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
+
+/** The actions that the scenarios of history and restore share. */
+abstract class BaseHistoryScenarioTest extends BaseScenarioTest {
+  static final String OUTPUT_DISK = "output";
+
+  private int outputCount;
+
+  static HistoryApi getHistory(SimulatedDevice device) throws IOException {
+    return device.getProgram().getHistory(SimulatedCluster.FOLDER);
+  }
+
+  static History readHistory(SimulatedDevice device, String path) throws IOException {
+    return device.await(() -> getHistory(device).readHistory(path, HistoryApi.MAX_HISTORY_LIMIT));
+  }
+
+  static List<HistoryEntry> listVersions(SimulatedDevice device, String path) throws IOException {
+    return readHistory(device, path).versions();
+  }
+
+  static HistoryApi.Restore startRestore(
+      SimulatedDevice device, String path, HistoryApi.Source source) throws IOException {
+    return device.await(() -> completedFuture(getHistory(device).startRestore(path, source, null)));
+  }
+
+  static RestoreStatus restorePath(SimulatedDevice device, String path, HistoryApi.Source source)
+      throws IOException {
+    return device.await(startRestore(device, path, source)::awaitCompletion);
+  }
+
+  static RestoreStatus restoreToOutput(
+      SimulatedDevice device, String path, HistoryApi.Source source, String name)
+      throws IOException {
+    FileSystem directory = device.getNode().getFileSystem(OUTPUT_DISK);
+    HistoryApi.Output output = new HistoryApi.Output(directory, name);
+    return device.await(
+        () -> getHistory(device).startRestore(path, source, output).awaitCompletion());
+  }
+
+  static HistoryApi.Source toSource(HistoryEntry entry) {
+    return new HistoryApi.VersionId(entry.version());
+  }
+
+  /** Returns the content of a version, as read from the grid. */
+  final byte[] readVersion(SimulatedDevice device, HistoryEntry entry) throws IOException {
+    String name = "version" + outputCount++;
+    RestoreStatus status = restoreToOutput(device, entry.path(), toSource(entry), name);
+    if (status.restoredCount() != 1) {
+      throw new IOException("cannot read " + entry + ": " + status);
+    }
+    return device.getNode().getDisk(OUTPUT_DISK).readFile(name);
+  }
+
+  /** Syncs, and returns a time that is after every change so far and before every later one. */
+  final HistoryApi.Time markTime() throws IOException {
+    cluster.awaitSynced();
+    runFor(1);
+    long timeMillis = alpha.getEnvironment().clock().getWallMillis();
+    runFor(1);
+    return new HistoryApi.Time(timeMillis, false, false);
+  }
+}
