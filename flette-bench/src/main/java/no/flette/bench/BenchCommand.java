@@ -216,6 +216,7 @@ public final class BenchCommand implements Callable<Integer> {
         .addFigure("load_after", readLoadAverage())
         .addFigure("scale", scale);
     printLine(label + ": " + figures + " seed=" + seed);
+    StageBreakdown.summarizeLogs(directory).forEach(this::printLine);
     deleteInParallel(directory);
     return figures;
   }

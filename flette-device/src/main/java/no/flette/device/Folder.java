@@ -154,6 +154,7 @@ final class Folder implements Closeable {
         new FolderContext(
             environment,
             shared.deviceName(),
+            access.name(),
             index,
             workingCopy,
             new PathFilter(selection),

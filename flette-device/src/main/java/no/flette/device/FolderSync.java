@@ -25,6 +25,7 @@ import no.flette.device.publish.Spool;
 import no.flette.device.scan.ChangeMonitor;
 import no.flette.device.scan.Scanner;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Ticket;
 import no.flette.device.work.TransferLimits;
 import no.flette.grid.client.FolderLog;
@@ -247,6 +248,7 @@ final class FolderSync implements Closeable {
       index.merge(
           committed, path -> installer.request(path, isUrgent ? Lane.INTERACTIVE : Lane.BULK));
       installer.linkRenames(segment);
+      segment.records().forEach(record -> SaveTrace.MERGED.record(context, record.path()));
     }
 
     @Override

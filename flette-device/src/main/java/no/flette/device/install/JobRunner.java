@@ -11,6 +11,7 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.install.Outcome.Kind;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.SaveTrace;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +105,7 @@ final class JobRunner {
       Predicate<Operation> isValid,
       Consumer<Outcome> onOutcome) {
     tasks.setState(task, Task.State.RUNNING);
+    SaveTrace.PLANNED.record(context, task.path);
     task.runningJobCount = operations.size();
     task.hasProgress = false;
     task.failure = null;

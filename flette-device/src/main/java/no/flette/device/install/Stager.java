@@ -11,6 +11,7 @@ import no.flette.core.Content;
 import no.flette.core.Item;
 import no.flette.device.index.Snapshot;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.SaveTrace;
 import no.flette.device.work.TransferLimits;
 import no.flette.device.work.Workers;
 import no.flette.grid.client.FolderContent;
@@ -231,6 +232,7 @@ final class Stager {
               slot.path,
               job.getVersion().dot(),
               new Snapshot(slot.stat, Snapshot.getHash(job.getVersion().item()), false));
+      SaveTrace.STAGED.record(context, job.operation.path());
       onStaged.accept(job);
     }
   }

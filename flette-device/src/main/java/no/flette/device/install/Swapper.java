@@ -24,6 +24,7 @@ import no.flette.device.work.Backoff;
 import no.flette.device.work.BatchQueue;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Permits;
+import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Ticket;
 import no.flette.device.work.Workers;
 import no.flette.platform.Lane;
@@ -183,6 +184,7 @@ final class Swapper {
   /** Attempt 0 applies the intents; later attempts only find out what happened to them. */
   private void execute(Lane lane, List<Swap> swaps, int attempt, Runnable onDone) {
     List<Intent> intents = swaps.stream().map(Swap::intent).toList();
+    intents.forEach(intent -> SaveTrace.JOURNALED.record(context, intent.path()));
     Map<String, List<SwapExecutor.SourceCopy>> sourceCopies = new HashMap<>();
     for (Intent intent : intents) {
       for (Entry copy : listSourceCopies(intent.path(), intent.next())) {
@@ -252,6 +254,7 @@ final class Swapper {
         localChanges.rescan(copy.path(), context.localWork().openTicket());
       }
     }
+    SaveTrace.INSTALLED.record(context, path);
     context.swapLocks().unlock(path);
     handleDisplaced(intent, result.displaced(), garbage);
     if (kind == Kind.CHANGED && intent.previous() != null) {

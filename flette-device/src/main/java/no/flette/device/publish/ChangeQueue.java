@@ -21,6 +21,7 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Ticket;
 import no.flette.device.work.TransferLimits;
 import no.flette.platform.Lane;
@@ -107,6 +108,7 @@ public final class ChangeQueue {
     if (change == null) {
       change = new Change(entry.path(), lane, context.getMonotonicNanos());
       changesByPath.put(change.path, change);
+      SaveTrace.DETECTED.record(context, change.path);
       pathsByDirectory
           .computeIfAbsent(PathKeys.getParent(change.path), _ -> new LinkedHashSet<>())
           .add(change.path);

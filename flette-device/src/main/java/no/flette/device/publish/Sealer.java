@@ -20,6 +20,7 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.index.OutboxCommit;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Ticket;
 import no.flette.device.work.WorkTracker;
 import no.flette.grid.client.FolderLog;
@@ -106,6 +107,7 @@ final class Sealer {
       context.getScheduler().execute(this::sealNext);
       return;
     }
+    edits.keySet().forEach(path -> SaveTrace.SEALED.record(context, path));
     DotSet knowledge = index.getKnowledge();
     long wallMillis = context.environment().clock().getWallMillis();
     List<LogRecord> records = new ArrayList<>(edits.size());
@@ -164,6 +166,7 @@ final class Sealer {
   /** Binds the dots: the commit, the merge and the new bases become durable in one transaction. */
   private void persistCommit(
       FolderLog.PreparedSegment prepared, List<Change> changes, Map<String, Edit> edits) {
+    edits.keySet().forEach(path -> SaveTrace.PREPARED.record(context, path));
     CommittedSegment committed = prepared.segment();
     List<LogRecord> records = committed.segment().records();
     SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
@@ -193,6 +196,7 @@ final class Sealer {
     context.syncIndex(
         Lane.INTERACTIVE,
         () -> {
+          edits.keySet().forEach(path -> SaveTrace.COMMITTED.record(context, path));
           sendCommit(commit, ticket);
           context.discardFiles(spoolPaths);
           sealNext();

@@ -20,6 +20,7 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Workers;
 import no.flette.grid.client.FolderContent;
 import no.flette.grid.client.Upload;
@@ -69,6 +70,7 @@ final class UploadBatch {
   }
 
   void add(Source source) {
+    SaveTrace.CAPTURED.record(context, source.change().path);
     addPathsToSync(source);
     Capture.Present capture = source.capture();
     if (capture == null
@@ -214,6 +216,7 @@ final class UploadBatch {
                   stat, Snapshot.getHash(item), capture.isRacy() || source.spooled() != null);
     }
     change.draft = new Draft(item, snapshot, source.diskName(), upload, source.spooled());
+    SaveTrace.STORED.record(context, change.path);
     queue.submit(change);
   }
 

@@ -14,6 +14,7 @@ import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.publish.ChangeQueue;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Ticket;
 import no.flette.device.work.Workers;
 import no.flette.platform.Lane;
@@ -154,6 +155,7 @@ public final class ChangeMonitor implements Closeable {
         && IgnoreRules.classify(name, false) != IgnoreRules.Tier.SYNCED) {
       return;
     }
+    SaveTrace.EVENT.record(context, path);
     Lane lane = scanner.classify(path);
     Ticket ticket = context.localWork().openTicket();
     if (!name.equals(PathKeys.getName(diskPath))) {

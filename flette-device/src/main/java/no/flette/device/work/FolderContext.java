@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public record FolderContext(
     Environment environment,
     String deviceName,
+    String folderName,
     FolderIndex index,
     WorkingCopy workingCopy,
     PathFilter filter,

@@ -1,0 +1,36 @@
+package no.flette.device.work;
+
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Logs when a file passes each stage of a save, for the paths that start with the value of the
+ * system property {@code flette.trace}. It shows where latency arises, and is off by default
+ * because it logs file names. See journal/save-latency.md.
+ */
+public enum SaveTrace {
+  EVENT,
+  DETECTED,
+  CAPTURED,
+  STORED,
+  SEALED,
+  PREPARED,
+  COMMITTED,
+  MERGED,
+  PLANNED,
+  STAGED,
+  JOURNALED,
+  INSTALLED;
+
+  private static final @Nullable String PATH_PREFIX = System.getProperty("flette.trace");
+  private static final Logger LOGGER = LoggerFactory.getLogger(SaveTrace.class);
+
+  /** Records that {@code path} has reached this stage. */
+  public void record(FolderContext context, String path) {
+    if (PATH_PREFIX != null && path.startsWith(PATH_PREFIX)) {
+      LOGGER.info(
+          "stage {} {} {} {}", this, context.getMonotonicNanos(), context.folderName(), path);
+    }
+  }
+}
