@@ -2,6 +2,7 @@ package no.flette.core;
 
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 
@@ -43,6 +44,21 @@ public final class PathKeys {
     return directory.isEmpty()
         || (path.startsWith(directory)
             && (path.length() == directory.length() || path.charAt(directory.length()) == '/'));
+  }
+
+  /**
+   * Compares in <em>index order</em>: by parent path, then by name, each by code point. The
+   * children of a directory are adjacent and follow the directory.
+   */
+  public static int compareInIndexOrder(String left, String right) {
+    return Arrays.compareUnsigned(
+        getIndexKey(left).getBytes(StandardCharsets.UTF_8),
+        getIndexKey(right).getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Returns the text whose UTF-8 bytes sort in index order: the parent, a NUL and the name. */
+  public static String getIndexKey(String path) {
+    return getParent(path) + '\0' + getName(path);
   }
 
   /** Returns the NFC form of a name or path. */

@@ -19,10 +19,14 @@ public record Envelope(String formatName, int formatVersion, int maxBytes) {
   private static final int VERSION_BYTES = 1;
   private static final int FRAMING_BYTES = VERSION_BYTES + Integer.BYTES;
 
+  int getMaxMessageBytes() {
+    return maxBytes - FRAMING_BYTES;
+  }
+
   /** Returns the framed message. Throws IllegalArgumentException if it exceeds the limit. */
   public byte[] wrap(MessageLite message) {
     int messageBytes = message.getSerializedSize();
-    if (messageBytes > maxBytes - FRAMING_BYTES) {
+    if (messageBytes > getMaxMessageBytes()) {
       throw new IllegalArgumentException(
           formatName + " of " + messageBytes + " bytes exceeds the limit of " + maxBytes);
     }

@@ -1,0 +1,160 @@
+package no.flette.grid.format;
+
+import static no.flette.grid.format.FormatException.checkRange;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import no.flette.core.CheckpointEntry;
+import no.flette.core.Content;
+import no.flette.core.DotSet;
+import no.flette.core.Item;
+import no.flette.core.PackRange;
+import no.flette.core.PathKeys;
+import no.flette.core.PathState;
+import no.flette.core.ServerSet;
+import no.flette.core.Version;
+import no.flette.grid.proto.DotSetProto;
+import no.flette.grid.proto.EntryPage;
+import no.flette.grid.proto.ReferencePage;
+import no.flette.grid.proto.VersionProto;
+import no.flette.grid.trust.FolderKeys;
+
+/** Encodes the plaintext of a checkpoint's pages. */
+public final class PageCodec {
+  public static final int MAX_CHUNK_COUNT = 64;
+  public static final int MAX_ENCODED_BYTES = MAX_CHUNK_COUNT * Content.MAX_CHUNK_BYTES;
+
+  /** The all-zero key of reference pages, which makes them ordinary chunks that a server reads. */
+  public static final FolderKeys PUBLIC_KEYS =
+      new FolderKeys() {
+        @Override
+        public int getCurrentEpoch() {
+          return 0;
+        }
+
+        @Override
+        public byte[] getKey(int epoch) {
+          return new byte[32];
+        }
+      };
+
+  private static final Envelope ENTRIES = new Envelope("entry page", 1, MAX_ENCODED_BYTES);
+  private static final Envelope REFERENCES = new Envelope("reference page", 1, MAX_ENCODED_BYTES);
+
+  /** The content of live versions whose commits list {@code holders}. */
+  public record ReferenceGroup(ServerSet holders, List<PackRange> ranges) {}
+
+  private PageCodec() {}
+
+  /**
+   * Encodes {@code entries}, which are in index order.
+   *
+   * @throws FormatException if they exceed {@link #MAX_ENCODED_BYTES}
+   */
+  public static byte[] encodeEntries(List<CheckpointEntry> entries) throws FormatException {
+    EntryPage.Builder page = EntryPage.newBuilder();
+    Map<DotSet, Integer> pendingNumbers = new LinkedHashMap<>();
+    for (CheckpointEntry entry : entries) {
+      EntryPage.Entry.Builder proto = EntryPage.Entry.newBuilder().setPath(entry.path());
+      entry.state().live().forEach(version -> proto.addLive(VersionCodec.toProto(version)));
+      DotSet pending = entry.state().pending();
+      if (!pending.isEmpty()) {
+        pendingNumbers.putIfAbsent(pending, pendingNumbers.size() + 1);
+        proto.setPendingNumber(pendingNumbers.getOrDefault(pending, 0));
+      }
+      page.addEntries(proto);
+    }
+    pendingNumbers.keySet().forEach(pending -> page.addPendingSets(WireTypes.toProto(pending)));
+    EntryPage built = page.build();
+    checkRange(
+        "entry page size in bytes", built.getSerializedSize(), 0, ENTRIES.getMaxMessageBytes());
+    return ENTRIES.wrap(built);
+  }
+
+  /** Decodes a page of the checkpoint with {@code vector}. The result is not empty. */
+  public static List<CheckpointEntry> decodeEntries(byte[] bytes, DotSet vector)
+      throws FormatException {
+    EntryPage page = ENTRIES.unwrap(bytes, EntryPage.parser());
+    checkRange("page entry count", page.getEntriesCount(), 1, Integer.MAX_VALUE);
+    List<DotSet> pendingSets = new ArrayList<>(List.of(DotSet.EMPTY));
+    for (DotSetProto pending : page.getPendingSetsList()) {
+      pendingSets.add(WireTypes.fromProto(pending));
+    }
+    List<CheckpointEntry> entries = new ArrayList<>(page.getEntriesCount());
+    for (EntryPage.Entry proto : page.getEntriesList()) {
+      String path = proto.getPath();
+      Optional<String> problem = PathKeys.findProblem(path);
+      if (problem.isPresent()) {
+        throw new FormatException("entry " + entries.size() + ": " + problem.get());
+      }
+      if (!entries.isEmpty() && PathKeys.compareInIndexOrder(entries.getLast().path(), path) >= 0) {
+        throw new FormatException("entry " + entries.size() + " is not in index order");
+      }
+      checkRange("pending number", proto.getPendingNumber(), 0, pendingSets.size() - 1);
+      PathState state =
+          new PathState(decodeVersions(proto, vector), pendingSets.get(proto.getPendingNumber()));
+      entries.add(new CheckpointEntry(path, state));
+    }
+    return entries;
+  }
+
+  /** Groups the content ranges of the live versions of {@code entries} by their holders. */
+  public static List<ReferenceGroup> listReferences(List<CheckpointEntry> entries) {
+    Map<ServerSet, List<PackRange>> groups = new LinkedHashMap<>();
+    for (CheckpointEntry entry : entries) {
+      for (Version version : entry.state().live()) {
+        if (version.item() instanceof Item.File file && !file.content().chunks().isEmpty()) {
+          groups
+              .computeIfAbsent(version.holders(), _ -> new ArrayList<>())
+              .addAll(file.content().listRanges());
+        }
+      }
+    }
+    return groups.entrySet().stream()
+        .map(group -> new ReferenceGroup(group.getKey(), PackRanges.coalesce(group.getValue())))
+        .toList();
+  }
+
+  /** Encodes the references of one entry page, which take less space than the page. */
+  public static byte[] encodeReferences(List<ReferenceGroup> groups) {
+    ReferencePage.Builder page = ReferencePage.newBuilder();
+    for (ReferenceGroup group : groups) {
+      page.addGroups(
+          ReferencePage.Group.newBuilder()
+              .setHolders(WireTypes.toProto(group.holders()))
+              .addAllRanges(WireTypes.toRangeProtos(group.ranges())));
+    }
+    return REFERENCES.wrap(page.build());
+  }
+
+  public static List<ReferenceGroup> decodeReferences(byte[] bytes) throws FormatException {
+    List<ReferenceGroup> groups = new ArrayList<>();
+    for (ReferencePage.Group group :
+        REFERENCES.unwrap(bytes, ReferencePage.parser()).getGroupsList()) {
+      groups.add(
+          new ReferenceGroup(
+              WireTypes.toServerSet(group.getHolders()),
+              WireTypes.fromRangeProtos(group.getRangesList())));
+    }
+    return groups;
+  }
+
+  private static List<Version> decodeVersions(EntryPage.Entry entry, DotSet vector)
+      throws FormatException {
+    List<Version> live = new ArrayList<>(entry.getLiveCount());
+    for (VersionProto proto : entry.getLiveList()) {
+      Version version = VersionCodec.fromProto(proto);
+      if (!vector.contains(version.dot())) {
+        throw new FormatException("version " + version.dot() + " is not in the vector");
+      }
+      if (!live.isEmpty() && live.getLast().dot().compareTo(version.dot()) >= 0) {
+        throw new FormatException("version " + version.dot() + " is not in dot order");
+      }
+      live.add(version);
+    }
+    return List.copyOf(live);
+  }
+}

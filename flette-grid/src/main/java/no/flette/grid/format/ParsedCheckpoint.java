@@ -1,0 +1,91 @@
+package no.flette.grid.format;
+
+import static no.flette.grid.format.FormatException.checkRange;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import no.flette.core.ChunkRef;
+import no.flette.core.DotSet;
+import no.flette.core.Hash;
+import no.flette.core.PackRange;
+import no.flette.grid.proto.CheckpointHeader;
+import no.flette.grid.proto.PageProto;
+import no.flette.grid.trust.SignedCheckpoint;
+
+/** A checkpoint with its validated {@link CheckpointHeader}. Each page is a list of chunks. */
+public record ParsedCheckpoint(
+    SignedCheckpoint checkpoint,
+    DotSet vector,
+    List<List<ChunkRef>> referencePages,
+    List<List<ChunkRef>> entryPages) {
+  public static final int MAX_HEADER_BYTES = 15 << 20;
+
+  public static ByteString encodeHeader(
+      DotSet vector, List<List<ChunkRef>> referencePages, List<List<ChunkRef>> entryPages) {
+    return CheckpointHeader.newBuilder()
+        .setVector(WireTypes.toProto(vector))
+        .addAllReferencePages(encodePages(referencePages))
+        .addAllEntryPages(encodePages(entryPages))
+        .build()
+        .toByteString();
+  }
+
+  /** Checks that {@code header} is the one that {@code checkpoint} names, and parses it. */
+  public static ParsedCheckpoint parse(SignedCheckpoint checkpoint, ByteString header)
+      throws FormatException {
+    checkRange("checkpoint header size in bytes", header.size(), 1, MAX_HEADER_BYTES);
+    if (!Hash.compute(header.toByteArray()).equals(checkpoint.headerHash())) {
+      throw new FormatException("the header does not belong to checkpoint " + checkpoint.id());
+    }
+    CheckpointHeader proto;
+    try {
+      proto = CheckpointHeader.parseFrom(header);
+    } catch (InvalidProtocolBufferException e) {
+      throw new FormatException("checkpoint header is malformed: " + e.getMessage(), e);
+    }
+    return new ParsedCheckpoint(
+        checkpoint,
+        WireTypes.fromProto(proto.getVector()),
+        decodePages(proto.getReferencePagesList()),
+        decodePages(proto.getEntryPagesList()));
+  }
+
+  public Hash getId() {
+    return checkpoint.id();
+  }
+
+  /** Returns the coalesced ranges of all pages, of which every server holds a share. */
+  public List<PackRange> listPageRanges() {
+    return PackRanges.coalesce(
+        Stream.concat(referencePages.stream(), entryPages.stream())
+            .flatMap(List::stream)
+            .map(ChunkRef::range)
+            .toList());
+  }
+
+  /** A strict partial order, so two checkpoints are never dropped in favor of each other. */
+  public boolean supersedes(ParsedCheckpoint other) {
+    return vector.equals(other.vector)
+        ? Arrays.compareUnsigned(getId().toBytes(), other.getId().toBytes()) > 0
+        : vector.containsAll(other.vector);
+  }
+
+  private static List<PageProto> encodePages(List<List<ChunkRef>> pages) {
+    return pages.stream()
+        .map(page -> PageProto.newBuilder().addAllChunks(WireTypes.toChunkProtos(page)).build())
+        .toList();
+  }
+
+  private static List<List<ChunkRef>> decodePages(List<PageProto> protos) throws FormatException {
+    List<List<ChunkRef>> pages = new ArrayList<>();
+    for (PageProto proto : protos) {
+      checkRange("page chunk count", proto.getChunksCount(), 1, PageCodec.MAX_CHUNK_COUNT);
+      pages.add(WireTypes.fromChunkProtos(proto.getChunksList()));
+    }
+    return List.copyOf(pages);
+  }
+}

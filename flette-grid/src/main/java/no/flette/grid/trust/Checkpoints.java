@@ -1,0 +1,106 @@
+package no.flette.grid.trust;
+
+import static no.flette.grid.format.FormatException.checkRange;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import no.flette.core.Hash;
+import no.flette.core.ServerSet;
+import no.flette.grid.FolderId;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.Checkpoint;
+import no.flette.grid.proto.Signed;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
+
+/** Signs, parses and verifies checkpoints. Thread-safe. */
+public final class Checkpoints {
+  public static final int FORMAT_VERSION = 1;
+  public static final int MAX_PAYLOAD_BYTES = 1 << 10;
+
+  /** The content of a new checkpoint. */
+  public record Draft(
+      FolderId folder,
+      String device,
+      long timeMillis,
+      Hash headerHash,
+      long entryCount,
+      ServerSet holders) {}
+
+  private Checkpoints() {}
+
+  /**
+   * Signs {@code draft} with the key of its device.
+   *
+   * @throws IllegalArgumentException if a field is outside the bounds that readers enforce
+   */
+  public static SignedCheckpoint sign(Identity identity, Draft draft) {
+    Checkpoint checkpoint =
+        Checkpoint.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setFolderId(draft.folder().value())
+            .setDevice(draft.device())
+            .setTimeMillis(draft.timeMillis())
+            .setHeaderHash(WireTypes.toProto(draft.headerHash()))
+            .setEntryCount(draft.entryCount())
+            .setHolders(WireTypes.toProto(draft.holders()))
+            .build();
+    try {
+      return parse(identity.signPayload(DigestDomain.CHECKPOINT, checkpoint.toByteString()));
+    } catch (FormatException e) {
+      throw new IllegalArgumentException("invalid checkpoint: " + e.getMessage(), e);
+    }
+  }
+
+  /** Checks the bounds of every field, but not the signature. */
+  public static SignedCheckpoint parse(Signed signed) throws FormatException {
+    checkRange("checkpoint size in bytes", signed.getPayload().size(), 0, MAX_PAYLOAD_BYTES);
+    checkRange(
+        "checkpoint signature length",
+        signed.getSignature().size(),
+        Ed25519.SIGNATURE_SIZE,
+        Ed25519.SIGNATURE_SIZE);
+    Checkpoint checkpoint;
+    try {
+      checkpoint = Checkpoint.parseFrom(signed.getPayload());
+    } catch (InvalidProtocolBufferException e) {
+      throw new FormatException("checkpoint is malformed: " + e.getMessage(), e);
+    }
+    checkRange(
+        "checkpoint format version", checkpoint.getFormatVersion(), FORMAT_VERSION, FORMAT_VERSION);
+    checkRange(
+        "device name length", checkpoint.getDeviceBytes().size(), 1, Names.MAX_DEVICE_NAME_BYTES);
+    return new SignedCheckpoint(
+        DigestDomain.copySignedFields(signed),
+        DigestDomain.CHECKPOINT.computeDigest(signed.getPayload()),
+        new FolderId(checkpoint.getFolderId()),
+        checkpoint.getDevice(),
+        checkpoint.getTimeMillis(),
+        WireTypes.toHash(checkpoint.getHeaderHash()),
+        checkRange("entry count", checkpoint.getEntryCount(), 0, Integer.MAX_VALUE),
+        WireTypes.toServerSet(checkpoint.getHolders()));
+  }
+
+  /**
+   * Checks that the checkpoint's device signed it and has or once had write access to the folder.
+   * Like a commit, a checkpoint stays valid after a revocation.
+   */
+  public static void verify(SignedCheckpoint checkpoint, Membership membership) throws IOException {
+    String device = checkpoint.device();
+    if (!membership.wasWriter(device, checkpoint.folder())) {
+      throw new IOException(
+          "device '" + device + "' has no write grant for folder " + checkpoint.folder());
+    }
+    if (!membership.isSignedBy(device, checkpoint.id(), checkpoint.signed().getSignature())) {
+      throw new IOException(
+          "checkpoint " + checkpoint.id() + " is not signed by device '" + device + "'");
+    }
+  }
+
+  public static SignedCheckpoint parseAndVerify(Signed signed, Membership membership)
+      throws IOException {
+    SignedCheckpoint checkpoint = parse(signed);
+    verify(checkpoint, membership);
+    return checkpoint;
+  }
+}
