@@ -37,7 +37,7 @@ public final class FletteSystem implements SyncSystem {
             "--base-port=" + spec.basePort(),
             "--server-hosts=localhost")
         .requireSuccess();
-    cluster = ProcessCluster.open(directory, spec);
+    cluster = ProcessCluster.open(directory, spec.serverCount(), spec.deviceCount());
     LinkProxy proxy = topology.proxy();
     if (proxy != null) {
       // All nodes share one signed list of server addresses, so only name resolution can differ.

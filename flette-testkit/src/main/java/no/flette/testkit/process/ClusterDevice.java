@@ -3,8 +3,6 @@ package no.flette.testkit.process;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import no.flette.cli.api.DeviceClient;
 import no.flette.cli.api.WaitCondition;
 import no.flette.cli.cluster.NodeProcess;
@@ -23,13 +21,6 @@ public final class ClusterDevice extends ClusterNode {
   /** Returns the working copy of a folder. */
   public Path getRoot(String folderName) {
     return getHome().getDefaultFolderRoot(folderName);
-  }
-
-  /** Runs {@code flette} with {@code arguments} and this device's {@code --home}. */
-  public CommandResult runFlette(String... arguments) throws IOException {
-    List<String> allArguments = new ArrayList<>(List.of(arguments));
-    allArguments.addAll(List.of("--home", getHome().toString()));
-    return CommandResult.runFlette(allArguments.toArray(String[]::new));
   }
 
   /** Waits for {@code condition}. After {@code timeout}, fails with the device's status or log. */

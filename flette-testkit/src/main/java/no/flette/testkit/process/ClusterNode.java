@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import no.flette.cli.cluster.NodeProcess;
 import no.flette.cli.home.Directories;
 import no.flette.cli.home.Home;
@@ -98,6 +99,19 @@ public sealed class ClusterNode permits ClusterDevice {
     return node.kind() == NodeKind.SERVER
         ? getHome().getDataDirectory()
         : getHome().getStateDirectory();
+  }
+
+  /** Runs {@code flette} with {@code arguments} and this node's {@code --home} and JVM options. */
+  public CommandResult runFlette(String... arguments) throws IOException {
+    List<String> command = NodeProcess.createCommand(arguments);
+    command.addAll(List.of("--home", getHome().toString()));
+    ProcessBuilder builder = new ProcessBuilder(command);
+    synchronized (this) {
+      builder
+          .environment()
+          .merge("FLETTE_JAVA_OPTS", javaOptions, (old, added) -> old + " " + added);
+    }
+    return CommandResult.runCommand(builder);
   }
 
   /** Returns the output of all runs of this node. */

@@ -22,13 +22,13 @@ public final class ProcessCluster implements Closeable {
   private final List<ClusterDevice> devices;
   private final Thread shutdownHook = new Thread(this::killNodes);
 
-  private ProcessCluster(ClusterLayout layout, ClusterSpec spec) {
+  private ProcessCluster(ClusterLayout layout, int serverCount, int deviceCount) {
     servers =
-        IntStream.range(0, spec.serverCount())
+        IntStream.range(0, serverCount)
             .mapToObj(index -> new ClusterNode(layout.getServer(index)))
             .toList();
     devices =
-        IntStream.range(0, spec.deviceCount())
+        IntStream.range(0, deviceCount)
             .mapToObj(index -> new ClusterDevice(layout.getDevice(index)))
             .toList();
   }
@@ -43,12 +43,13 @@ public final class ProcessCluster implements Closeable {
   /** Creates the homes in a new or empty {@code directory}. Starts nothing. */
   public static ProcessCluster create(Path directory, ClusterSpec spec) throws IOException {
     ClusterInitializer.createCluster(new ClusterLayout(directory), spec);
-    return open(directory, spec);
+    return open(directory, spec.serverCount(), spec.deviceCount());
   }
 
-  /** Manages the homes that {@code cluster init} has created for {@code spec}. Starts nothing. */
-  public static ProcessCluster open(Path directory, ClusterSpec spec) {
-    ProcessCluster cluster = new ProcessCluster(new ClusterLayout(directory), spec);
+  /** Uses the homes that exist in {@code directory}. Starts nothing. */
+  public static ProcessCluster open(Path directory, int serverCount, int deviceCount) {
+    ProcessCluster cluster =
+        new ProcessCluster(new ClusterLayout(directory), serverCount, deviceCount);
     Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
     return cluster;
   }

@@ -1,0 +1,314 @@
+package no.flette.testkit.checker;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import no.flette.cli.api.Deadline;
+import no.flette.cli.api.DeviceClient;
+import no.flette.cli.api.WaitCondition;
+import no.flette.device.DeviceApi.Conflict;
+import no.flette.testkit.checker.Event.OperationEnded;
+import no.flette.testkit.checker.Event.OperationStarted;
+import no.flette.testkit.checker.Plan.Burst;
+import no.flette.testkit.process.ClusterDevice;
+
+/** Runs the workload of one device, and records what it does, is told and shows. */
+final class DeviceRecorder {
+  /** How long the healed phase may take before the device counts as not converged. */
+  static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(10);
+
+  private static final long SCAN_DELAY_MILLIS = 400;
+  private static final long ACKNOWLEDGEMENT_DELAY_MILLIS = 250;
+  private static final long QUERY_DELAY_MILLIS = 1000;
+  private static final long OPEN_DOCUMENT_MILLIS = 1500;
+
+  private final Plan plan;
+  private final String name;
+  private final DeviceClient client;
+  private final Path root;
+  private final RecordFile record;
+  private final RunClock clock;
+  private final TreeScanner scanner;
+  private final CountDownLatch pendingBursts;
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+  /** Keeps scans from reading the recorder's own incomplete writes. Guards {@link #scanner}. */
+  private final Object treeLock = new Object();
+
+  private volatile NavigableMap<String, String> shownFiles = new TreeMap<>();
+  private Set<Conflict> listedConflicts = Set.of();
+
+  DeviceRecorder(Plan plan, ClusterDevice device, RecordFile record, RunClock clock) {
+    this.plan = plan;
+    this.name = device.getName();
+    this.client = device.getClient();
+    this.root = device.getRoot(Plan.FOLDER_NAME);
+    this.record = record;
+    this.clock = clock;
+    this.scanner = new TreeScanner(root);
+    this.pendingBursts =
+        new CountDownLatch((int) plan.bursts().stream().filter(this::isOwnBurst).count());
+  }
+
+  /** Completes after the final scan, or after {@link #CONVERGENCE_TIMEOUT} without it. */
+  CompletableFuture<Void> getCompletion() {
+    return completion;
+  }
+
+  /**
+   * Examines the disk after a power loss, before the daemon starts. The recorder repeats its own
+   * writes that were neither synced nor acknowledged. Any other damage is the product's.
+   */
+  void recoverWorkingCopy() throws IOException {
+    if (record.getPreviousEvents().isEmpty()) {
+      return;
+    }
+    long acknowledgedMillis =
+        streamPrevious(Event.Acknowledged.class)
+            .mapToLong(Event.Barrier::startMillis)
+            .max()
+            .orElse(0);
+    Map<String, OperationStarted> volatileWrites = new TreeMap<>();
+    streamPrevious(OperationStarted.class).forEach(start -> volatileWrites.put(start.id(), start));
+    streamPrevious(OperationEnded.class)
+        .filter(end ->
+            end.timeMillis() < acknowledgedMillis
+                || end.written().stream().noneMatch(write -> isArchived(write.file())))
+        .forEach(end -> volatileWrites.remove(end.id()));
+    for (OperationStarted write : volatileWrites.values()) {
+      Path file = root.resolve(write.path());
+      if ((write.kind() == OperationKind.CREATE || write.kind() == OperationKind.SAVE_IN_PLACE)
+          && Files.exists(file)
+          && Contents.isCorrupt(Contents.identifyFile(file))) {
+        Files.write(file, Contents.generateBytes(write.id(), write.size()));
+      }
+    }
+    try (Stream<Path> files = Files.find(root, 3, (file, _) -> isLeftOver(root.relativize(file)))) {
+      for (Path file : files.toList()) {
+        Files.delete(file);
+      }
+    }
+    recoverBursts(acknowledgedMillis);
+    streamPrevious(Event.Scanned.class)
+        .forEach(scan -> {
+          scan.removed().forEach(shownFiles::remove);
+          shownFiles.putAll(scan.changed());
+        });
+    scanTree();
+  }
+
+  void startTasks(TaskGroup tasks) {
+    if (name.equals(plan.getReader())) {
+      tasks.startTask(name + " reader", () -> finishRun(new Deadline(CONVERGENCE_TIMEOUT)));
+      return;
+    }
+    tasks.startLoop(name + " scans", SCAN_DELAY_MILLIS, () -> runUnlessComplete(this::scanTree));
+    tasks.startLoop(
+        name + " acknowledgements",
+        ACKNOWLEDGEMENT_DELAY_MILLIS,
+        () -> runUnlessComplete(() -> recordWait(WaitCondition.ACKNOWLEDGED, CONVERGENCE_TIMEOUT)));
+    tasks.startLoop(
+        name + " barriers",
+        QUERY_DELAY_MILLIS,
+        () -> runUnlessComplete(() -> recordWait(WaitCondition.SYNCED, CONVERGENCE_TIMEOUT)));
+    tasks.startLoop(
+        name + " conflicts", QUERY_DELAY_MILLIS, () -> runUnlessComplete(this::recordConflicts));
+    plan.bursts().forEach(burst -> tasks.startTask(name + " burst", () -> runBurst(burst)));
+    tasks.startTask(name + " workload", this::runWorkload);
+  }
+
+  private void runUnlessComplete(TaskGroup.Task task) throws Exception {
+    if (!completion.isDone()) {
+      task.run();
+    }
+  }
+
+  private void runWorkload() throws IOException, InterruptedException {
+    Workload workload =
+        new Workload(plan, name, (int) streamPrevious(OperationStarted.class).count());
+    clock.sleepUntil(0);
+    while (clock.getMillis() < plan.durationMillis()) {
+      runOperation(workload.drawOperation(clock.getMillis(), shownFiles));
+      Thread.sleep(workload.drawIntervalMillis());
+    }
+    pendingBursts.await();
+    Deadline deadline = new Deadline(CONVERGENCE_TIMEOUT);
+    if (recordWait(WaitCondition.ACKNOWLEDGED, deadline.getRemaining())) {
+      runOperation(workload.createLastOperation(clock.getMillis()));
+    }
+    List<String> doneFiles = plan.listDevices().stream().map(Workload::getDoneFile).toList();
+    if (deadline.pollUntil(() -> shownFiles.keySet().containsAll(doneFiles))) {
+      finishRun(deadline);
+    }
+    completion.complete(null);
+  }
+
+  private void runOperation(OperationStarted operation) throws IOException, InterruptedException {
+    record.append(operation);
+    if (operation.kind() == OperationKind.RESOLVE) {
+      resolveConflict(operation);
+      return;
+    }
+    Editor editor = new Editor(root, operation);
+    Path lockFile = null;
+    if (operation.kind() == OperationKind.SAVE_OPEN_DOCUMENT) {
+      lockFile = editor.lockDocument();
+      Thread.sleep(OPEN_DOCUMENT_MILLIS);
+    }
+    synchronized (treeLock) {
+      editor.applyOperation();
+    }
+    if (lockFile != null) {
+      Files.delete(lockFile);
+    }
+    record.append(
+        new OperationEnded(clock.getMillis(), operation.id(), editor.written, editor.displaced));
+  }
+
+  /** The files shown just before the call are a lower bound of what the resolution replaces. */
+  private void resolveConflict(OperationStarted operation) throws IOException {
+    String path = FileNames.getOriginalPath(operation.path());
+    List<FileContent> shown =
+        scanTree().entrySet().stream()
+            .filter(entry -> FileNames.isWithin(entry.getKey(), path))
+            .map(entry -> new FileContent(entry.getKey(), entry.getValue()))
+            .toList();
+    try {
+      client.resolveConflict(Plan.FOLDER_NAME, path, operation.path());
+    } catch (IOException _) {
+      // Refused, or the daemon was stopped. Without an end event the outcome counts as unknown.
+      return;
+    }
+    List<FileContent> written = List.of(new FileContent(path, operation.target()));
+    record.append(new OperationEnded(clock.getMillis(), operation.id(), written, shown));
+  }
+
+  private void runBurst(Burst burst) throws IOException, InterruptedException {
+    BurstFiles files = new BurstFiles(burst, root, record, clock);
+    clock.sleepUntil(burst.startMillis());
+    if (isOwnBurst(burst)) {
+      if (findWriteMillis(burst) == Long.MAX_VALUE) {
+        files.writeFiles();
+      }
+      pendingBursts.countDown();
+    } else if (streamPrevious(Event.BurstShown.class)
+        .noneMatch(shown -> shown.name().equals(burst.name()))) {
+      while (!files.verifyNewFiles()) {
+        Thread.sleep(SCAN_DELAY_MILLIS);
+      }
+      record.append(new Event.BurstShown(clock.getMillis(), burst.name()));
+    }
+  }
+
+  private void recoverBursts(long acknowledgedMillis) throws IOException {
+    for (Burst burst : plan.bursts()) {
+      BurstFiles files = new BurstFiles(burst, root, record, clock);
+      if (burst.startMillis() > clock.getMillis()) {
+        continue;
+      }
+      if (isOwnBurst(burst) && findWriteMillis(burst) >= acknowledgedMillis) {
+        files.writeFiles();
+      } else {
+        files.verifyAllFiles(false);
+      }
+    }
+  }
+
+  private void finishRun(Deadline deadline) throws IOException {
+    if (recordWait(WaitCondition.ACKNOWLEDGED, deadline.getRemaining())
+        && recordWait(WaitCondition.SYNCED, deadline.getRemaining())) {
+      for (Burst burst : plan.bursts()) {
+        new BurstFiles(burst, root, record, clock).verifyAllFiles(true);
+      }
+      // A version counts as missing only if two consecutive scans lack it.
+      scanTree();
+      synchronized (treeLock) {
+        scanner.clearCache();
+        scanTree();
+        record.append(new Event.Finished(clock.getMillis(), client.listConflicts()));
+      }
+    }
+    completion.complete(null);
+  }
+
+  private boolean recordWait(WaitCondition condition, Duration timeout) throws IOException {
+    long startMillis = clock.getMillis();
+    try {
+      if (!client.waitUntil(condition, timeout)) {
+        return false;
+      }
+    } catch (IOException _) {
+      // A response that a kill cuts short is an error, and promises nothing.
+      return false;
+    }
+    record.append(
+        condition == WaitCondition.SYNCED
+            ? new Event.Synced(startMillis, clock.getMillis())
+            : new Event.Acknowledged(startMillis, clock.getMillis()));
+    return true;
+  }
+
+  private void recordConflicts() throws IOException {
+    List<Conflict> conflicts;
+    try {
+      conflicts = client.listConflicts();
+    } catch (IOException _) {
+      // The daemon is down or suspended.
+      return;
+    }
+    List<Conflict> added =
+        conflicts.stream().filter(item -> !listedConflicts.contains(item)).toList();
+    listedConflicts = Set.copyOf(conflicts);
+    if (!added.isEmpty()) {
+      record.append(new Event.ConflictsListed(clock.getMillis(), added));
+    }
+  }
+
+  private NavigableMap<String, String> scanTree() throws IOException {
+    synchronized (treeLock) {
+      long startMillis = clock.getMillis();
+      NavigableMap<String, String> files = scanner.scanFiles();
+      Map<String, String> changed = new TreeMap<>(files);
+      shownFiles.forEach(changed::remove);
+      List<String> removed =
+          shownFiles.keySet().stream().filter(file -> !files.containsKey(file)).toList();
+      record.append(new Event.Scanned(startMillis, clock.getMillis(), changed, removed));
+      shownFiles = files;
+      return files;
+    }
+  }
+
+  /** Returns when an earlier run of the recorder last completed {@code burst}, if it did. */
+  private long findWriteMillis(Burst burst) {
+    return streamPrevious(Event.BurstWritten.class)
+        .filter(event -> event.name().equals(burst.name()))
+        .mapToLong(Event::timeMillis)
+        .max()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private boolean isOwnBurst(Burst burst) {
+    return burst.device().equals(name);
+  }
+
+  private <T> Stream<T> streamPrevious(Class<T> type) {
+    return record.getPreviousEvents().stream().filter(type::isInstance).map(type::cast);
+  }
+
+  private static boolean isArchived(String file) {
+    return FileNames.isWithin(file, FileNames.ARCHIVE_DIRECTORY);
+  }
+
+  private static boolean isLeftOver(Path file) {
+    return !file.startsWith(".flette") && FileNames.isIgnored(file.toString());
+  }
+}

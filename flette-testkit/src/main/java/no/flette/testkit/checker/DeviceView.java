@@ -1,0 +1,115 @@
+package no.flette.testkit.checker;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import no.flette.testkit.checker.Ancestry.Version;
+import no.flette.testkit.checker.Event.Scanned;
+import no.flette.testkit.checker.Event.Synced;
+
+/** Which versions one device showed in which scans. */
+final class DeviceView {
+  /** The scans from {@code firstIndex} to before {@code endIndex} show one file. */
+  private record Span(int firstIndex, int endIndex) {}
+
+  private record OpenSpan(Version version, int firstIndex) {}
+
+  final NodeHistory history;
+  final List<Scanned> scans;
+
+  /** The version of each file in the last scan. */
+  final Map<String, Version> finalFiles = new TreeMap<>();
+
+  private final List<Synced> barriers;
+  private final Map<Version, List<Span>> spansByVersion = new HashMap<>();
+
+  /** Reports each file that no operation explains to {@code report}. */
+  DeviceView(NodeHistory history, Ancestry ancestry, Report report) {
+    this.history = history;
+    this.scans = history.listEvents(Scanned.class);
+    this.barriers = NodeHistory.keepAscendingStarts(history.listEvents(Synced.class));
+    Map<String, OpenSpan> openSpans = new HashMap<>();
+    for (int index = 0; index < scans.size(); index++) {
+      Scanned scan = scans.get(index);
+      int scanIndex = index;
+      for (var files : List.of(scan.removed(), scan.changed().keySet())) {
+        for (String file : files) {
+          OpenSpan span = openSpans.remove(file);
+          if (span != null) {
+            closeSpan(span, index);
+          }
+        }
+      }
+      report.addChecks(Promise.INTEGRITY, scan.changed().size());
+      scan.changed()
+          .forEach((file, contentId) ->
+              ancestry
+                  .findVersion(new FileContent(file, contentId))
+                  .ifPresentOrElse(
+                      version -> openSpans.put(file, new OpenSpan(version, scanIndex)),
+                      () ->
+                          report.addViolation(
+                              Promise.INTEGRITY,
+                              "%s shows %s at %s, which nobody wrote there, at %s"
+                                  .formatted(
+                                      history.name,
+                                      contentId,
+                                      file,
+                                      Report.formatTime(scan.timeMillis())))));
+    }
+    openSpans.forEach((file, span) -> {
+      closeSpan(span, scans.size());
+      finalFiles.put(file, span.version());
+    });
+  }
+
+  /** Returns the indices of the scans that show {@code version} under any name. */
+  BitSet findShowingScans(Version version) {
+    BitSet indices = new BitSet();
+    spansByVersion
+        .getOrDefault(version, List.of())
+        .forEach(span -> indices.set(span.firstIndex(), span.endIndex()));
+    return indices;
+  }
+
+  /**
+   * Returns the first scan that must reflect a change to {@code path} that was acknowledged at
+   * {@code acknowledgedMillis}: the one after the next {@code wait --until synced}. A wait does not
+   * count if the device worked on the path meanwhile, because open files are not awaited.
+   */
+  int findBindingScan(String path, long acknowledgedMillis) {
+    int firstIndex =
+        NodeHistory.findFirst(
+            barriers,
+            wait -> wait.startMillis() - Ancestry.CLOCK_TOLERANCE_MILLIS > acknowledgedMillis);
+    for (Synced barrier : barriers.subList(firstIndex, barriers.size())) {
+      if (!isPathInUse(path, barrier)) {
+        return NodeHistory.findFirst(scans, scan -> scan.startMillis() > barrier.timeMillis());
+      }
+    }
+    return scans.size();
+  }
+
+  /** Returns the end of scan {@code index}, or of the last scan if there are fewer. */
+  long getScanMillis(int index) {
+    return scans.get(Math.min(index, scans.size() - 1)).timeMillis();
+  }
+
+  private boolean isPathInUse(String path, Synced barrier) {
+    List<Operation> operations = history.operations;
+    int firstIndex =
+        NodeHistory.findFirst(operations, item -> item.endMillis() >= barrier.startMillis());
+    return operations.subList(firstIndex, operations.size()).stream()
+        .takeWhile(operation -> operation.getStartMillis() <= barrier.timeMillis())
+        .anyMatch(operation -> FileNames.isWithin(path, operation.start().path()));
+  }
+
+  private void closeSpan(OpenSpan span, int endIndex) {
+    spansByVersion
+        .computeIfAbsent(span.version(), _ -> new ArrayList<>())
+        .add(new Span(span.firstIndex(), endIndex));
+  }
+}

@@ -1,0 +1,9 @@
+package no.flette.testkit.checker;
+
+/** A content ID at a name. With the name under which it was written, it identifies a version. */
+record FileContent(String file, String contentId) {
+  @Override
+  public String toString() {
+    return contentId + " at " + file;
+  }
+}

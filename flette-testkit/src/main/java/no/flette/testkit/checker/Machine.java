@@ -1,0 +1,96 @@
+package no.flette.testkit.checker;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import no.flette.testkit.process.ClusterDevice;
+import no.flette.testkit.process.ClusterNode;
+import no.flette.testkit.process.ProcessCluster;
+
+/** Runs the daemons, proxies, faults and recorders of the nodes that are on this machine. */
+final class Machine implements Closeable {
+  private final Plan plan;
+  private final RunClock clock;
+  private final Path recordDirectory;
+  private final ProcessCluster cluster;
+  private final List<ClusterNode> nodes;
+  private final TaskGroup tasks = new TaskGroup();
+  private final List<Closeable> resources = new ArrayList<>();
+
+  Machine(RunDirectory directory, Path recordDirectory, RunClock clock) throws IOException {
+    this.plan = directory.readPlan();
+    this.clock = clock;
+    this.recordDirectory = Files.createDirectories(recordDirectory);
+    this.cluster =
+        ProcessCluster.open(
+            directory.getClusterDirectory(), plan.serverCount(), plan.deviceCount() + 1);
+    this.nodes =
+        Stream.concat(cluster.getServers().stream(), cluster.getDevices().stream()).toList();
+  }
+
+  /** Starts the nodes and returns when their recorders are complete. The daemons keep running. */
+  void runNodes(List<String> names) throws IOException {
+    List<CompletableFuture<Void>> completions = new ArrayList<>();
+    for (String name : names) {
+      completions.add(startNode(getNode(name)));
+    }
+    completions.forEach(tasks::waitFor);
+  }
+
+  /** Returns only by throwing the failure of a task. */
+  void waitForFailure() {
+    tasks.waitFor(new CompletableFuture<>());
+  }
+
+  ClusterNode getNode(String name) throws IOException {
+    return nodes.stream()
+        .filter(node -> node.getName().equals(name))
+        .findAny()
+        .orElseThrow(() -> new IOException("the plan has no node named " + name));
+  }
+
+  @Override
+  public void close() throws IOException {
+    // Killing first ends the recorders' requests, which an interrupt does not.
+    nodes.forEach(ClusterNode::kill);
+    tasks.close();
+    cluster.close();
+    for (Closeable resource : resources) {
+      resource.close();
+    }
+  }
+
+  private CompletableFuture<Void> startNode(ClusterNode node) throws IOException {
+    PartitionProxy proxy = new PartitionProxy(plan, node.getName(), nodes.indexOf(node), clock);
+    resources.add(proxy);
+    node.setJavaOptions(proxy.writeHostsFile(node.getHome().directory().resolve("hosts")));
+    RecordFile record = new RecordFile(recordDirectory, node.getName());
+    resources.add(record);
+    record.append(new Event.RecorderStarted(clock.getMillis()));
+    NodeSupervisor supervisor = new NodeSupervisor(plan, node, record, clock);
+    DeviceRecorder recorder =
+        node instanceof ClusterDevice device
+            ? new DeviceRecorder(plan, device, record, clock)
+            : null;
+    CompletableFuture<Void> started = new CompletableFuture<>();
+    tasks.startTask(
+        node + " start",
+        () -> {
+          if (recorder != null) {
+            recorder.recoverWorkingCopy();
+          }
+          supervisor.startNode();
+          supervisor.startTasks(tasks);
+          if (recorder != null) {
+            recorder.startTasks(tasks);
+          }
+          started.complete(null);
+        });
+    return recorder == null ? started : recorder.getCompletion();
+  }
+}

@@ -1,0 +1,135 @@
+package no.flette.testkit.checker;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import no.flette.testkit.checker.Event.Barrier;
+import no.flette.testkit.checker.Event.OperationEnded;
+import no.flette.testkit.checker.Event.OperationStarted;
+
+/** The record of one node, indexed for the checks. */
+final class NodeHistory {
+  /** A time span that includes its start and excludes its end. */
+  record Interval(long startMillis, long endMillis) {}
+
+  final String name;
+  final List<Operation> operations = new ArrayList<>();
+
+  /** When the daemon was down, suspended or paused, in order. */
+  final List<Interval> outages = new ArrayList<>();
+
+  private final List<Event> events;
+  private final List<Event.Acknowledged> acknowledgements;
+
+  NodeHistory(String name, List<Event> events) {
+    this.name = name;
+    this.events = events;
+    // Two threads wait, so starts can be out of order. Leaving out a wait only delays the bound.
+    this.acknowledgements = keepAscendingStarts(listEvents(Event.Acknowledged.class));
+    addOutages();
+    addOperations();
+  }
+
+  <T> List<T> listEvents(Class<T> type) {
+    return events.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  /** Returns when the changes made up to {@code timeMillis} were known to be acknowledged. */
+  long findAcknowledgedMillis(long timeMillis) {
+    int index = findFirst(acknowledgements, wait -> wait.startMillis() > timeMillis);
+    return index < acknowledgements.size()
+        ? acknowledgements.get(index).timeMillis()
+        : Long.MAX_VALUE;
+  }
+
+  /** Returns the first index at which the monotonic {@code predicate} holds, or the size. */
+  static <T> int findFirst(List<T> items, Predicate<T> predicate) {
+    int low = 0;
+    for (int high = items.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (predicate.test(items.get(middle))) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  static <T extends Barrier> List<T> keepAscendingStarts(List<T> barriers) {
+    List<T> kept = new ArrayList<>();
+    for (T barrier : barriers) {
+      if (kept.isEmpty() || barrier.startMillis() >= kept.getLast().startMillis()) {
+        kept.add(barrier);
+      }
+    }
+    return kept;
+  }
+
+  private void addOutages() {
+    long downMillis = Long.MIN_VALUE;
+    long previousMillis = Long.MIN_VALUE;
+    for (Event event : events) {
+      switch (event) {
+        case Event.NodeDown _ -> downMillis = Math.min(downMillis, event.timeMillis());
+        case Event.RecorderStarted _, Event.NodeCrashed _ ->
+            downMillis = Math.min(downMillis, previousMillis);
+        case Event.NodeUp _ -> {
+          outages.add(new Interval(downMillis, event.timeMillis()));
+          downMillis = Long.MAX_VALUE;
+        }
+        default -> {}
+      }
+      previousMillis = event.timeMillis();
+    }
+    if (downMillis != Long.MAX_VALUE) {
+      outages.add(new Interval(downMillis, Long.MAX_VALUE));
+    }
+  }
+
+  private void addOperations() {
+    Map<String, OperationEnded> endsById = new HashMap<>();
+    listEvents(OperationEnded.class).forEach(end -> endsById.put(end.id(), end));
+    List<Interval> indexLosses = listIndexLosses();
+    List<OperationStarted> starts = listEvents(OperationStarted.class);
+    for (int index = 0; index < starts.size(); index++) {
+      OperationStarted start = starts.get(index);
+      OperationEnded end = endsById.get(start.id());
+      long endMillis =
+          end != null
+              ? end.timeMillis()
+              : (index + 1 < starts.size() ? starts.get(index + 1) : events.getLast()).timeMillis();
+      long acknowledgedMillis = findAcknowledgedMillis(endMillis);
+      boolean hasBase =
+          indexLosses.stream()
+              .noneMatch(loss ->
+                  start.timeMillis() <= loss.endMillis()
+                      && acknowledgedMillis >= loss.startMillis());
+      operations.add(
+          new Operation(
+              name,
+              start,
+              endMillis,
+              acknowledgedMillis,
+              end != null,
+              hasBase,
+              end == null ? List.of() : end.written(),
+              end == null ? List.of() : end.displaced()));
+    }
+  }
+
+  /** Returns the spans from each loss of the index until the new index has acknowledged a wait. */
+  private List<Interval> listIndexLosses() {
+    List<Interval> losses = new ArrayList<>();
+    for (Event.NodeDown down : listEvents(Event.NodeDown.class)) {
+      if (down.kind().isDataLoss()) {
+        Interval outage =
+            outages.get(findFirst(outages, item -> item.endMillis() > down.timeMillis()));
+        losses.add(new Interval(down.timeMillis(), findAcknowledgedMillis(outage.endMillis())));
+      }
+    }
+    return losses;
+  }
+}

@@ -1,0 +1,48 @@
+package no.flette.testkit.checker;
+
+import java.util.List;
+import no.flette.testkit.checker.Event.OperationStarted;
+
+/**
+ * An operation with what the record shows about its fate.
+ *
+ * @param endMillis for an incomplete operation, an upper bound
+ * @param acknowledgedMillis the end of the first successful wait that covers it, or {@link
+ *     Long#MAX_VALUE}
+ * @param isComplete whether {@code written} and {@code displaced} are its known effect
+ * @param hasBase false if the device lost its index around that time. The edit may then be
+ *     published as concurrent with what it displaced, and a delete or resolution may be undone.
+ */
+record Operation(
+    String device,
+    OperationStarted start,
+    long endMillis,
+    long acknowledgedMillis,
+    boolean isComplete,
+    boolean hasBase,
+    List<FileContent> written,
+    List<FileContent> displaced) {
+  long getStartMillis() {
+    return start.timeMillis();
+  }
+
+  OperationKind getKind() {
+    return start.kind();
+  }
+
+  /** Returns whether the operation leaves a version at the path where it displaces one. */
+  boolean isEdit() {
+    return getKind().isSave() || getKind() == OperationKind.RESOLVE;
+  }
+
+  @Override
+  public String toString() {
+    return "%s %s (%s to %s, acknowledged %s)"
+        .formatted(
+            getKind(),
+            start.id(),
+            Report.formatTime(getStartMillis()),
+            Report.formatTime(endMillis),
+            acknowledgedMillis == Long.MAX_VALUE ? "never" : Report.formatTime(acknowledgedMillis));
+  }
+}

@@ -1,0 +1,65 @@
+package no.flette.testkit.checker;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import no.flette.cli.home.Json;
+
+/**
+ * Everything that the machines of one run share. Each derives its part from the plan and its clock,
+ * so they exchange no commands. Times are offsets from the start of the workload.
+ *
+ * @param deviceCount devices with a workload; one more device only reads, after the run
+ * @param basePort the first of {@code 2 * serverCount} ports: proxies first, then servers
+ */
+record Plan(
+    long seed,
+    int serverCount,
+    int deviceCount,
+    long durationMillis,
+    int basePort,
+    List<String> serverHosts,
+    List<Burst> bursts,
+    List<Fault> faults) {
+  static final String FILE_NAME = "plan.json";
+  static final String FOLDER_NAME = "a";
+
+  /** The number of servers whose loss must affect neither P1 nor P5. */
+  static final int TOLERATED_SERVER_COUNT = 7;
+
+  /** An import of {@code fileCount} files into the directory {@code name}. */
+  record Burst(String name, String device, long startMillis, int fileCount) {}
+
+  static Plan read(Path directory) throws IOException {
+    return Json.parse(Files.readString(directory.resolve(FILE_NAME)), Plan.class);
+  }
+
+  void write(Path directory) throws IOException {
+    Files.writeString(directory.resolve(FILE_NAME), Json.format(this));
+  }
+
+  List<String> listServers() {
+    return listNames('s', serverCount);
+  }
+
+  List<String> listDevices() {
+    return listNames('d', deviceCount);
+  }
+
+  String getReader() {
+    return listNames('d', deviceCount + 1).getLast();
+  }
+
+  int getServerPort(int serverIndex) {
+    return basePort + serverCount + serverIndex;
+  }
+
+  static List<String> listNames(char prefix, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> String.format(Locale.ROOT, "%c%03d", prefix, index))
+        .toList();
+  }
+}

@@ -1,0 +1,201 @@
+package no.flette.testkit.checker;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import no.flette.testkit.checker.Ancestry.Version;
+
+/** Checks that each device shows a version while it is live, and stops once it is displaced. */
+final class VersionChecks {
+  static final long VISIBILITY_LIMIT_MILLIS = 60_000;
+
+  private final Ancestry ancestry;
+  private final Map<String, DeviceView> views;
+
+  /** Has no entry for the reader, which starts after the run. */
+  private final Map<String, Reachability> reachabilities;
+
+  private final Report report;
+
+  VersionChecks(
+      Ancestry ancestry,
+      Map<String, DeviceView> views,
+      Map<String, Reachability> reachabilities,
+      Report report) {
+    this.ancestry = ancestry;
+    this.views = views;
+    this.reachabilities = reachabilities;
+    this.report = report;
+  }
+
+  void checkVersion(Version version) {
+    for (Operation writer : version.writers) {
+      if (ancestry.isCertainWrite(version, writer)
+          && writer.acknowledgedMillis() != Long.MAX_VALUE) {
+        checkPresence(version, writer);
+      }
+    }
+    findFinalDisplacer(version).ifPresent(displacer -> checkAbsence(version, displacer));
+  }
+
+  private void checkPresence(Version version, Operation writer) {
+    List<Promise> promises = new ArrayList<>(List.of(Promise.P1));
+    if (wasOffline(writer)) {
+      promises.add(Promise.P6);
+    }
+    promises.forEach(promise -> report.addChecks(promise, 1));
+    long displacedMillis = ancestry.findFirstDisplacementMillis(version, writer);
+    List<String> lackingDevices = new ArrayList<>();
+    for (DeviceView view : views.values()) {
+      BitSet showingScans = view.findShowingScans(version);
+      // A scan is not atomic, so one scan can miss a version that moves to another name.
+      int endIndex =
+          NodeHistory.findFirst(
+              view.scans,
+              scan -> scan.timeMillis() + Ancestry.CLOCK_TOLERANCE_MILLIS >= displacedMillis);
+      int gapIndex =
+          showingScans.nextClearBit(
+              view.findBindingScan(version.key.file(), writer.acknowledgedMillis()));
+      while (showingScans.get(gapIndex + 1)) {
+        gapIndex = showingScans.nextClearBit(gapIndex + 1);
+      }
+      if (gapIndex + 1 < endIndex) {
+        lackingDevices.add(
+            view.history.name + " at " + Report.formatTime(view.getScanMillis(gapIndex)));
+      }
+      int shownIndex =
+          showingScans.nextSetBit(
+              NodeHistory.findFirst(
+                  view.scans, scan -> scan.timeMillis() >= writer.acknowledgedMillis()));
+      long visibleMillis =
+          Math.min(
+              displacedMillis, view.getScanMillis(shownIndex < 0 ? view.scans.size() : shownIndex));
+      checkDelay(view, writer, visibleMillis, promises, () -> "show " + version);
+    }
+    if (!lackingDevices.isEmpty()) {
+      report.addViolation(
+          classifyLoss(version, writer, lackingDevices.size()),
+          "%s is missing after a sync, although nobody had displaced it, on %s"
+              .formatted(version, lackingDevices));
+    }
+  }
+
+  private void checkAbsence(Version version, Operation displacer) {
+    Promise promise = displacer.isEdit() ? Promise.P2 : Promise.P4;
+    report.addChecks(promise, 1);
+    List<String> showingDevices = new ArrayList<>();
+    for (DeviceView view : views.values()) {
+      BitSet showingScans = view.findShowingScans(version);
+      int staleIndex =
+          showingScans.nextSetBit(
+              view.findBindingScan(version.key.file(), displacer.acknowledgedMillis()));
+      if (staleIndex >= 0) {
+        showingDevices.add(
+            "%s at %s to %s"
+                .formatted(
+                    view.history.name,
+                    Report.formatTime(view.getScanMillis(staleIndex)),
+                    Report.formatTime(view.getScanMillis(showingScans.length() - 1))));
+      } else if (!showingScans.isEmpty()) {
+        long goneMillis = view.getScanMillis(showingScans.length());
+        checkDelay(view, displacer, goneMillis, List.of(promise), () -> "remove " + version);
+      }
+    }
+    if (!showingDevices.isEmpty()) {
+      report.addViolation(
+          promise,
+          "%s was displaced by %s, but is shown after a sync on %s"
+              .formatted(version, displacer, showingDevices));
+    }
+  }
+
+  private void checkDelay(
+      DeviceView view,
+      Operation operation,
+      long visibleMillis,
+      List<Promise> promises,
+      Supplier<String> describeChange) {
+    Reachability reachability = reachabilities.get(view.history.name);
+    if (reachability == null || visibleMillis < operation.acknowledgedMillis()) {
+      return;
+    }
+    long delayMillis =
+        reachability.measureDelayMillis(operation.acknowledgedMillis(), visibleMillis);
+    report.addDelay(delayMillis, promises);
+    if (delayMillis > VISIBILITY_LIMIT_MILLIS) {
+      report.addViolation(
+          Promise.P5,
+          "%s took %s, until %s, to %s"
+              .formatted(
+                  view.history.name,
+                  Report.formatTime(delayMillis),
+                  Report.formatTime(visibleMillis),
+                  describeChange.get()));
+    }
+  }
+
+  /** Returns the operation after whose acknowledgement no write of {@code version} is live. */
+  private Optional<Operation> findFinalDisplacer(Version version) {
+    Comparator<Operation> byAcknowledgement =
+        Comparator.comparingLong(Operation::acknowledgedMillis);
+    List<Operation> firstDisplacers = new ArrayList<>();
+    for (Operation writer : version.writers) {
+      Optional<Operation> first =
+          version.displacers.stream()
+              .filter(ancestry::isCertainDisplacer)
+              .filter(displacer -> displacer.acknowledgedMillis() != Long.MAX_VALUE)
+              .filter(displacer -> hasSeenWrite(displacer, version, writer))
+              .min(byAcknowledgement);
+      if (first.isEmpty()) {
+        return first;
+      }
+      firstDisplacers.add(first.get());
+    }
+    return firstDisplacers.stream().max(byAcknowledgement);
+  }
+
+  /** Content does not show which of its writes was seen, but every later one replaces the first. */
+  private boolean hasSeenWrite(Operation displacer, Version version, Operation writer) {
+    if (writer.equals(version.writers.getFirst())) {
+      return true;
+    }
+    DeviceView view = views.get(displacer.device());
+    if (view == null) {
+      return false;
+    }
+    int scanIndex = view.findBindingScan(version.key.file(), writer.acknowledgedMillis());
+    return scanIndex < view.scans.size()
+        && view.getScanMillis(scanIndex) < displacer.getStartMillis();
+  }
+
+  private boolean wasOffline(Operation operation) {
+    Reachability reachability = reachabilities.get(operation.device());
+    return reachability != null && !reachability.isReachable(operation.endMillis());
+  }
+
+  /** Blames the first operation on the path that was not acknowledged before the lost write. */
+  private Promise classifyLoss(Version version, Operation writer, int lackingDeviceCount) {
+    if (lackingDeviceCount < views.size()
+        && views.values().stream()
+            .filter(view -> reachabilities.containsKey(view.history.name))
+            .allMatch(view -> view.finalFiles.containsValue(version))) {
+      return lackingDeviceCount == 1 && isMissingOnReader(version) ? Promise.P1 : Promise.P5;
+    }
+    return views.values().stream()
+        .flatMap(view -> view.history.operations.stream())
+        .filter(
+            other -> !other.equals(writer) && other.acknowledgedMillis() > writer.getStartMillis())
+        .filter(other -> FileNames.isWithin(version.key.file(), other.start().path()))
+        .min(Comparator.comparingLong(Operation::getStartMillis))
+        .map(other -> other.isEdit() ? Promise.P3 : Promise.P4)
+        .orElse(wasOffline(writer) ? Promise.P6 : Promise.P1);
+  }
+
+  private boolean isMissingOnReader(Version version) {
+    return views.values().stream().anyMatch(view -> !view.finalFiles.containsValue(version));
+  }
+}

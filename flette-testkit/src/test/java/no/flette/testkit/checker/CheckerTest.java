@@ -1,0 +1,258 @@
+package no.flette.testkit.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import no.flette.device.DeviceApi.Conflict;
+import no.flette.device.DeviceApi.ConflictVersion;
+import no.flette.testkit.checker.Plan.Burst;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Feeds the checker correct and incorrect histories of two devices and the reader. */
+class CheckerTest {
+  private static final String FIRST = "d000";
+  private static final String SECOND = "d001";
+  private static final String READER = "d002";
+  private static final String PATH = "shared/plan.dwg";
+  private static final String COPY = "shared/plan.conflict-d001-20270107-101500-3fa9c1.dwg";
+  private static final List<String> SERVERS = Plan.listNames('s', 10);
+
+  private final Map<String, List<Event>> eventsByNode = new TreeMap<>();
+  private final Map<String, Map<String, String>> shownByDevice = new HashMap<>();
+  private final Map<String, Integer> sizesById = new HashMap<>();
+  private final List<Fault> faults = new ArrayList<>();
+  private final List<Burst> bursts = new ArrayList<>();
+  private long nowMillis;
+
+  @BeforeEach
+  void writeFirstVersion() {
+    SERVERS.forEach(server -> addEvent(server, new Event.NodeUp(0)));
+    List.of(FIRST, SECOND, READER).forEach(device -> addEvent(device, new Event.NodeUp(0)));
+    saveFile(FIRST, "v1");
+    syncDevices(Map.of(PATH, "v1"), FIRST, SECOND);
+  }
+
+  @Test
+  void acceptsAnEditOfASeenVersion() {
+    saveFile(SECOND, "v2", "v1");
+
+    assertThat(finishWith(Map.of(PATH, "v2"))).isEmpty();
+  }
+
+  @Test
+  void acceptsAFlaggedConflict() {
+    saveFile(FIRST, "v2", "v1");
+    saveFile(SECOND, "v3", "v1");
+
+    assertThat(finishWith(Map.of(PATH, "v2", COPY, "v3"), createConflict("v2", "v3"))).isEmpty();
+  }
+
+  @Test
+  void rejectsAVersionThatOnlyWorkingCopiesHold() {
+    finishDevices(Map.of(PATH, "v1"), List.of(), FIRST, SECOND);
+    finishDevices(Map.of(), List.of(), READER);
+
+    assertThat(listViolations()).containsExactly(Promise.P1, Promise.CONVERGENCE);
+  }
+
+  @Test
+  void rejectsAFalseConflict() {
+    saveFile(SECOND, "v2", "v1");
+
+    assertThat(finishWith(Map.of(PATH, "v1", COPY, "v2"), createConflict("v1", "v2")))
+        .containsExactly(Promise.P2);
+  }
+
+  @Test
+  void rejectsABriefFlagOnAnIndirectAncestor() {
+    saveFile(FIRST, "v2", "v1");
+    saveFile(SECOND, "v3", "v2");
+    addEvent(FIRST, new Event.ConflictsListed(advanceTime(), List.of(createConflict("v1", "v3"))));
+
+    assertThat(finishWith(Map.of(PATH, "v3"))).containsExactly(Promise.P2);
+  }
+
+  @Test
+  void rejectsALostConcurrentEdit() {
+    saveFile(FIRST, "v2", "v1");
+    saveFile(SECOND, "v3", "v1");
+
+    assertThat(finishWith(Map.of(PATH, "v3"))).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void rejectsAConflictWithoutAFlag() {
+    saveFile(FIRST, "v2", "v1");
+    saveFile(SECOND, "v3", "v1");
+
+    assertThat(finishWith(Map.of(PATH, "v2", COPY, "v3"))).containsExactly(Promise.P3);
+  }
+
+  @Test
+  void rejectsADeleteOfAnUnseenVersion() {
+    saveFile(FIRST, "v2", "v1");
+    runOperation(SECOND, OperationKind.DELETE, "delete", "v1");
+
+    assertThat(finishWith(Map.of())).containsExactly(Promise.P4);
+  }
+
+  @Test
+  void rejectsATemporaryResurrection() {
+    runOperation(SECOND, OperationKind.DELETE, "delete", "v1");
+    syncDevices(Map.of(), FIRST, SECOND);
+    scanFiles(FIRST, Map.of(PATH, "v1"));
+
+    assertThat(finishWith(Map.of())).containsExactly(Promise.P4);
+  }
+
+  @Test
+  void rejectsALateVersion() {
+    saveFile(SECOND, "v2", "v1");
+    nowMillis += 61_000;
+
+    assertThat(finishWith(Map.of(PATH, "v2"))).containsExactly(Promise.P5);
+  }
+
+  @Test
+  void excusesADelayOnlyIfMoreThanSevenServersAreCutOff() {
+    saveFile(SECOND, "v2", "v1");
+    scanFiles(SECOND, Map.of(PATH, "v2"));
+    long startMillis = nowMillis;
+    nowMillis += 61_000;
+    faults.add(
+        new Fault(
+            Fault.Kind.PARTITION, startMillis, nowMillis, List.of(FIRST), SERVERS.subList(0, 7)));
+    assertThat(finishWith(Map.of(PATH, "v2"))).containsExactly(Promise.P5);
+
+    addEvent(SERVERS.getLast(), new Event.NodeDown(startMillis, Fault.Kind.KILL));
+    addEvent(SERVERS.getLast(), new Event.NodeUp(nowMillis));
+    assertThat(listViolations()).isEmpty();
+  }
+
+  @Test
+  void rejectsADroppedOfflineSave() {
+    addEvent(SECOND, new Event.NodeDown(advanceTime(), Fault.Kind.PAUSE));
+    saveFile(SECOND, "v2", "v1");
+    addEvent(SECOND, new Event.NodeUp(advanceTime()));
+
+    assertThat(finishWith(Map.of())).containsExactly(Promise.P6);
+  }
+
+  @Test
+  void rejectsATornFile() {
+    byte[] bytes = Contents.generateBytes("v1", 5000);
+    assertThat(Contents.identifyBytes(bytes)).isEqualTo("v1");
+    Arrays.fill(bytes, 4096, bytes.length, (byte) 0);
+    scanFiles(SECOND, Map.of(PATH, Contents.identifyBytes(bytes)));
+
+    assertThat(finishWith(Map.of(PATH, "v1"))).containsExactly(Promise.INTEGRITY);
+  }
+
+  @Test
+  void rejectsAnEmptyFile() {
+    scanFiles(SECOND, Map.of(PATH, Contents.identifyBytes(new byte[0])));
+
+    assertThat(finishWith(Map.of(PATH, "v1"))).containsExactly(Promise.INTEGRITY);
+  }
+
+  @Test
+  void acceptsAConflictAfterALostIndex() {
+    addEvent(SECOND, new Event.NodeDown(advanceTime(), Fault.Kind.WIPE));
+    addEvent(SECOND, new Event.NodeUp(advanceTime()));
+    saveFile(SECOND, "v2", "v1");
+
+    assertThat(finishWith(Map.of(PATH, "v1", COPY, "v2"), createConflict("v1", "v2"))).isEmpty();
+  }
+
+  @Test
+  void rejectsALateBurst() {
+    bursts.add(new Burst("burst-0", FIRST, nowMillis, 10));
+    addEvent(FIRST, new Event.BurstWritten(advanceTime(), "burst-0"));
+    addEvent(FIRST, new Event.Acknowledged(advanceTime(), advanceTime()));
+    nowMillis += 61_000;
+    addEvent(SECOND, new Event.BurstShown(nowMillis, "burst-0"));
+
+    assertThat(finishWith(Map.of(PATH, "v1"))).containsExactly(Promise.P5);
+  }
+
+  @Test
+  void rejectsACrashAndAnUnfinishedDevice() {
+    addEvent(SECOND, new Event.NodeCrashed(advanceTime(), "exited with code 1"));
+    finishDevices(Map.of(PATH, "v1"), List.of(), FIRST, READER);
+
+    assertThat(listViolations()).containsExactly(Promise.CONVERGENCE, Promise.STABILITY);
+  }
+
+  private void saveFile(String device, String id, String... displacedIds) {
+    runOperation(device, OperationKind.SAVE_BY_SWAP, id, displacedIds);
+  }
+
+  private void runOperation(String device, OperationKind kind, String id, String... displacedIds) {
+    sizesById.put(id, 100 + sizesById.size());
+    addEvent(
+        device, new Event.OperationStarted(advanceTime(), id, kind, PATH, "", sizesById.get(id)));
+    addEvent(
+        device,
+        new Event.OperationEnded(
+            advanceTime(),
+            id,
+            kind.isSave() ? List.of(new FileContent(PATH, id)) : List.of(),
+            Arrays.stream(displacedIds).map(seenId -> new FileContent(PATH, seenId)).toList()));
+    addEvent(device, new Event.Acknowledged(advanceTime(), advanceTime()));
+  }
+
+  private void syncDevices(Map<String, String> files, String... devices) {
+    for (String device : devices) {
+      addEvent(device, new Event.Synced(advanceTime(), advanceTime()));
+      scanFiles(device, files);
+      scanFiles(device, files);
+    }
+  }
+
+  private void scanFiles(String device, Map<String, String> files) {
+    List<String> removed = List.copyOf(shownByDevice.getOrDefault(device, Map.of()).keySet());
+    addEvent(device, new Event.Scanned(advanceTime(), advanceTime(), files, removed));
+    shownByDevice.put(device, files);
+  }
+
+  private void finishDevices(Map<String, String> files, List<Conflict> flags, String... devices) {
+    syncDevices(files, devices);
+    for (String device : devices) {
+      addEvent(device, new Event.Finished(advanceTime(), flags));
+    }
+  }
+
+  private List<Promise> finishWith(Map<String, String> files, Conflict... flags) {
+    finishDevices(files, List.of(flags), FIRST, SECOND, READER);
+    return listViolations();
+  }
+
+  private List<Promise> listViolations() {
+    Plan plan = new Plan(1, SERVERS.size(), 2, nowMillis, 0, List.of(), bursts, faults);
+    return Checker.checkEvents(plan, eventsByNode).listViolatedPromises();
+  }
+
+  private Conflict createConflict(String firstDeviceId, String secondDeviceId) {
+    return new Conflict(
+        Plan.FOLDER_NAME,
+        PATH,
+        List.of(
+            new ConflictVersion("1", FIRST, 0, sizesById.get(firstDeviceId), PATH),
+            new ConflictVersion("2", SECOND, 0, sizesById.get(secondDeviceId), COPY)));
+  }
+
+  private void addEvent(String node, Event event) {
+    eventsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(event);
+  }
+
+  private long advanceTime() {
+    nowMillis += 2 * Ancestry.CLOCK_TOLERANCE_MILLIS;
+    return nowMillis;
+  }
+}
