@@ -40,6 +40,9 @@ final class FolderSync implements Closeable {
   /** With more unmerged records than this, the device is catching up and no segment is urgent. */
   private static final int MAX_INTERACTIVE_BACKLOG = 8192;
 
+  /** How long a device that reaches too few servers for a barrier delays its installs (P5). */
+  private static final Duration PARTIAL_VIEW_DELAY = Duration.ofSeconds(10);
+
   private static final int MAX_REPORTED_PATH_COUNT = 100;
   private static final Duration IGNORE_FILE_RETRY_DELAY = Duration.ofSeconds(5);
   private static final Duration IGNORE_FILE_POLL_INTERVAL = Duration.ofMillis(100);
@@ -61,6 +64,7 @@ final class FolderSync implements Closeable {
 
   private Adoption.Phase adoptionPhase;
   private boolean isIgnoreFileRetryScheduled;
+  private boolean hasMatchedSegment;
 
   FolderSync(FolderContext context, TransferLimits uploadLimits, TransferLimits downloadLimits)
       throws IOException {
@@ -85,6 +89,9 @@ final class FolderSync implements Closeable {
 
   void start() {
     loadIgnoreFile();
+    // A new index reads the log from its beginning. Installing those intermediate states would
+    // bring back files that this working copy has long replaced or deleted.
+    installer.setPaused(adoptionPhase != Adoption.Phase.DONE);
     installer.start();
     scanner.scanAll();
     if (adoptionPhase == Adoption.Phase.HASHING) {
@@ -178,8 +185,28 @@ final class FolderSync implements Closeable {
       adoptionPhase = Adoption.Phase.MATCHING;
       context
           .getScheduler()
-          .observe(context.log().awaitBarrier(), _ -> awaitIgnoreFile(MAX_IGNORE_FILE_POLL_COUNT));
+          .observe(
+              context.log().awaitBarrier(),
+              _ -> {
+                installer.setPaused(false);
+                awaitIgnoreFile(MAX_IGNORE_FILE_POLL_COUNT);
+              });
     }
+  }
+
+  /** Without a barrier, installs start once the reachable part of the log is merged. */
+  private void schedulePartialInstall() {
+    context
+        .getScheduler()
+        .schedule(
+            PARTIAL_VIEW_DELAY,
+            () -> {
+              if (context.log().getUnmergedRecordCount() == 0) {
+                installer.setPaused(false);
+              } else if (adoptionPhase != Adoption.Phase.DONE) {
+                schedulePartialInstall();
+              }
+            });
   }
 
   /** Existing files are published only once the folder's ignore rules are here. */
@@ -223,6 +250,7 @@ final class FolderSync implements Closeable {
   private void finishAdoption() {
     adoptionPhase = Adoption.Phase.DONE;
     index.finishAdoption();
+    installer.setPaused(false);
     changes.retryWaiting();
     if (index.getCount(Counter.UNPUBLISHED) > 0) {
       scanner.scanAll();
@@ -244,6 +272,10 @@ final class FolderSync implements Closeable {
               && context.log().getUnmergedRecordCount() <= MAX_INTERACTIVE_BACKLOG;
       if (adoptionPhase == Adoption.Phase.MATCHING) {
         Adoption.matchSegment(index, committed);
+        if (!hasMatchedSegment) {
+          hasMatchedSegment = true;
+          schedulePartialInstall();
+        }
       }
       index.merge(
           committed, path -> installer.request(path, isUrgent ? Lane.INTERACTIVE : Lane.BULK));

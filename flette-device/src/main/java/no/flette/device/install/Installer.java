@@ -101,6 +101,11 @@ public final class Installer {
     }
   }
 
+  /** While paused, requests are collected and no path is planned. */
+  public void setPaused(boolean isPaused) {
+    tasks.setPaused(isPaused);
+  }
+
   /** Reconciles every path with the index. */
   public void requestAll() {
     tasks.requestSweep();

@@ -47,6 +47,7 @@ final class TaskTable {
   private int interactiveJobCount;
   private int bulkJobCount;
   private boolean isPumpScheduled;
+  private boolean isPaused;
   private String sweepCursor = "";
   private @Nullable Ticket sweepTicket;
   private @Nullable Ticket nextSweepTicket;
@@ -100,6 +101,11 @@ final class TaskTable {
       enqueue(task);
     }
     return task;
+  }
+
+  void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+    schedulePump();
   }
 
   void requestSweep() {
@@ -215,7 +221,9 @@ final class TaskTable {
   }
 
   private void schedulePump() {
-    if (!isPumpScheduled && (!interactiveQueue.isEmpty() || canPlanBulk() || canSweep())) {
+    if (!isPumpScheduled
+        && !isPaused
+        && (!interactiveQueue.isEmpty() || canPlanBulk() || canSweep())) {
       isPumpScheduled = true;
       context.getScheduler().execute(this::pump);
     }

@@ -3,8 +3,10 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
@@ -23,6 +25,40 @@ class IdentityScenarioTest extends BaseScenarioTest {
     gamma.start();
     assertConflictEverywhere("edited", "same", "updated", "edited", "offline edit");
     assertThat(alpha.listEntries()).doesNotContainKey("d");
+  }
+
+  @Test
+  void lostIndexInstallsNoIntermediateStateOfTheLog() throws IOException {
+    writeAndSync(alpha, "deleted", "deleted");
+    for (int index = 0; index < 300; index++) {
+      alpha.writeText("f", "edit " + index);
+      alpha.awaitAcknowledged();
+    }
+    alpha.getDisk().deleteRecursively("deleted");
+    cluster.awaitSynced();
+    gamma.getNode().wipeStores();
+    gamma.start();
+    assertThat(
+            cluster
+                .getWorld()
+                .runUntil(() -> containsText(gamma, "deleted"), Duration.ofSeconds(30)))
+        .as("the deleted file appears")
+        .isFalse();
+    assertEverywhere(Map.of("f", "edit 299"));
+  }
+
+  @Test
+  void lostIndexInstallsWithoutABarrier() throws IOException {
+    startCluster(1, 20, FileSystemProfile.LINUX);
+    writeAndSync(alpha, "f", "old");
+    gamma.getNode().wipeStores();
+    for (int index = 10; index < 20; index++) {
+      cluster.getServers().get(index).getNode().crash();
+    }
+    alpha.writeText("g", "new");
+    alpha.awaitAcknowledged();
+    gamma.start();
+    waitUntil(() -> containsText(gamma, "new"));
   }
 
   @Test
