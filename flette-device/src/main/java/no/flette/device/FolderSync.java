@@ -22,14 +22,17 @@ import no.flette.device.install.Restorations;
 import no.flette.device.publish.Adoption;
 import no.flette.device.publish.ChangeQueue;
 import no.flette.device.publish.Spool;
+import no.flette.device.scan.ChangeDetector;
 import no.flette.device.scan.ChangeMonitor;
 import no.flette.device.scan.Scanner;
+import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Ticket;
 import no.flette.device.work.TransferLimits;
 import no.flette.grid.client.FolderLog;
 import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /** One running folder: connects the log, the index, and the publishing and installing sides. */
@@ -42,6 +45,9 @@ final class FolderSync implements Closeable {
 
   /** How long a device that reaches too few servers for a barrier delays its installs (P5). */
   private static final Duration PARTIAL_VIEW_DELAY = Duration.ofSeconds(10);
+
+  /** About 25 s in total. After that, an adoption goes on without what it cannot read. */
+  private static final int MAX_HASHING_RETRY_COUNT = 10;
 
   private static final int MAX_REPORTED_PATH_COUNT = 100;
   private static final Duration IGNORE_FILE_RETRY_DELAY = Duration.ofSeconds(5);
@@ -95,7 +101,7 @@ final class FolderSync implements Closeable {
     installer.start();
     scanner.scanAll();
     if (adoptionPhase == Adoption.Phase.HASHING) {
-      context.getScheduler().observe(context.localWork().awaitOpenTickets(), _ -> followLog());
+      awaitHashing(0);
     } else {
       followLog();
     }
@@ -171,6 +177,31 @@ final class FolderSync implements Closeable {
         ? Optional.empty()
         : Optional.of(
             "existing files are being compared with the grid; they are published after that");
+  }
+
+  /** Retries what was unreadable, since a file that is hashed after the matching is republished. */
+  private void awaitHashing(int retryCount) {
+    Scheduler scheduler = context.getScheduler();
+    ChangeDetector detector = scanner.getDetector();
+    scheduler.observe(
+        context.localWork().awaitOpenTickets(),
+        _ -> {
+          boolean isIncomplete =
+              detector.hasUnreadableDirectories()
+                  || changes.streamBlocked().findAny().isPresent()
+                  || context.filter().getProblem().isPresent();
+          if (!isIncomplete || retryCount == MAX_HASHING_RETRY_COUNT) {
+            followLog();
+            return;
+          }
+          scheduler.schedule(
+              Backoff.getDelay(retryCount),
+              () -> {
+                reloadIgnoreFile();
+                detector.pollDirectories();
+                awaitHashing(retryCount + 1);
+              });
+        });
   }
 
   private void followLog() {
@@ -255,7 +286,8 @@ final class FolderSync implements Closeable {
     if (index.getCount(Counter.UNPUBLISHED) > 0) {
       scanner.scanAll();
     }
-    adopted.complete(null);
+    // A power loss must not repeat the adoption, which cannot tell later deletes and edits.
+    context.syncIndex(Lane.INTERACTIVE, () -> adopted.complete(null));
   }
 
   private final class LogListener implements FolderLog.Listener {

@@ -50,11 +50,11 @@ public final class Adoption {
     }
   }
 
-  /** A copy whose name was taken by another file has the next of its alternative names. */
+  /** A copy whose name is, or was, taken by another file has the next of its alternative names. */
   private static void matchCopy(FolderIndex index, LocalFile.Copy copy, Version version) {
     for (int attempt = 0; ; attempt++) {
       String path = copy.getPath(version, attempt);
-      if (index.getEntry(path).local() == null) {
+      if (attempt > 0 && index.getEntry(path).local() == null) {
         return;
       }
       match(index, path, copy, version);

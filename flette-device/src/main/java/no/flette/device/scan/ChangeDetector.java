@@ -83,8 +83,13 @@ public final class ChangeDetector {
                 + problem);
   }
 
+  public boolean hasUnreadableDirectories() {
+    return blockedByDirectory.entrySet().stream()
+        .anyMatch(entry -> entry.getValue().containsKey(entry.getKey()));
+  }
+
   /** Scans the directories whose changes the watcher cannot report. */
-  void pollDirectories() {
+  public void pollDirectories() {
     polledDirectories.forEach(
         directory -> scanner.scanDirectory(directory, Lane.BULK, context.localWork().openTicket()));
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedDisk.Action;
@@ -101,7 +102,7 @@ final class DeviceFaults {
         });
   }
 
-  private void denyAccess(Workstation station, Runnable restoreAccess) {
+  private void denyAccess(Workstation station, Action restoreAccess) {
     context.world.trace(station.name + " loses access to its working copy");
     station.inaccessibleSequence = Long.MAX_VALUE;
     injector.recoverLater(() -> {
@@ -117,7 +118,12 @@ final class DeviceFaults {
     station.device.getNode().wipe();
   }
 
-  private void loseIndex(Workstation station) {
+  /** A save that an install has displaced is queued only in the index, and becomes an orphan. */
+  private void loseIndex(Workstation station) throws IOException {
+    Set<VersionKey> shown = WorkingCopyReader.collectKeys(station.reader.listVersions(_ -> true));
+    for (Write write : context.history.listUnacknowledged(station.name)) {
+      write.isOptional |= write.possibleChildren.isEmpty() && !shown.contains(write.getKey());
+    }
     context.history.listUnacknowledged(station.name).forEach(context.history::forgetBase);
     station.inheritedWrites.forEach(write -> write.certainParents.clear());
     recordIndexReset(station, true);

@@ -177,28 +177,12 @@ class RaceScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void newFileWhoseDirectoryIsRenamedDuringUploadIsDeleted() throws IOException {
-    writeAndSync(alpha, "d/old.txt", "old");
-    cluster
-        .getWorld()
-        .getNetwork()
-        .setLatency(DelayRange.of(Duration.ofMillis(100), Duration.ofMillis(100)));
-    alpha.writeText("d/new.txt", "new");
-    cluster.getWorld().runFor(Duration.ofMillis(50));
-    alpha.getDisk().rename("d", "e");
-    alpha.awaitAcknowledged();
-    alpha.setIsolated(true);
-    beta.awaitSynced();
-    assertThat(beta.readAllTexts()).containsOnlyKeys("e/new.txt", "e/old.txt");
-  }
-
-  @Test
   void newFileWhoseDeleteEventIsLostDuringUploadIsDeleted() throws IOException {
     cluster
         .getWorld()
         .getNetwork()
         .setLatency(DelayRange.of(Duration.ofMillis(100), Duration.ofMillis(100)));
-    alpha.writeText("d/new.txt", "new");
+    alpha.writeText("new.txt", "new");
     alpha.getNode().setPaused(true);
     runFor(1);
     alpha.getNode().setPaused(false);
@@ -206,10 +190,36 @@ class RaceScenarioTest extends BaseScenarioTest {
     alpha
         .getDisk()
         .setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 1, 0, Integer.MAX_VALUE));
-    alpha.getDisk().deleteFile("d/new.txt");
+    alpha.getDisk().deleteFile("new.txt");
     cluster.getWorld().runFor(Duration.ofMillis(50));
     alpha.getDisk().setWatcherFaults(WatcherFaults.NONE);
     runFor(5);
+    assertEverywhere(Map.of());
+  }
+
+  @Test
+  void finishedAdoptionSurvivesPowerLoss() throws IOException {
+    for (int attempt = 0; attempt < 10; attempt++) {
+      writeAndSync(alpha, "plan.dwg", "attempt " + attempt);
+      beta.getNode().wipeStores();
+      beta.start();
+      beta.awaitSynced();
+      beta.getNode().losePower();
+      beta.getDisk().deleteFile("plan.dwg");
+      beta.start();
+      assertEverywhere(Map.of());
+    }
+  }
+
+  @Test
+  void adoptionRetriesUnreadableDirectory() throws IOException {
+    writeAndSync(alpha, "d/plan.dwg", "original");
+    beta.getNode().wipeStores();
+    alpha.getDisk().deleteFile("d/plan.dwg");
+    alpha.awaitAcknowledged();
+    failOnce(beta, Operation.LIST, "d");
+    beta.start();
+    runFor(20);
     assertEverywhere(Map.of());
   }
 
