@@ -10,6 +10,7 @@ import no.flette.platform.Environment;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.net.Network;
 import no.flette.platform.store.KeyValueStore;
+import no.flette.server.feed.CheckpointLog;
 import no.flette.server.feed.CommitLog;
 import no.flette.server.repair.Peers;
 import no.flette.server.repair.SelfHealing;
@@ -71,10 +72,21 @@ public final class StorageServer implements Closeable {
     this.store = store;
     this.peers = new Peers(environment, scheduler, network, self, membership, config.repairAfter());
     CommitLog commitLog = new CommitLog(scheduler, store);
-    this.healing = new SelfHealing(scheduler, environment.clock(), peers, store, commitLog, config);
+    CheckpointLog checkpointLog = new CheckpointLog(environment.clock(), store, commitLog);
+    this.healing =
+        new SelfHealing(
+            scheduler, environment.clock(), peers, store, commitLog, checkpointLog, config);
     ServerContext context =
         new ServerContext(
-            scheduler, membership, config, store, commitLog, healing, new NoticeRelay());
+            scheduler,
+            environment.clock(),
+            membership,
+            config,
+            store,
+            commitLog,
+            checkpointLog,
+            healing,
+            new NoticeRelay());
     this.rpcServer =
         new RpcServer(
             environment.scheduler(),

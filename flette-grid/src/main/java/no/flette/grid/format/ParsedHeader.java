@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import no.flette.core.ChunkRef;
 import no.flette.core.Dot;
+import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.PackRange;
 import no.flette.core.Segment;
@@ -36,6 +37,11 @@ public record ParsedHeader(
         WireTypes.toDot(header.getReplicaId(), header.getFirstCounter()),
         header.getRecordCount(),
         WireTypes.fromRangeProtos(header.getReferencesList()));
+  }
+
+  public DotSet getDots() {
+    return DotSet.ofRange(
+        firstDot.replicaId(), firstDot.counter(), firstDot.counter() + recordCount - 1);
   }
 
   /** Checks that {@code commit} names this header, has its dots, and has its body referenced. */

@@ -56,12 +56,16 @@ public final class CommitLog {
   }
 
   /**
-   * Completes when {@code commit} is durable, or fails with {@code DOTS_TAKEN}.
+   * Completes when {@code commit} is durable or covered by the base, or fails with {@code
+   * DOTS_TAKEN}.
    *
    * @param isPinning whether this server keeps the references even if it is no listed holder
    */
   public CompletableFuture<Void> admitCommit(
       SignedCommit commit, ParsedHeader header, boolean isPinning, @Nullable Share bodyShare) {
+    if (store.getCheckpoints().getBaseVector(commit.folder()).containsAll(commit.getDots())) {
+      return CompletableFuture.completedFuture(null);
+    }
     Write competing = findWrite(commit);
     if (competing != null) {
       return competing.result().thenCompose(_ -> admitCommit(commit, header, isPinning, bodyShare));
@@ -87,8 +91,7 @@ public final class CommitLog {
             new CompletableFuture<>());
     writes.put(CommitKey.of(commit), write);
     if (stored == null) {
-      subscriptions
-          .getOrDefault(commit.folder(), Set.of())
+      listSubscriptions(commit.folder())
           .forEach(subscription -> subscription.offerCommit(write.admission()));
     }
     CommitRecord record =
@@ -102,6 +105,10 @@ public final class CommitLog {
         _ -> finishWrite(write, null),
         failure -> finishWrite(write, failure));
     return write.result();
+  }
+
+  List<Subscription> listSubscriptions(FolderId folderId) {
+    return List.copyOf(subscriptions.getOrDefault(folderId, Set.of()));
   }
 
   void addSubscription(FolderId folderId, Subscription subscription) {

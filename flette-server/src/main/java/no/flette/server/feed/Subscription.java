@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
 import no.flette.grid.FolderId;
+import no.flette.grid.proto.CheckpointStatus;
 import no.flette.grid.proto.FeedBatch;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.rpc.RpcChannel;
@@ -19,9 +20,10 @@ import no.flette.server.store.CommitIndex;
 import no.flette.server.store.CommitKey;
 
 /**
- * The feed of one folder on one connection. It sends the backlog, then the log from the time of
- * subscription, and then is live: it sends commits from memory as they are admitted. A subscriber
- * that falls behind returns to the log, so its memory is bounded. A commit may be sent twice.
+ * The feed of one folder on one connection. While it is live it sends commits from memory as they
+ * are admitted. A subscriber that falls behind is served from the log, so its memory is bounded.
+ * The backlog from before the subscription fills the rest of each batch, so it never delays a new
+ * commit (P5). A commit may be sent twice.
  */
 public final class Subscription {
   private static final int MAX_QUEUED_COUNT = 256;
@@ -40,7 +42,7 @@ public final class Subscription {
   private final Queue<Admission> queue = new ArrayDeque<>();
   private final Queue<Barrier> barriers = new ArrayDeque<>();
 
-  // While the feed is not live, the backlog and the log after this sequence number are unsent.
+  // While the feed is not live, the log after this sequence number is unsent.
   private long logSequence;
   private long credit;
   private boolean isLive;
@@ -85,6 +87,11 @@ public final class Subscription {
     barriers.forEach(barrier -> barrier.result().completeExceptionally(cause));
   }
 
+  void sendCheckpoint(CheckpointStatus status) {
+    channel.sendNotification(
+        Notification.newBuilder().setFolderId(folderId.value()).setCheckpoint(status).build());
+  }
+
   void offerCommit(Admission admission) {
     if (isLive && queue.size() >= MAX_QUEUED_COUNT) {
       logSequence = getSentSequence();
@@ -118,9 +125,7 @@ public final class Subscription {
       scheduler.schedule(DRAIN_POLL_INTERVAL, this::sendBatch);
       return;
     }
-    if (!isLive
-        && backlog.isEmpty()
-        && commits.listFolderLog(folderId, logSequence + 1, 1).isEmpty()) {
+    if (!isLive && commits.listFolderLog(folderId, logSequence + 1, 1).isEmpty()) {
       enterLiveState();
     }
     FeedBatch batch = credit > 0 ? collectBatch() : FeedBatch.getDefaultInstance();
@@ -129,11 +134,15 @@ public final class Subscription {
       channel.sendNotification(
           Notification.newBuilder().setFolderId(folderId.value()).setFeedBatch(batch).build());
     }
-    while (!barriers.isEmpty() && barriers.element().sequence() <= getSentSequence()) {
+    while (backlog.isEmpty()
+        && !barriers.isEmpty()
+        && barriers.element().sequence() <= getSentSequence()) {
       barriers.remove().result().complete(null);
     }
     isSendScheduled = false;
-    if (isLive ? credit > 0 && !queue.isEmpty() : credit > 0 || batch.getAnnouncementsCount() > 0) {
+    if (isLive
+        ? credit > 0 && !(queue.isEmpty() && backlog.isEmpty())
+        : credit > 0 || batch.getAnnouncementsCount() > 0) {
       scheduleSend();
     }
   }
@@ -152,11 +161,10 @@ public final class Subscription {
       while (!queue.isEmpty() && !batch.isFull()) {
         batch.addAnnouncement(queue.remove().announcement());
       }
-    } else if (backlog.isEmpty()) {
-      collectFromLog(batch);
     } else {
-      backlog.fillBatch(batch);
+      collectFromLog(batch);
     }
+    backlog.fillBatch(batch);
     return batch.build();
   }
 
@@ -172,10 +180,10 @@ public final class Subscription {
     }
   }
 
-  /** Returns the sequence number up to which every commit of the folder is sent or known. */
+  /** Returns the sequence number up to which every commit outside the backlog is sent or known. */
   private long getSentSequence() {
     if (!isLive) {
-      return backlog.isEmpty() ? logSequence : 0;
+      return logSequence;
     }
     return queue.isEmpty() ? commits.getHead().getSequence() : queue.element().priorSequence();
   }

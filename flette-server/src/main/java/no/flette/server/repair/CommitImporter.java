@@ -22,8 +22,10 @@ import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.server.feed.CommitLog;
+import no.flette.server.store.CheckpointIndex;
 import no.flette.server.store.CommitIndex;
 import no.flette.server.store.CommitKey;
+import no.flette.server.store.ShareStore;
 import no.flette.server.store.StoredCommit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,12 +39,14 @@ final class CommitImporter {
   private final Scheduler scheduler;
   private final Peers peers;
   private final CommitIndex commits;
+  private final CheckpointIndex checkpoints;
   private final CommitLog commitLog;
 
-  CommitImporter(Scheduler scheduler, Peers peers, CommitIndex commits, CommitLog commitLog) {
+  CommitImporter(Scheduler scheduler, Peers peers, ShareStore store, CommitLog commitLog) {
     this.scheduler = scheduler;
     this.peers = peers;
-    this.commits = commits;
+    this.commits = store.getCommits();
+    this.checkpoints = store.getCheckpoints();
     this.commitLog = commitLog;
   }
 
@@ -51,6 +55,9 @@ final class CommitImporter {
     List<CommitKey> keys = new ArrayList<>();
     for (LogPage.Entry entry : page.getEntriesList()) {
       CommitKey key = CommitKey.of(entry.getKey());
+      if (checkpoints.getBaseVector(key.folderId()).contains(key.getLastDot())) {
+        continue;
+      }
       StoredCommit stored = commits.findCommit(key);
       if (stored == null
           || (!commits.isPinned(stored.commit()) && shouldHold(stored.commit(), available))) {

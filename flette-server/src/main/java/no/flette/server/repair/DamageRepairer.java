@@ -11,6 +11,7 @@ import no.flette.server.store.Extent;
 import no.flette.server.store.ShareData;
 import no.flette.server.store.ShareStore;
 import no.flette.server.store.Table;
+import no.flette.server.store.WritePurpose;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +48,12 @@ final class DamageRepairer {
         .thenCompose(data ->
             data.getFirst().isEmpty()
                 ? rebuilder
-                    .rebuildRanges(Lane.BULK, extent.folderId(), List.of(range), ServerSet.EMPTY)
+                    .rebuildRanges(
+                        Lane.BULK,
+                        WritePurpose.DATA,
+                        extent.folderId(),
+                        List.of(range),
+                        ServerSet.EMPTY)
                     .thenAccept(_ -> {})
                 : store.putShares(
                     Lane.BULK, extent.folderId(), List.of(new ShareData(range, data.getFirst()))))

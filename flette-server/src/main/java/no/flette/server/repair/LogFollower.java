@@ -3,6 +3,7 @@ package no.flette.server.repair;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import no.flette.core.ServerSet;
 import no.flette.grid.format.WireTypes;
@@ -18,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads one peer's log and imports the commits that this server should hold.
+ * Reads one peer's log and imports its checkpoints and the commits that this server should hold.
  *
  * <p>The cursor is stored on this server's disk and advances only past durable commits, so a wipe
  * or a rollback rewinds it exactly as far as needed. When a server stops being available, older
@@ -33,9 +34,11 @@ final class LogFollower {
   private final Peers peers;
   private final Index index;
   private final CommitImporter importer;
+  private final CheckpointImporter checkpointImporter;
   private final Recovery recovery;
   private final int peer;
   private PeerCursorRow state;
+  private long checkpointDigest;
   private boolean isBehind;
   private boolean isRunning;
 
@@ -44,12 +47,14 @@ final class LogFollower {
       Peers peers,
       Index index,
       CommitImporter importer,
+      CheckpointImporter checkpointImporter,
       Recovery recovery,
       int peer) {
     this.scheduler = scheduler;
     this.peers = peers;
     this.index = index;
     this.importer = importer;
+    this.checkpointImporter = checkpointImporter;
     this.recovery = recovery;
     this.peer = peer;
     PeerCursorRow stored =
@@ -113,11 +118,24 @@ final class LogFollower {
         peers
             .sendRequest(peer, Request.newBuilder().setReadLog(request))
             .thenCompose(response ->
-                importer
-                    .importPage(peer, response.getLogPage(), available)
+                importCheckpoints(response.getLogPage())
+                    .thenCompose(_ -> importer.importPage(peer, response.getLogPage(), available))
                     .thenApply(_ -> response.getLogPage())),
         page -> finishPage(isRescan, page),
         this::retryLater);
+  }
+
+  /** Precedes the commits, because the peer omits those that its base covers. */
+  private CompletableFuture<Void> importCheckpoints(LogPage page) {
+    return (page.getCheckpointDigest() == checkpointDigest
+            ? CompletableFuture.<Void>completedFuture(null)
+            : checkpointImporter.importCheckpoints(peer))
+        .thenRun(() -> {
+          checkpointDigest = page.getCheckpointDigest();
+          if (page.getIsIntact()) {
+            recovery.confirmCheckpoints();
+          }
+        });
   }
 
   private void finishPage(boolean isRescan, LogPage page) {
@@ -148,7 +166,7 @@ final class LogFollower {
 
   private void retryLater(IOException failure) {
     if (peers.isReachable(peer)) {
-      LOGGER.warn("Importing commits from server {} failed: {}", peer, failure.toString());
+      LOGGER.warn("Importing the log of server {} failed: {}", peer, failure.toString());
     }
     isBehind = true;
     scheduler.schedule(RETRY_DELAY, this::finishStep);

@@ -22,6 +22,7 @@ import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.server.store.ShareData;
 import no.flette.server.store.ShareStore;
+import no.flette.server.store.WritePurpose;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,7 +69,7 @@ public final class Rebuilder {
    * @param hint the probable holders
    */
   public CompletableFuture<List<PackRange>> rebuildRanges(
-      Lane lane, FolderId folderId, List<PackRange> ranges, ServerSet hint) {
+      Lane lane, WritePurpose purpose, FolderId folderId, List<PackRange> ranges, ServerSet hint) {
     CompletableFuture<List<PackRange>> result =
         CompletableFuture.completedFuture(store.getExtents().findMissingRanges(folderId, ranges));
     for (Attempt attempt : Attempt.values()) {
@@ -76,13 +77,18 @@ public final class Rebuilder {
           result.thenCompose(missing ->
               missing.isEmpty()
                   ? CompletableFuture.completedFuture(missing)
-                  : runAttempt(attempt, lane, folderId, missing, hint));
+                  : runAttempt(attempt, lane, purpose, folderId, missing, hint));
     }
     return result;
   }
 
   private CompletableFuture<List<PackRange>> runAttempt(
-      Attempt attempt, Lane lane, FolderId folderId, List<PackRange> missing, ServerSet hint) {
+      Attempt attempt,
+      Lane lane,
+      WritePurpose purpose,
+      FolderId folderId,
+      List<PackRange> missing,
+      ServerSet hint) {
     List<Integer> candidates =
         peers.listReachable().stream()
             .filter(peer -> attempt != Attempt.HINTED_PEERS || hint.numbers().contains(peer))
@@ -97,12 +103,13 @@ public final class Rebuilder {
                 RebuildPlan.createPlans(
                         missing, missingByPeer, attempt.minSourceCount, attempt.maxSourceCount)
                     .stream()
-                    .map(plan -> executePlan(lane, folderId, plan))
+                    .map(plan -> executePlan(lane, purpose, folderId, plan))
                     .toArray(CompletableFuture<?>[]::new)))
         .thenApply(_ -> store.getExtents().findMissingRanges(folderId, missing));
   }
 
-  private CompletableFuture<Void> executePlan(Lane lane, FolderId folderId, RebuildPlan plan) {
+  private CompletableFuture<Void> executePlan(
+      Lane lane, WritePurpose purpose, FolderId folderId, RebuildPlan plan) {
     Request.Builder request =
         Request.newBuilder()
             .setFolderId(folderId.value())
@@ -116,7 +123,7 @@ public final class Rebuilder {
           List<Shares> answers = reads.stream().map(CompletableFuture::resultNow).toList();
           return scheduler.offload(lane, () -> computeShares(self, plan, answers));
         })
-        .thenCompose(shares -> store.putShares(lane, folderId, shares));
+        .thenCompose(shares -> store.putShares(lane, purpose, folderId, shares));
   }
 
   /** A failed read has no shares. */

@@ -28,6 +28,7 @@ public final class Recovery {
   private final Set<Runnable> listeners = new LinkedHashSet<>();
   private boolean isRecovering = true;
   private boolean isConnecting = true;
+  private boolean hasPeerCheckpoints;
 
   Recovery(Scheduler scheduler, Peers peers, ShareStore store) {
     this.scheduler = scheduler;
@@ -42,6 +43,19 @@ public final class Recovery {
   /** Returns whether this disk has completed a recovery, in this run or an earlier one. */
   public boolean isIntact() {
     return !isRecovering || store.getIndex().containsKey(Table.INTACT.encodeKey());
+  }
+
+  /**
+   * Returns whether a base that this disk has lost would be back by now. It does not need the end
+   * of recovery, which a full disk prevents.
+   */
+  public boolean knowsBases() {
+    return hasPeerCheckpoints || !isRecovering;
+  }
+
+  /** Records that the checkpoints of an intact peer are durable on this server. */
+  void confirmCheckpoints() {
+    hasPeerCheckpoints = true;
   }
 
   /** Runs {@code listener} when recovery ends, or now if it has ended. */

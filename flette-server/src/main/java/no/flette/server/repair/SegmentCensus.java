@@ -8,32 +8,31 @@ import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.CheckSegments;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.SegmentChecks;
-import no.flette.grid.trust.SignedCommit;
 import no.flette.platform.Futures;
-import no.flette.server.store.CommitKey;
+import no.flette.server.store.Pin;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Asks the reachable peers which segments they hold completely. */
+/** Asks the reachable peers which pins they hold completely. */
 final class SegmentCensus {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentCensus.class);
 
   private SegmentCensus() {}
 
-  /** Returns, for each of {@code commits}, the peers that confirm it with all its references. */
-  static CompletableFuture<List<ServerSet>> findHolders(Peers peers, List<SignedCommit> commits) {
+  /** Returns, for each of {@code pins}, the peers that confirm it with all its references. */
+  static CompletableFuture<List<ServerSet>> findHolders(Peers peers, List<Pin> pins) {
     CheckSegments.Builder check = CheckSegments.newBuilder();
-    commits.forEach(commit -> check.addKeys(CommitKey.of(commit).toProto()));
+    pins.forEach(pin -> check.addKeys(pin.key().toProto()));
     Request.Builder request = Request.newBuilder().setCheckSegments(check);
     List<List<Integer>> holders = new ArrayList<>();
-    commits.forEach(_ -> holders.add(new ArrayList<>()));
+    pins.forEach(_ -> holders.add(new ArrayList<>()));
     return CompletableFuture.allOf(
             peers.listReachable().stream()
                 .map(peer ->
                     peers
                         .sendRequest(peer, request)
-                        .thenAccept(response ->
-                            addHolder(peer, response.getSegmentChecks(), commits, holders))
+                        .thenAccept(
+                            response -> addHolder(peer, response.getSegmentChecks(), pins, holders))
                         .exceptionally(error -> {
                           LOGGER.debug(
                               "Server {} did not answer", peer, Futures.requireIoException(error));
@@ -44,9 +43,9 @@ final class SegmentCensus {
   }
 
   private static void addHolder(
-      int peer, SegmentChecks checks, List<SignedCommit> commits, List<List<Integer>> holders) {
-    for (int index = 0; index < Math.min(commits.size(), checks.getSegmentIdsCount()); index++) {
-      if (checks.getSegmentIds(index).equals(WireTypes.toProto(commits.get(index).segmentId()))) {
+      int peer, SegmentChecks checks, List<Pin> pins, List<List<Integer>> holders) {
+    for (int index = 0; index < Math.min(pins.size(), checks.getSegmentIdsCount()); index++) {
+      if (checks.getSegmentIds(index).equals(WireTypes.toProto(pins.get(index).id()))) {
         holders.get(index).add(peer);
       }
     }

@@ -1,23 +1,26 @@
 package no.flette.server.repair;
 
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
 import no.flette.grid.format.PackRanges;
-import no.flette.grid.trust.SignedCommit;
+import no.flette.grid.proto.SegmentKey;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
+import no.flette.server.store.Pin;
 import no.flette.server.store.RepairQueue;
 import no.flette.server.store.RepairQueue.Task;
 import no.flette.server.store.ShareStore;
+import no.flette.server.store.WritePurpose;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rebuilds the missing references of pinned segments. New tasks are ranked before anything is
- * rebuilt, so the segments with the fewest shares go first.
+ * Rebuilds the missing ranges of pins. New tasks are ranked before anything is rebuilt, so those
+ * with the fewest shares go first.
  */
 final class SegmentRepairer {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentRepairer.class);
@@ -104,28 +107,37 @@ final class SegmentRepairer {
   }
 
   private CompletableFuture<Void> rankTasks(List<Task> tasks) {
-    if (tasks.isEmpty()) {
+    List<Task> pinnedTasks = new ArrayList<>();
+    List<Pin> pins = new ArrayList<>();
+    for (Task task : tasks) {
+      Pin pin = store.getPins().findPin(task.key());
+      if (pin == null) {
+        queue.removeTask(task);
+      } else {
+        pinnedTasks.add(task);
+        pins.add(pin);
+      }
+    }
+    store.getIndex().commit();
+    if (pins.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    List<SignedCommit> commits =
-        tasks.stream().map(task -> store.getCommits().getCommit(task.key()).commit()).toList();
-    return SegmentCensus.findHolders(peers, commits)
+    return SegmentCensus.findHolders(peers, pins)
         .thenAccept(holders -> {
-          for (int index = 0; index < tasks.size(); index++) {
-            queue.setRank(tasks.get(index), holders.get(index).numbers().size() + 1L);
+          for (int index = 0; index < pins.size(); index++) {
+            queue.setRank(pinnedTasks.get(index), holders.get(index).numbers().size() + 1L);
           }
           store.getIndex().commit();
         });
   }
 
   private CompletableFuture<Void> repairSegment(Task task) {
-    SignedCommit commit = store.getCommits().getCommit(task.key()).commit();
-    List<PackRange> missing =
-        store.getCommits().isPinned(commit) ? store.findMissingReferences(task.key()) : List.of();
+    Pin pin = store.getPins().findPin(task.key());
+    List<PackRange> missing = store.getPins().findMissingRanges(task.key());
     CompletableFuture<Void> result = new CompletableFuture<>();
     rebuildBatches(
         task,
-        commit.holders(),
+        pin == null ? ServerSet.EMPTY : pin.holders(),
         PackRanges.partition(missing, TRANSFER_BYTES, TRANSFER_RANGE_COUNT).iterator(),
         result);
     return result;
@@ -137,16 +149,18 @@ final class SegmentRepairer {
       ServerSet hint,
       Iterator<List<PackRange>> batches,
       CompletableFuture<Void> result) {
-    if (!batches.hasNext()) {
+    if (!batches.hasNext() || store.getPins().findPin(task.key()) == null) {
       finishTask(task, result);
       return;
     }
     List<PackRange> batch = batches.next();
+    WritePurpose purpose =
+        task.key().kind() == SegmentKey.Kind.PAGES ? WritePurpose.CHECKPOINT : WritePurpose.DATA;
     scheduler.observe(
         rateLimiter
             .acquireBytes(PackRanges.sumLengths(batch))
-            .thenCompose(
-                _ -> rebuilder.rebuildRanges(Lane.BULK, task.key().folderId(), batch, hint)),
+            .thenCompose(_ ->
+                rebuilder.rebuildRanges(Lane.BULK, purpose, task.key().folderId(), batch, hint)),
         _ -> rebuildBatches(task, hint, batches, result),
         failure -> {
           LOGGER.debug("Repairing {} failed", task.key(), failure);
@@ -155,8 +169,7 @@ final class SegmentRepairer {
   }
 
   private void finishTask(Task task, CompletableFuture<Void> result) {
-    if (store.getCommits().isPinned(store.getCommits().getCommit(task.key()).commit())
-        && !store.findMissingReferences(task.key()).isEmpty()) {
+    if (!store.getPins().findMissingRanges(task.key()).isEmpty()) {
       queue.setRank(task, RepairQueue.DEFERRED);
     } else {
       queue.removeTask(task);

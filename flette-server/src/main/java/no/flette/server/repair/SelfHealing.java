@@ -9,7 +9,11 @@ import no.flette.grid.trust.SignedCommit;
 import no.flette.platform.Clock;
 import no.flette.platform.Scheduler;
 import no.flette.server.ServerConfig;
+import no.flette.server.feed.CheckpointLog;
 import no.flette.server.feed.CommitLog;
+import no.flette.server.store.CommitKey;
+import no.flette.server.store.Pin;
+import no.flette.server.store.PinKey;
 import no.flette.server.store.RepairQueue;
 import no.flette.server.store.ShareStore;
 import no.flette.server.store.Table;
@@ -26,6 +30,7 @@ public final class SelfHealing {
   private final Recovery recovery;
   private final LogNotifier notifier;
   private final CommitImporter importer;
+  private final CheckpointImporter checkpointImporter;
   private final Rebuilder rebuilder;
   private final SegmentRepairer segmentRepairer;
   private final TableSweep damageSweep;
@@ -40,13 +45,15 @@ public final class SelfHealing {
       Peers peers,
       ShareStore store,
       CommitLog commitLog,
+      CheckpointLog checkpointLog,
       ServerConfig config) {
     this.scheduler = scheduler;
     this.peers = peers;
     this.store = store;
     recovery = new Recovery(scheduler, peers, store);
     notifier = new LogNotifier(scheduler);
-    importer = new CommitImporter(scheduler, peers, store.getCommits(), commitLog);
+    importer = new CommitImporter(scheduler, peers, store, commitLog);
+    checkpointImporter = new CheckpointImporter(peers, store.getCheckpoints(), checkpointLog);
     rebuilder = new Rebuilder(scheduler, peers, store);
     RateLimiter repairLimiter =
         new RateLimiter(scheduler, clock, config.backgroundBytesPerSecond());
@@ -56,11 +63,13 @@ public final class SelfHealing {
     damageSweep =
         new TableSweep(
             scheduler, store.getIndex(), Table.DAMAGED_EXTENT, damageRepairer::repairExtents);
-    trimmer = new Trimmer(peers, store.getCommits());
+    trimmer = new Trimmer(peers, store.getPins());
     trimSweep =
         new TableSweep(scheduler, store.getIndex(), Table.SUBSTITUTE, trimmer::trimSegments);
     scrubber = new Scrubber(scheduler, clock, store, scrubLimiter, config.scrubInterval());
     commitLog.addListener(this::handleCommit);
+    checkpointLog.addListener(notifier::reportChange);
+    checkpointLog.addListener(segmentRepairer::resume);
   }
 
   public void start() {
@@ -116,7 +125,9 @@ public final class SelfHealing {
   private void handleCommit(SignedCommit commit) {
     notifier.reportChange();
     segmentRepairer.resume();
-    if (trimmer.isCandidate(commit)) {
+    if (store.getCommits().isPinned(commit)
+        && trimmer.isCandidate(
+            new Pin(PinKey.of(CommitKey.of(commit)), commit.segmentId(), commit.holders()))) {
       trimSweep.requestPass();
     }
   }
@@ -132,6 +143,9 @@ public final class SelfHealing {
 
   private LogFollower getFollower(int peer) {
     return followers.computeIfAbsent(
-        peer, _ -> new LogFollower(scheduler, peers, store.getIndex(), importer, recovery, peer));
+        peer,
+        _ ->
+            new LogFollower(
+                scheduler, peers, store.getIndex(), importer, checkpointImporter, recovery, peer));
   }
 }

@@ -3,45 +3,44 @@ package no.flette.server.repair;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import no.flette.core.ServerSet;
 import no.flette.grid.placement.Placement;
-import no.flette.grid.trust.SignedCommit;
 import no.flette.server.repair.TableSweep.Progress;
-import no.flette.server.store.CommitIndex;
-import no.flette.server.store.CommitKey;
+import no.flette.server.store.Pin;
+import no.flette.server.store.PinKey;
+import no.flette.server.store.Pins;
 import no.flette.server.store.Table;
 
 /**
- * Releases the segments that this server holds as a surplus substitute. Only confirmations from
- * servers that precede it in the segment's order count, so two servers never release a segment on
- * the strength of each other's copy.
+ * Releases the pins that this server holds as a surplus substitute. Only confirmations from servers
+ * that precede it in the pin's order count, so two servers never release it on the strength of each
+ * other's copy.
  */
 final class Trimmer {
   private static final int BATCH_COUNT = 64;
 
   private final Peers peers;
-  private final CommitIndex commits;
+  private final Pins pins;
 
-  Trimmer(Peers peers, CommitIndex commits) {
+  Trimmer(Peers peers, Pins pins) {
     this.peers = peers;
-    this.commits = commits;
+    this.pins = pins;
   }
 
   /** Returns whether this server's copy is surplus if every reachable peer confirms its own. */
-  boolean isCandidate(SignedCommit commit) {
-    return !commit.holders().numbers().contains(peers.getSelfNumber())
-        && commits.isPinned(commit)
-        && isSurplus(commit, peers.listReachable());
+  boolean isCandidate(Pin pin) {
+    return !pin.holders().numbers().contains(peers.getSelfNumber())
+        && isSurplus(pin, peers.listReachable());
   }
 
   /** A step of a {@link TableSweep}. */
   CompletableFuture<Progress> trimSegments(byte[] fromKey) {
-    List<CommitKey> keys = commits.listKeys(Table.SUBSTITUTE.encodeKey(), fromKey, BATCH_COUNT);
+    List<PinKey> keys = pins.listSubstitutes(fromKey, BATCH_COUNT);
     byte[] lastKey = keys.getLast().encodeKey(Table.SUBSTITUTE);
-
-    List<SignedCommit> candidates =
+    List<Pin> candidates =
         keys.stream()
-            .map(key -> commits.getCommit(key).commit())
+            .flatMap(key -> Stream.ofNullable(pins.findPin(key)))
             .filter(this::isCandidate)
             .toList();
     if (candidates.isEmpty()) {
@@ -52,7 +51,7 @@ final class Trimmer {
           boolean hasPendingWork = false;
           for (int index = 0; index < candidates.size(); index++) {
             if (isSurplus(candidates.get(index), holders.get(index).numbers())) {
-              commits.releaseSubstitute(CommitKey.of(candidates.get(index)));
+              pins.releaseSubstitute(candidates.get(index).key());
             } else {
               hasPendingWork = true;
             }
@@ -62,11 +61,11 @@ final class Trimmer {
   }
 
   /** Returns whether 10 of {@code holders} are available and precede this server. */
-  private boolean isSurplus(SignedCommit commit, List<Integer> holders) {
+  private boolean isSurplus(Pin pin, List<Integer> holders) {
     List<Integer> servers = new ArrayList<>(holders);
     servers.retainAll(peers.getAvailableServers().numbers());
     servers.add(peers.getSelfNumber());
-    return Holders.orderServers(commit.folder(), commit.holders(), new ServerSet(servers))
+    return Holders.orderServers(pin.key().folderId(), pin.holders(), new ServerSet(servers))
             .indexOf(peers.getSelfNumber())
         >= Placement.HOLDER_COUNT;
   }

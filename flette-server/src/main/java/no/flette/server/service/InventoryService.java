@@ -5,6 +5,7 @@ import static no.flette.grid.format.FormatException.checkRange;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.DotSet;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
@@ -26,6 +27,9 @@ import no.flette.server.repair.SelfHealing;
 import no.flette.server.store.CommitIndex;
 import no.flette.server.store.CommitKey;
 import no.flette.server.store.Index;
+import no.flette.server.store.Pin;
+import no.flette.server.store.PinKey;
+import no.flette.server.store.Pins;
 import no.flette.server.store.StoredCommit;
 import no.flette.server.store.Table;
 
@@ -51,14 +55,18 @@ final class InventoryService {
     for (LogRow row : rows) {
       CommitKey key = CommitKey.of(row);
       ServerSet listed = WireTypes.toServerSet(row.getHolders());
-      if (request.getIsUnfiltered()
-          || Holders.shouldHold(peerNumber, key.folderId(), listed, available)) {
+      DotSet baseVector = context.store().getCheckpoints().getBaseVector(key.folderId());
+      if (!baseVector.contains(key.getLastDot())
+          && (request.getIsUnfiltered()
+              || Holders.shouldHold(peerNumber, key.folderId(), listed, available))) {
         page.addEntries(
             LogPage.Entry.newBuilder().setKey(key.toProto()).setHolders(row.getHolders()));
       }
     }
-    return page.setCursor(rows.isEmpty() ? cursor : createCursor(rows.getLast()))
-        .setIsComplete(rows.size() < MAX_KEY_COUNT)
+    boolean isComplete = rows.size() < MAX_KEY_COUNT;
+    return page.setCursor(createCursor(isComplete ? commits.getHead() : rows.getLast()))
+        .setIsComplete(isComplete)
+        .setCheckpointDigest(context.store().getCheckpoints().getDigest())
         .setIsRecovering(context.healing().getRecovery().isRecovering())
         .setIsIntact(context.healing().getRecovery().isIntact())
         .build();
@@ -86,13 +94,13 @@ final class InventoryService {
 
   Response checkSegments(CheckSegments request) throws FormatException {
     SegmentChecks.Builder checks = SegmentChecks.newBuilder();
-    for (CommitKey key : parseKeys(request.getKeysList())) {
-      StoredCommit stored = commits.findCommit(key);
+    checkRange("key count", request.getKeysCount(), 1, MAX_KEY_COUNT);
+    Pins pins = context.store().getPins();
+    for (SegmentKey key : request.getKeysList()) {
+      Pin pin = pins.findPin(PinKey.of(key));
       checks.addSegmentIds(
-          stored != null
-                  && commits.isPinned(stored.commit())
-                  && context.store().findMissingReferences(stored.getKey()).isEmpty()
-              ? WireTypes.toProto(stored.commit().segmentId())
+          pin != null && pins.findMissingRanges(pin.key()).isEmpty()
+              ? WireTypes.toProto(pin.id())
               : ByteString.EMPTY);
     }
     return Response.newBuilder().setSegmentChecks(checks).build();
@@ -104,7 +112,7 @@ final class InventoryService {
         ServerStatus.newBuilder()
             .setIsRecovering(healing.getRecovery().isRecovering())
             .setShareBytes(context.store().getExtents().getShareBytes())
-            .setCommitCount(commits.getHead().getSequence())
+            .setCommitCount(commits.getCommitCount())
             .setPendingRepairCount(healing.countPendingRepairs())
             .setReplacedServers(WireTypes.toProto(healing.getReplacedServers()));
     return context
@@ -122,7 +130,10 @@ final class InventoryService {
   /** A cursor from before a wipe or a rollback of this server fails this check. */
   private boolean isInLog(LogCursor cursor) {
     List<LogRow> rows = commits.listLog(cursor.getSequence(), 1);
-    return !rows.isEmpty() && createCursor(rows.getFirst()).equals(cursor);
+    LogRow row = rows.isEmpty() ? commits.getHead() : rows.getFirst();
+    return createCursor(row).equals(cursor)
+        || (row.getSequence() - 1 == cursor.getSequence()
+            && row.getPreviousDigest() == cursor.getDigest());
   }
 
   private Response createSegmentsResponse(List<CommitKey> keys) {

@@ -4,6 +4,8 @@ import static no.flette.grid.format.FormatException.checkRange;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.Dot;
@@ -20,6 +22,7 @@ import no.flette.grid.proto.Abort;
 import no.flette.grid.proto.Failure;
 import no.flette.grid.proto.GetCommits;
 import no.flette.grid.proto.Prepare;
+import no.flette.grid.proto.PreparedList;
 import no.flette.grid.proto.PutCommit;
 import no.flette.grid.proto.Response;
 import no.flette.grid.rpc.RemoteException;
@@ -33,14 +36,19 @@ import no.flette.platform.Lane;
 import no.flette.server.feed.Backlog;
 import no.flette.server.feed.BatchBuilder;
 import no.flette.server.proto.PrepareRecord;
+import no.flette.server.store.Index;
+import no.flette.server.store.PreparedIndex;
 import no.flette.server.store.ShareData;
 import no.flette.server.store.ShareStore;
 import no.flette.server.store.StoredCommit;
+import no.flette.server.store.Table;
 
 /** Answers authorized requests that prepare, commit, abort and look up segments. */
 final class SegmentService {
   private static final int MAX_BODY_SHARE_BYTES = 8 << 10;
   private static final int MAX_LOOKUP_INTERVAL_COUNT = 65_536;
+  private static final int MAX_LISTED_COUNT = 256;
+  private static final int SCAN_ROW_COUNT = 64;
 
   private final ServerContext context;
   private final ShareStore store;
@@ -56,6 +64,9 @@ final class SegmentService {
       throws IOException {
     ParsedHeader header = ParsedHeader.parse(request.getHeader());
     List<ShareData> shares = ShareService.parseShares(request.getSharesList());
+    if (isCoveredByBase(folderId, header.getDots())) {
+      return CompletableFuture.completedFuture(ShareService.createMissingResponse(List.of()));
+    }
     Dot first = header.firstDot();
     StoredCommit stored =
         store
@@ -78,18 +89,22 @@ final class SegmentService {
     boolean isPinned =
         stored != null
             ? store.getCommits().isPinned(stored.commit())
-            : store.getCommits().findPrepared(folderId, header.segmentId()) != null;
+            : store.getCommits().getPrepared().findRecord(folderId, header.segmentId()) != null;
     Lane lane = ShareStore.chooseLane(PackRanges.sumLengths(supplied));
     PrepareRecord record =
         PrepareRecord.newBuilder()
             .setHeader(header.bytes())
             .setOwner(peer.fingerprint().hex())
+            .setTimeMillis(context.clock().getWallMillis())
             .build();
+    long freeCount = store.getExtents().getFreeCount();
     CompletableFuture<Void> write =
         isPinned || !missing.isEmpty()
             ? store.putShares(lane, folderId, shares)
             : store.putPrepared(lane, folderId, shares, record);
-    return write.thenApply(_ -> ShareService.createMissingResponse(missing));
+    return write.thenApply(_ ->
+        ShareService.createMissingResponse(
+            missing.isEmpty() ? findFreedRanges(folderId, header, freeCount) : missing));
   }
 
   CompletableFuture<Response> putCommit(FolderId folderId, PutCommit request) throws IOException {
@@ -97,6 +112,9 @@ final class SegmentService {
     if (!commit.folder().equals(folderId)) {
       throw new FormatException(
           "the commit belongs to folder " + commit.folder() + "; expected " + folderId);
+    }
+    if (isCoveredByBase(folderId, commit.getDots())) {
+      return CompletableFuture.completedFuture(Response.getDefaultInstance());
     }
     StoredCommit stored = store.getCommits().findOverlap(commit);
     boolean isStored = stored != null && stored.commit().hash().equals(commit.hash());
@@ -116,12 +134,40 @@ final class SegmentService {
                 : getPreparedHeader(commit));
     header.checkCommit(commit);
     requireReferences(commit, header);
-    return admitCommit(commit, header).thenApply(_ -> Response.getDefaultInstance());
+    long freeCount = store.getExtents().getFreeCount();
+    return admitCommit(commit, header)
+        .thenCompose(_ ->
+            findFreedRanges(folderId, header, freeCount).isEmpty()
+                ? CompletableFuture.completedFuture(Response.getDefaultInstance())
+                : RpcChannel.refuseRequest(
+                    Failure.Code.NOT_PREPARED,
+                    "a range of segment " + commit.segmentId() + " was collected"));
+  }
+
+  Response listPrepared(FolderId folderId) {
+    PreparedIndex prepared = store.getCommits().getPrepared();
+    byte[] prefix = Table.PREPARED.encodeKey(folderId.value());
+    List<PreparedList.Entry> entries = new ArrayList<>();
+    List<PreparedIndex.Segment> page = prepared.listSegments(prefix, prefix, SCAN_ROW_COUNT);
+    while (!page.isEmpty() && entries.size() < MAX_LISTED_COUNT) {
+      page.stream()
+          .filter(segment -> segment.record().getOwner().equals(peer.fingerprint().hex()))
+          .limit(MAX_LISTED_COUNT - entries.size())
+          .map(this::describePrepared)
+          .forEach(entries::add);
+      page =
+          prepared.listSegments(
+              prefix, Index.getSuccessor(page.getLast().encodeKey()), SCAN_ROW_COUNT);
+    }
+    entries.sort(Comparator.comparingLong(PreparedList.Entry::getAgeMillis).reversed());
+    return Response.newBuilder()
+        .setPrepared(PreparedList.newBuilder().addAllEntries(entries))
+        .build();
   }
 
   CompletableFuture<Response> abortSegment(FolderId folderId, Abort request) throws IOException {
     Hash segmentId = WireTypes.toHash(request.getSegmentId());
-    PrepareRecord prepared = store.getCommits().findPrepared(folderId, segmentId);
+    PrepareRecord prepared = store.getCommits().getPrepared().findRecord(folderId, segmentId);
     if (prepared == null) {
       return CompletableFuture.completedFuture(Response.getDefaultInstance());
     }
@@ -141,6 +187,33 @@ final class SegmentService {
     return Response.newBuilder().setCommits(batch.build()).build();
   }
 
+  private boolean isCoveredByBase(FolderId folderId, DotSet dots) {
+    return store.getCheckpoints().getBaseVector(folderId).containsAll(dots);
+  }
+
+  /**
+   * Returns the references that were collected between a check and the indexing of the record that
+   * pins them. After that none can be, so the check and the pin are atomic for the sender.
+   */
+  private List<PackRange> findFreedRanges(
+      FolderId folderId, ParsedHeader header, long checkedFreeCount) {
+    return store.getExtents().getFreeCount() == checkedFreeCount
+            || isCoveredByBase(folderId, header.getDots())
+        ? List.of()
+        : store.getExtents().findMissingRanges(folderId, header.references());
+  }
+
+  private PreparedList.Entry describePrepared(PreparedIndex.Segment segment) {
+    ParsedHeader header = segment.header();
+    return PreparedList.Entry.newBuilder()
+        .setSegmentId(WireTypes.toProto(header.segmentId()))
+        .setReplicaId(header.firstDot().replicaId())
+        .setFirstCounter(header.firstDot().counter())
+        .setAgeMillis(
+            Math.max(0, context.clock().getWallMillis() - segment.record().getTimeMillis()))
+        .build();
+  }
+
   /** A commit that one server accepted stays valid, so servers may pass on a former writer's. */
   private void authorizeCommit(SignedCommit commit) throws RemoteException {
     Membership membership = context.membership().get();
@@ -157,7 +230,8 @@ final class SegmentService {
   }
 
   private ByteString getPreparedHeader(SignedCommit commit) throws RemoteException {
-    PrepareRecord prepared = store.getCommits().findPrepared(commit.folder(), commit.segmentId());
+    PrepareRecord prepared =
+        store.getCommits().getPrepared().findRecord(commit.folder(), commit.segmentId());
     if (prepared == null) {
       throw new RemoteException(
           Failure.Code.NOT_PREPARED, "segment " + commit.segmentId() + " is not prepared");

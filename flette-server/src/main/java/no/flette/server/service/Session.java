@@ -43,6 +43,7 @@ public final class Session implements RpcChannel.Handler {
   private final ShareService shares;
   private final SegmentService segments;
   private final InventoryService inventory;
+  private final CheckpointService checkpoints;
   private final Map<FolderId, Subscription> subscriptions = new LinkedHashMap<>();
   private final Runnable membershipListener = this::closeForbiddenFeeds;
 
@@ -56,6 +57,7 @@ public final class Session implements RpcChannel.Handler {
     this.channel = channel;
     this.shares = new ShareService(context);
     this.segments = new SegmentService(context, peer);
+    this.checkpoints = new CheckpointService(context, peer);
     this.inventory = new InventoryService(context);
     context.membership().addListener(membershipListener);
     context.notices().addChannel(channel, subscriptions::containsKey);
@@ -112,7 +114,7 @@ public final class Session implements RpcChannel.Handler {
     boolean isAllowed =
         switch (request.getBodyCase()) {
           case GET_STATUS -> true;
-          case PUT_SHARES, PREPARE, REPLICATE, ABORT ->
+          case PUT_SHARES, PREPARE, REPLICATE, ABORT, PUT_CHECKPOINT, LIST_PREPARED ->
               membership.canWrite(device.name(), folderId);
           case GET_SHARES,
               CHECK_RANGES,
@@ -121,6 +123,8 @@ public final class Session implements RpcChannel.Handler {
               BARRIER,
               GET_COMMITS,
               FIND_COMMITS,
+              LIST_CHECKPOINTS,
+              GET_CHECKPOINT_HEADER,
               LIST_SEGMENTS ->
               membership.canRead(device.name(), folderId);
           default -> false;
@@ -142,6 +146,7 @@ public final class Session implements RpcChannel.Handler {
       case PREPARE -> segments.prepareSegment(folderId, request.getPrepare());
       case PUT_COMMIT -> segments.putCommit(folderId, request.getPutCommit());
       case ABORT -> segments.abortSegment(folderId, request.getAbort());
+      case PUT_CHECKPOINT -> checkpoints.putCheckpoint(folderId, request.getPutCheckpoint());
       case BARRIER -> awaitBarrier(folderId);
       case FIND_COMMITS -> CommitSearch.findCommits(context, folderId, request.getFindCommits());
       case GET_STATUS -> inventory.getStatus();
@@ -154,6 +159,10 @@ public final class Session implements RpcChannel.Handler {
       case CHECK_RANGES -> shares.checkRanges(folderId, request.getCheckRanges());
       case SUBSCRIBE -> openFeed(folderId, request.getSubscribe());
       case GET_COMMITS -> segments.getCommits(folderId, request.getGetCommits());
+      case LIST_CHECKPOINTS -> checkpoints.listCheckpoints(folderId, request.getListCheckpoints());
+      case GET_CHECKPOINT_HEADER ->
+          checkpoints.getHeader(folderId, request.getGetCheckpointHeader());
+      case LIST_PREPARED -> segments.listPrepared(folderId);
       case READ_LOG -> readLog(request.getReadLog());
       case GET_SEGMENTS -> inventory.getSegments(request.getGetSegments());
       case LIST_SEGMENTS -> inventory.listSegments(folderId, request.getListSegments());
@@ -162,8 +171,16 @@ public final class Session implements RpcChannel.Handler {
     };
   }
 
-  private Response openFeed(FolderId folderId, Subscribe request) throws FormatException {
+  private Response openFeed(FolderId folderId, Subscribe request) throws IOException {
     DotSet known = WireTypes.fromProto(request.getKnown());
+    if (!request.getKnownCheckpointId().isEmpty()) {
+      known =
+          known.union(
+              checkpoints
+                  .requireCheckpoint(folderId, request.getKnownCheckpointId())
+                  .parsed()
+                  .vector());
+    }
     Subscription subscription =
         new Subscription(
             context.scheduler(),
@@ -176,6 +193,7 @@ public final class Session implements RpcChannel.Handler {
     if (replaced != null) {
       replaced.close(new RemoteException(Failure.Code.UNAVAILABLE, "the feed was opened again"));
     }
+    context.checkpointLog().announceCheckpoints(folderId, subscription);
     subscription.addCredit(request.getCredit());
     return Response.getDefaultInstance();
   }

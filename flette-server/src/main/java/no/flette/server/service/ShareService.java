@@ -24,6 +24,7 @@ import no.flette.grid.proto.Shares;
 import no.flette.platform.Lane;
 import no.flette.server.store.ShareData;
 import no.flette.server.store.ShareStore;
+import no.flette.server.store.WritePurpose;
 
 /** Answers authorized requests for shares. */
 final class ShareService {
@@ -69,7 +70,11 @@ final class ShareService {
         .healing()
         .getRebuilder()
         .rebuildRanges(
-            chooseLane(ranges), folderId, ranges, WireTypes.toServerSet(request.getSourceServers()))
+            chooseLane(ranges),
+            WritePurpose.DATA,
+            folderId,
+            ranges,
+            WireTypes.toServerSet(request.getSourceServers()))
         .thenApply(ShareService::createMissingResponse);
   }
 

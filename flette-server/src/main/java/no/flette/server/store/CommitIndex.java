@@ -18,19 +18,29 @@ import no.flette.grid.trust.SignedCommit;
 import no.flette.platform.store.KeyValueStore.Row;
 import no.flette.server.proto.CommitRecord;
 import no.flette.server.proto.CommitRow;
+import no.flette.server.proto.Location;
 import no.flette.server.proto.LogRow;
 import no.flette.server.proto.PrepareRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The prepared segments and the commits, by dot and in arrival order. */
+/**
+ * The commits, by dot and in arrival order. A segment has rows in the {@link ReferenceIndex}
+ * exactly while it is prepared or its commit is pinned.
+ */
 public final class CommitIndex {
   private final Index index;
   private final int serverNumber;
+  private final VolumeIndex volumes;
+  private final ReferenceIndex references;
+  private final PreparedIndex prepared;
   private LogRow head = LogRow.getDefaultInstance();
 
-  CommitIndex(Index index, int serverNumber) {
+  CommitIndex(Index index, int serverNumber, VolumeIndex volumes, ReferenceIndex references) {
     this.serverNumber = serverNumber;
     this.index = index;
+    this.volumes = volumes;
+    this.references = references;
+    this.prepared = new PreparedIndex(index, volumes);
   }
 
   void loadHead() {
@@ -43,8 +53,12 @@ public final class CommitIndex {
     return head;
   }
 
-  public @Nullable PrepareRecord findPrepared(FolderId folderId, Hash segmentId) {
-    return index.getMessage(encodePreparedKey(folderId, segmentId), PrepareRecord.parser());
+  public long getCommitCount() {
+    return index.getLong(Table.COMMIT_COUNT.encodeKey());
+  }
+
+  public PreparedIndex getPrepared() {
+    return prepared;
   }
 
   /** Returns the first commit with one of the counters {@code first} to {@code last}, inclusive. */
@@ -83,12 +97,9 @@ public final class CommitIndex {
 
   /** Returns the serialized header of a stored commit. */
   public ByteString getHeader(CommitKey commitKey) {
-    byte[] key = commitKey.encodeKey(Table.HEADER);
-    PrepareRecord row = index.getMessage(key, PrepareRecord.parser());
-    if (row == null) {
-      throw index.invalidate(key);
-    }
-    return row.getHeader();
+    return index
+        .requireMessage(commitKey.encodeKey(Table.HEADER), PrepareRecord.parser())
+        .getHeader();
   }
 
   /** Returns the highest stored dot of each replica of a folder. */
@@ -160,14 +171,46 @@ public final class CommitIndex {
     return isSubstitute(key);
   }
 
-  private boolean isSubstitute(CommitKey key) {
-    return index.containsKey(key.encodeKey(Table.SUBSTITUTE));
+  boolean isSubstitute(CommitKey key) {
+    return index.containsKey(PinKey.of(key).encodeKey(Table.SUBSTITUTE));
   }
 
-  /** Ends this server's substitution. The commit stays; an index rebuild restores the pin. */
-  public void releaseSubstitute(CommitKey key) {
-    index.deleteKey(key.encodeKey(Table.SUBSTITUTE));
-    index.commit();
+  void releaseSubstitute(CommitKey key) {
+    releaseReferences(getCommit(key).commit());
+    index.deleteKey(PinKey.of(key).encodeKey(Table.SUBSTITUTE));
+  }
+
+  /** Removes a commit that a base checkpoint covers. The caller commits the index. */
+  public void dropCommit(StoredCommit stored) {
+    CommitKey key = stored.getKey();
+    long folder = key.folderId().value();
+    if (isPinned(stored.commit())) {
+      releaseSubstitute(key);
+    }
+    volumes.removeLocation(getRow(key).getLocation());
+    index.deleteKey(key.encodeKey(Table.COMMIT));
+    index.deleteKey(key.encodeKey(Table.HEADER));
+    index.deleteKey(Table.LOG.encodeKey(stored.sequence()));
+    index.deleteKey(Table.FOLDER_LOG.encodeKey(folder, stored.sequence()));
+    index.addToLong(Table.COMMIT_COUNT.encodeKey(), -1);
+    if (findFirstCommit(key.folderId(), key.replicaId(), 1, Long.MAX_VALUE) == null) {
+      index.deleteKey(Table.REPLICA.encodeKey(folder, key.replicaId()));
+    }
+  }
+
+  /** Removes a prepared segment, if it is present. The caller commits the index. */
+  public void releasePrepared(FolderId folderId, ParsedHeader header) {
+    if (!prepared.removeRecord(folderId, header.segmentId())) {
+      return;
+    }
+    Dot first = header.firstDot();
+    StoredCommit stored = findCommit(new CommitKey(folderId, first.replicaId(), first.counter()));
+    if (stored == null
+        || !stored.commit().segmentId().equals(header.segmentId())
+        || !isPinned(stored.commit())) {
+      references.orphanRanges(
+          ReferenceIndex.Owner.ofSegment(folderId, header.segmentId()), header.references());
+    }
   }
 
   /** Returns the references of a stored commit. */
@@ -179,29 +222,65 @@ public final class CommitIndex {
     }
   }
 
-  void insertPrepared(FolderId folderId, PrepareRecord record) {
-    Hash segmentId = Hash.compute(record.getHeader().toByteArray());
-    index.putMessage(encodePreparedKey(folderId, segmentId), record);
-  }
-
-  void deletePrepared(FolderId folderId, Hash segmentId) {
-    index.deleteKey(encodePreparedKey(folderId, segmentId));
+  void insertPrepared(
+      FolderId folderId, ParsedHeader header, PrepareRecord record, Location location) {
+    prepared.putRecord(folderId, header.segmentId(), record, location);
+    references.addRanges(
+        ReferenceIndex.Owner.ofSegment(folderId, header.segmentId()), header.references());
   }
 
   /** Returns whether the index holds {@code commit} afterwards: the first to claim a dot wins. */
-  boolean insertCommit(SignedCommit commit, CommitRecord record) {
+  boolean insertCommit(
+      SignedCommit commit, ParsedHeader header, CommitRecord record, Location location) {
     CommitKey key = CommitKey.of(commit);
     StoredCommit existing = findOverlap(commit);
     if (existing == null) {
       appendToLog(key, commit, record);
+      putRow(
+          key,
+          CommitRow.newBuilder()
+              .setCommit(record.getCommit())
+              .setSequence(head.getSequence())
+              .setLocation(location)
+              .build());
     } else if (!existing.commit().hash().equals(commit.hash())) {
       return false;
+    } else if (record.getIsSubstitute() || !isSubstitute(key)) {
+      moveCommit(key, location);
     }
-    deletePrepared(key.folderId(), commit.segmentId());
     if (record.getIsSubstitute()) {
-      index.putKey(key.encodeKey(Table.SUBSTITUTE));
+      index.putKey(PinKey.of(key).encodeKey(Table.SUBSTITUTE));
+    }
+    if (!isPinned(commit)) {
+      releasePrepared(key.folderId(), header);
+    } else if (!prepared.removeRecord(key.folderId(), commit.segmentId())) {
+      references.addRanges(
+          ReferenceIndex.Owner.ofSegment(key.folderId(), commit.segmentId()), header.references());
     }
     return true;
+  }
+
+  void moveCommit(CommitKey key, Location location) {
+    CommitRow row = getRow(key);
+    volumes.removeLocation(row.getLocation());
+    putRow(key, row.toBuilder().setLocation(location).build());
+  }
+
+  private CommitRow getRow(CommitKey key) {
+    return index.requireMessage(key.encodeKey(Table.COMMIT), CommitRow.parser());
+  }
+
+  private void putRow(CommitKey key, CommitRow row) {
+    index.putMessage(key.encodeKey(Table.COMMIT), row);
+    volumes.addLocation(row.getLocation(), key.encodeKey(Table.COMMIT));
+  }
+
+  private void releaseReferences(SignedCommit commit) {
+    if (prepared.findRecord(commit.folder(), commit.segmentId()) == null) {
+      references.releaseRanges(
+          ReferenceIndex.Owner.ofSegment(commit.folder(), commit.segmentId()),
+          getReferences(CommitKey.of(commit)));
+    }
   }
 
   private void appendToLog(CommitKey key, SignedCommit commit, CommitRecord record) {
@@ -214,6 +293,7 @@ public final class CommitIndex {
         LogRow.newBuilder()
             .setSequence(head.getSequence() + 1)
             .setDigest(Hash.compute(chained).word0())
+            .setPreviousDigest(head.getDigest())
             .setFolderId(commit.folder().value())
             .setReplicaId(key.replicaId())
             .setLastCounter(key.lastCounter())
@@ -222,12 +302,7 @@ public final class CommitIndex {
     index.putMessage(Table.LOG_HEAD.encodeKey(), head);
     index.putMessage(Table.LOG.encodeKey(head.getSequence()), head);
     index.putMessage(Table.FOLDER_LOG.encodeKey(commit.folder().value(), head.getSequence()), head);
-    index.putMessage(
-        key.encodeKey(Table.COMMIT),
-        CommitRow.newBuilder()
-            .setCommit(record.getCommit())
-            .setSequence(head.getSequence())
-            .build());
+    index.addToLong(Table.COMMIT_COUNT.encodeKey(), 1);
     index.putMessage(
         key.encodeKey(Table.HEADER),
         PrepareRecord.newBuilder().setHeader(record.getHeader()).build());
@@ -248,10 +323,5 @@ public final class CommitIndex {
     } catch (FormatException e) {
       throw index.invalidate(key);
     }
-  }
-
-  private static byte[] encodePreparedKey(FolderId folderId, Hash id) {
-    return Table.PREPARED.encodeKey(
-        folderId.value(), id.word0(), id.word1(), id.word2(), id.word3());
   }
 }

@@ -1,6 +1,7 @@
 package no.flette.server.store;
 
 import java.util.Comparator;
+import no.flette.core.Dot;
 import no.flette.grid.FolderId;
 import no.flette.grid.proto.SegmentKey;
 import no.flette.grid.trust.SignedCommit;
@@ -33,6 +34,10 @@ public record CommitKey(FolderId folderId, long replicaId, long lastCounter) {
         new FolderId(Table.readWord(key, firstWord)),
         Table.readWord(key, firstWord + 1),
         Table.readWord(key, firstWord + 2));
+  }
+
+  public Dot getLastDot() {
+    return new Dot(replicaId, lastCounter);
   }
 
   /** Returns the key of this commit in {@code table}. */

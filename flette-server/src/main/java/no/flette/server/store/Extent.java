@@ -4,6 +4,7 @@ import no.flette.core.PackId;
 import no.flette.core.PackRange;
 import no.flette.grid.FolderId;
 import no.flette.server.proto.ExtentRow;
+import no.flette.server.proto.Location;
 import no.flette.server.proto.ShareRecord;
 
 /** A range of this server's share of a pack that is contiguous in one volume record. */
@@ -25,6 +26,16 @@ public record Extent(FolderId folderId, ExtentRow row) {
     PackRange range = getRange();
     return table.encodeKey(
         folderId.value(), range.packId().high(), range.packId().low(), range.getEnd());
+  }
+
+  /** Returns the position of the data, and a bound on the size of a record with only this range. */
+  Location getLocation() {
+    int checksumBytes = Integer.BYTES * Math.ceilDiv(row.getLength(), RecordFormat.BLOCK_BYTES);
+    return Location.newBuilder()
+        .setVolumeId(row.getVolumeId())
+        .setPosition(row.getDataPosition() + row.getOffset() - row.getRecord().getOffset())
+        .setSize(RecordFormat.MAX_SHARE_PREFIX_BYTES + checksumBytes + row.getLength())
+        .build();
   }
 
   Extent withRange(PackRange range) {

@@ -18,8 +18,11 @@ public final class ExtentIndex {
   private static final int NEXT_SCAN_ROWS = 64;
 
   private final Index index;
+  private final VolumeIndex volumes;
+  private long freeCount;
 
-  ExtentIndex(Index index) {
+  ExtentIndex(Index index, VolumeIndex volumes) {
+    this.volumes = volumes;
     this.index = index;
   }
 
@@ -47,6 +50,16 @@ public final class ExtentIndex {
 
   public long getShareBytes() {
     return index.getLong(Table.SHARE_BYTES.encodeKey());
+  }
+
+  /** Returns a number that changes whenever collection frees a range. */
+  public long getFreeCount() {
+    return freeCount;
+  }
+
+  /** Returns whether any byte of {@code ranges} is stored. */
+  public boolean containsAny(FolderId folderId, List<PackRange> ranges) {
+    return ranges.stream().anyMatch(range -> !findExtents(folderId, range).isEmpty());
   }
 
   /** Returns the extents that overlap {@code range}, in order. */
@@ -80,22 +93,30 @@ public final class ExtentIndex {
    * @param isReplacing whether it also replaces extents that are not known to be damaged
    */
   void insertExtent(Extent extent, boolean isReplacing) {
-    List<PackRange> range = List.of(extent.getRange());
     List<PackRange> kept = new ArrayList<>();
-    long addedBytes = 0;
     for (Extent old : findExtents(extent.folderId(), extent.getRange())) {
       if (isReplacing || old.row().getIsDamaged()) {
-        index.deleteKey(old.encodeKey(Table.EXTENT));
-        index.deleteKey(old.encodeKey(Table.DAMAGED_EXTENT));
-        addedBytes +=
-            putParts(old, PackRanges.subtract(List.of(old.getRange()), range))
-                - old.row().getLength();
+        removePart(old, extent.getRange());
       } else {
         kept.add(old.getRange());
       }
     }
-    addedBytes += putParts(extent, PackRanges.subtract(range, kept));
-    index.putLong(Table.SHARE_BYTES.encodeKey(), getShareBytes() + addedBytes);
+    putParts(extent, PackRanges.subtract(List.of(extent.getRange()), kept));
+  }
+
+  /** Points the parts of {@code copy} that are still indexed to it. */
+  void moveExtent(Extent copy) {
+    List<PackRange> whole = List.of(copy.getRange());
+    List<PackRange> present =
+        findExtents(copy.folderId(), copy.getRange()).stream().map(Extent::getRange).toList();
+    for (PackRange range : PackRanges.subtract(whole, PackRanges.subtract(whole, present))) {
+      insertExtent(copy.withRange(range), true);
+    }
+  }
+
+  void freeRange(FolderId folderId, PackRange range) {
+    freeCount++;
+    findExtents(folderId, range).forEach(extent -> removePart(extent, range));
   }
 
   /**
@@ -109,22 +130,32 @@ public final class ExtentIndex {
           && !current.row().getIsDamaged()) {
         List<PackRange> whole = List.of(current.getRange());
         List<PackRange> intact = PackRanges.subtract(whole, List.of(range));
-        putParts(current, intact);
+        removePart(current, range);
         putParts(current.withDamage(true), PackRanges.subtract(whole, intact));
       }
     }
   }
 
-  /** Returns the total length of {@code parts}. */
-  private long putParts(Extent extent, List<PackRange> parts) {
+  private void removePart(Extent extent, PackRange range) {
+    index.deleteKey(extent.encodeKey(Table.EXTENT));
+    if (extent.row().getIsDamaged()) {
+      index.deleteKey(extent.encodeKey(Table.DAMAGED_EXTENT));
+    }
+    volumes.removeLocation(extent.getLocation());
+    index.addToLong(Table.SHARE_BYTES.encodeKey(), -extent.row().getLength());
+    putParts(extent, PackRanges.subtract(List.of(extent.getRange()), List.of(range)));
+  }
+
+  private void putParts(Extent extent, List<PackRange> parts) {
     for (PackRange range : parts) {
       Extent part = extent.withRange(range);
       index.putMessage(part.encodeKey(Table.EXTENT), part.row());
       if (part.row().getIsDamaged()) {
         index.putMessage(part.encodeKey(Table.DAMAGED_EXTENT), part.row());
       }
+      volumes.addLocation(part.getLocation(), part.encodeKey(Table.EXTENT));
+      index.addToLong(Table.SHARE_BYTES.encodeKey(), range.length());
     }
-    return PackRanges.sumLengths(parts);
   }
 
   private Extent parseExtent(Row row) {

@@ -1,8 +1,10 @@
 package no.flette.server.store;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -23,12 +25,14 @@ final class GroupCommit {
     void indexBatch(List<StoredRecord> records) throws IOException;
   }
 
+  private record Append(
+      WritePurpose purpose, List<Entry> entries, CompletableFuture<Void> result) {}
+
   private final Scheduler scheduler;
   private final Lane lane;
   private final VolumeWriter writer;
   private final Indexer indexer;
-  private List<Entry> entries = new ArrayList<>();
-  private List<CompletableFuture<Void>> waiters = new ArrayList<>();
+  private final Queue<Append> appends = new ArrayDeque<>();
   private boolean isWriting;
   private boolean isFailing;
   private boolean isClosed;
@@ -41,11 +45,10 @@ final class GroupCommit {
   }
 
   /** Completes when {@code newEntries} are durable and indexed. */
-  CompletableFuture<Void> appendEntries(List<Entry> newEntries) {
+  CompletableFuture<Void> appendEntries(WritePurpose purpose, List<Entry> newEntries) {
     CompletableFuture<Void> result = new CompletableFuture<>();
 
-    entries.addAll(newEntries);
-    waiters.add(result);
+    appends.add(new Append(purpose, newEntries, result));
     startBatch();
     return result;
   }
@@ -63,16 +66,20 @@ final class GroupCommit {
   }
 
   private void startBatch() {
-    if (isWriting || isClosed || waiters.isEmpty()) {
+    if (isWriting || isClosed || appends.isEmpty()) {
       return;
     }
     isWriting = true;
-    List<Entry> batch = entries;
-    List<CompletableFuture<Void>> batchWaiters = waiters;
-    entries = new ArrayList<>();
-    waiters = new ArrayList<>();
+    // A batch has one purpose, so that a full disk refuses data without failing a compaction.
+    WritePurpose purpose = appends.element().purpose();
+    List<Entry> batch = new ArrayList<>();
+    List<CompletableFuture<Void>> batchWaiters = new ArrayList<>();
+    while (!appends.isEmpty() && appends.element().purpose() == purpose) {
+      batch.addAll(appends.element().entries());
+      batchWaiters.add(appends.remove().result());
+    }
     scheduler.observe(
-        scheduler.offload(lane, () -> writer.appendBatch(batch)),
+        scheduler.offload(lane, () -> writer.appendBatch(purpose, batch)),
         records -> completeBatch(records, batchWaiters),
         failure -> failBatch(failure, batchWaiters));
   }

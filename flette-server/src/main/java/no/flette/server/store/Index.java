@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class Index {
   private static final Logger LOGGER = LoggerFactory.getLogger(Index.class);
   private static final String STORE_NAME = "index";
-  private static final int MAX_KEY_BYTES = 1 + 5 * Long.BYTES;
+  private static final int MAX_KEY_BYTES = 1 + 6 * Long.BYTES;
   private static final int CLEAR_BATCH_ROWS = 4096;
 
   private final KeyValueStore.Factory stores;
@@ -64,6 +64,15 @@ public final class Index {
   public <T> @Nullable T getMessage(byte[] key, Parser<T> parser) {
     byte[] value = store.get(key);
     return value == null ? null : parseRow(new Row(key, value), parser);
+  }
+
+  /** Returns a row that another row of the index names. */
+  <T> T requireMessage(byte[] key, Parser<T> parser) {
+    T message = getMessage(key, parser);
+    if (message == null) {
+      throw invalidate(key);
+    }
+    return message;
   }
 
   /** Returns 0 if {@code key} is absent. */
@@ -150,7 +159,15 @@ public final class Index {
                 .formatted(HexFormat.of().formatHex(key))));
   }
 
-  private void putBytes(byte[] key, byte[] payload) {
+  byte[] parseBytes(Row row) {
+    return Arrays.copyOf(row.value(), verifyRow(row));
+  }
+
+  void addToLong(byte[] key, long delta) {
+    putLong(key, getLong(key) + delta);
+  }
+
+  void putBytes(byte[] key, byte[] payload) {
     if (failure != null) {
       return;
     }

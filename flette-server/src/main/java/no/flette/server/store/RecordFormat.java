@@ -3,6 +3,7 @@ package no.flette.server.store;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import no.flette.server.proto.Location;
 import no.flette.server.proto.RecordMetadata;
 
 /** The layout of a volume record: a fixed header, the metadata, and the data of a share. */
@@ -20,6 +21,9 @@ final class RecordFormat {
   static final int MAX_DATA_BYTES = 1 << 20;
   static final int BLOCK_BYTES = 16 << 10;
 
+  /** The header and the metadata of a share record, without its block checksums. */
+  static final int MAX_SHARE_PREFIX_BYTES = 64;
+
   /** A record to append. {@code data} is empty unless the record is a share. */
   record Entry(RecordMetadata metadata, ByteString data) {
     int getSize() {
@@ -29,6 +33,16 @@ final class RecordFormat {
 
   /** A record in a volume. */
   record StoredRecord(RecordMetadata metadata, long volumeId, long dataPosition) {
+    /** Returns the location of a record that has no data. */
+    Location getLocation() {
+      int size = HEADER_BYTES + metadata.getSerializedSize();
+      return Location.newBuilder()
+          .setVolumeId(volumeId)
+          .setPosition(dataPosition - size)
+          .setSize(size)
+          .build();
+    }
+
     long getEndPosition() {
       return dataPosition + metadata.getShare().getLength();
     }

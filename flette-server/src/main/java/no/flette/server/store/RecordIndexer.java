@@ -2,19 +2,25 @@ package no.flette.server.store;
 
 import java.io.IOException;
 import java.util.List;
+import no.flette.core.Hash;
 import no.flette.core.PackRange;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.ParsedHeader;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.trust.Checkpoints;
 import no.flette.grid.trust.Commits;
 import no.flette.grid.trust.SignedCommit;
+import no.flette.platform.Clock;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
+import no.flette.server.proto.CheckpointRecord;
 import no.flette.server.proto.CommitRecord;
 import no.flette.server.proto.ExtentRow;
+import no.flette.server.proto.Location;
+import no.flette.server.proto.PrepareRecord;
 import no.flette.server.proto.RecordMetadata;
 import no.flette.server.proto.VolumePosition;
 import no.flette.server.store.RecordFormat.StoredRecord;
@@ -27,7 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RecordIndexer {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordIndexer.class);
-  private static final long INDEX_VERSION = 1;
+  private static final long INDEX_VERSION = 2;
   private static final int REPLAY_TRANSACTION_RECORDS = 1024;
 
   private final FileSystem fileSystem;
@@ -36,9 +42,15 @@ final class RecordIndexer {
   private final ExtentIndex extents;
   private final CommitIndex commits;
   private final RepairQueue repairQueue;
+  private final VolumeIndex volumes;
+  private final ReferenceIndex references;
+  private final CheckpointIndex checkpoints;
+  private final GroupIndex groups;
+  private final Pins pins;
 
   /** Clears {@code index} unless it describes the volumes of {@code fileSystem}. */
-  RecordIndexer(FileSystem fileSystem, Index index, int serverNumber) throws IOException {
+  RecordIndexer(FileSystem fileSystem, Index index, Clock clock, int serverNumber)
+      throws IOException {
     this.fileSystem = fileSystem;
     this.index = index;
     this.serverNumber = serverNumber;
@@ -51,8 +63,38 @@ final class RecordIndexer {
       index.commit();
     }
     this.repairQueue = new RepairQueue(index);
-    this.extents = new ExtentIndex(index);
-    this.commits = new CommitIndex(index, serverNumber);
+    this.volumes = new VolumeIndex(index);
+    this.extents = new ExtentIndex(index, volumes);
+    this.references = new ReferenceIndex(index, clock, extents);
+    this.commits = new CommitIndex(index, serverNumber, volumes, references);
+    this.checkpoints = new CheckpointIndex(index, volumes, references);
+    this.groups = new GroupIndex(index, serverNumber, references);
+    this.pins = new Pins(index, extents, commits, checkpoints, groups);
+  }
+
+  VolumeIndex getVolumes() {
+    return volumes;
+  }
+
+  ReferenceIndex getReferences() {
+    return references;
+  }
+
+  CheckpointIndex getCheckpoints() {
+    return checkpoints;
+  }
+
+  GroupIndex getGroups() {
+    return groups;
+  }
+
+  Pins getPins() {
+    return pins;
+  }
+
+  /** Returns the newest indexed volume of {@code lane}. Older ones are never appended to. */
+  long getActiveVolumeId(Lane lane) {
+    return getPosition(lane).getVolumeId();
   }
 
   ExtentIndex getExtents() {
@@ -71,10 +113,12 @@ final class RecordIndexer {
   void indexBatch(Lane lane, List<StoredRecord> records) throws IOException {
     index.requireWritable();
     for (StoredRecord record : records) {
-      if (record.metadata().hasShare()) {
-        extents.insertExtent(createExtent(record), false);
+      if (record.metadata().getIsCopy()) {
+        indexCopy(record);
+      } else if (record.metadata().hasShare()) {
+        insertExtent(createExtent(record), false);
       } else {
-        indexMetadata(record.metadata());
+        indexMetadata(record);
       }
     }
     commitPosition(lane, records.getLast().volumeId(), records.getLast().getEndPosition());
@@ -83,6 +127,8 @@ final class RecordIndexer {
   /** Indexes the records that follow the indexed positions. */
   void replayVolumes() throws IOException {
     commits.loadHead();
+    volumes.loadUsages();
+    checkpoints.loadCheckpoints();
     // Bulk shares go first, so that a replayed commit finds its references.
     replayLane(Lane.BULK);
     replayLane(Lane.INTERACTIVE);
@@ -102,7 +148,7 @@ final class RecordIndexer {
     String path = Volumes.getPath(volumeId);
     try (FileHandle file = fileSystem.open(path, FileSystem.OpenMode.READ)) {
       long size = file.stat().size();
-      if (size == start) {
+      if (start > 0 && size == start) {
         return;
       }
       // After a process crash, the tail can be readable without being durable.
@@ -113,10 +159,10 @@ final class RecordIndexer {
         if (record.metadata().hasShare()) {
           // The record may be a repair, and the index may have lost the damage flag that caused it.
           for (PackRange range : scanner.findIntactRanges(record)) {
-            extents.insertExtent(createExtent(record).withRange(range), true);
+            insertExtent(createExtent(record).withRange(range), true);
           }
         } else {
-          indexMetadata(record.metadata());
+          indexMetadata(record);
         }
         if (++recordCount % REPLAY_TRANSACTION_RECORDS == 0) {
           commitPosition(lane, volumeId, Math.min(size, record.getEndPosition()));
@@ -127,24 +173,91 @@ final class RecordIndexer {
     }
   }
 
-  private void indexMetadata(RecordMetadata metadata) throws IOException {
+  private void insertExtent(Extent extent, boolean isReplacing) {
+    extents.insertExtent(extent, isReplacing);
+    references.addOrphan(extent.folderId(), extent.getRange().packId());
+  }
+
+  /**
+   * Moves rows to a copy, except those that were removed while it was written. A replay indexes a
+   * copy like an original, and what that brings back is collected again.
+   */
+  private void indexCopy(StoredRecord record) throws IOException {
+    RecordMetadata metadata = record.metadata();
+    FolderId folderId = new FolderId(metadata.getFolderId());
+    if (metadata.hasShare()) {
+      extents.moveExtent(createExtent(record));
+    } else if (metadata.hasCommit()) {
+      CommitKey key = CommitKey.of(Commits.parse(metadata.getCommit().getCommit()));
+      if (index.containsKey(key.encodeKey(Table.COMMIT))
+          && commits.isSubstitute(key) == metadata.getCommit().getIsSubstitute()) {
+        commits.moveCommit(key, record.getLocation());
+      }
+    } else if (metadata.hasPrepare()) {
+      Hash segmentId = Hash.compute(metadata.getPrepare().getHeader().toByteArray());
+      if (commits.getPrepared().findRecord(folderId, segmentId) != null) {
+        commits
+            .getPrepared()
+            .putRecord(folderId, segmentId, metadata.getPrepare(), record.getLocation());
+      }
+    } else if (checkpoints.findCheckpoint(
+            folderId, Checkpoints.parse(metadata.getCheckpoint().getCheckpoint()).id())
+        != null) {
+      indexMetadata(record);
+    }
+  }
+
+  private void indexMetadata(StoredRecord record) throws IOException {
+    RecordMetadata metadata = record.metadata();
     FolderId folderId = new FolderId(metadata.getFolderId());
     switch (metadata.getBodyCase()) {
-      case PREPARE -> commits.insertPrepared(folderId, metadata.getPrepare());
+      case PREPARE -> indexPrepare(folderId, metadata.getPrepare(), record.getLocation());
       case ABORTED_SEGMENT_ID ->
-          commits.deletePrepared(folderId, WireTypes.toHash(metadata.getAbortedSegmentId()));
-      case COMMIT -> indexCommit(folderId, metadata.getCommit());
+          indexAbort(folderId, WireTypes.toHash(metadata.getAbortedSegmentId()));
+      case COMMIT -> indexCommit(folderId, metadata.getCommit(), record.getLocation());
+      case CHECKPOINT -> indexCheckpoint(metadata.getCheckpoint(), record.getLocation());
+      case STARTS_VOLUME -> {}
       default -> throw new FormatException("a volume record has an unknown type");
     }
   }
 
-  private void indexCommit(FolderId folderId, CommitRecord record) throws IOException {
+  private void indexPrepare(FolderId folderId, PrepareRecord record, Location location)
+      throws IOException {
+    ParsedHeader header = ParsedHeader.parse(record.getHeader());
+    if (!checkpoints.getBaseVector(folderId).containsAll(header.getDots())) {
+      commits.insertPrepared(folderId, header, record, location);
+    }
+  }
+
+  private void indexAbort(FolderId folderId, Hash segmentId) throws IOException {
+    PrepareRecord record = commits.getPrepared().findRecord(folderId, segmentId);
+    if (record != null) {
+      commits.releasePrepared(folderId, ParsedHeader.parse(record.getHeader()));
+    }
+  }
+
+  private void indexCommit(FolderId folderId, CommitRecord record, Location location)
+      throws IOException {
     SignedCommit commit = Commits.parse(record.getCommit());
-    List<PackRange> references = ParsedHeader.parse(record.getHeader()).references();
-    if (commits.insertCommit(commit, record)
-        && commits.isPinned(commit)
-        && !extents.findMissingRanges(folderId, references).isEmpty()) {
-      repairQueue.addTask(new RepairQueue.Task(RepairQueue.UNRANKED, CommitKey.of(commit)));
+    ParsedHeader header = ParsedHeader.parse(record.getHeader());
+    if (!checkpoints.getBaseVector(folderId).containsAll(commit.getDots())
+        && commits.insertCommit(commit, header, record, location)
+        && commits.isPinned(commit)) {
+      queueRepair(PinKey.of(CommitKey.of(commit)), header.references());
+    }
+  }
+
+  private void indexCheckpoint(CheckpointRecord record, Location location) throws IOException {
+    StoredCheckpoint added = checkpoints.insertCheckpoint(record, location);
+    if (added != null) {
+      queueRepair(
+          PinKey.ofPages(added.getFolderId(), added.getId()), added.parsed().listPageRanges());
+    }
+  }
+
+  private void queueRepair(PinKey key, List<PackRange> ranges) {
+    if (!extents.findMissingRanges(key.folderId(), ranges).isEmpty()) {
+      repairQueue.addTask(new RepairQueue.Task(RepairQueue.UNRANKED, key));
     }
   }
 
@@ -177,6 +290,7 @@ final class RecordIndexer {
   }
 
   private void commitPosition(Lane lane, long volumeId, long position) throws IOException {
+    volumes.setSize(volumeId, position);
     index.putMessage(
         encodePositionKey(lane),
         VolumePosition.newBuilder().setVolumeId(volumeId).setPosition(position).build());

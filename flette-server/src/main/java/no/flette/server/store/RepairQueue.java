@@ -2,16 +2,16 @@ package no.flette.server.store;
 
 import java.util.List;
 
-/** The pinned segments that may lack a reference, by rank. The caller commits the index. */
+/** The pins that may lack a range, by rank. The caller commits the index. */
 public final class RepairQueue {
-  /** The rank of a segment whose shares have not been counted. */
+  /** The rank of a pin whose shares have not been counted. */
   public static final long UNRANKED = 0;
 
-  /** The rank of a segment whose last repair failed. */
+  /** The rank of a pin whose last repair failed. */
   public static final long DEFERRED = 1000;
 
-  /** A segment to repair. Between the two named ranks, the rank is its share count plus 1. */
-  public record Task(long rank, CommitKey key) {}
+  /** A pin to repair. Between the two named ranks, the rank is its share count plus 1. */
+  public record Task(long rank, PinKey key) {}
 
   private final Index index;
 
@@ -37,13 +37,13 @@ public final class RepairQueue {
     return index
         .scanPrefix(Table.REPAIR_QUEUE.encodeKey(), Table.REPAIR_QUEUE.encodeKey(minRank), limit)
         .stream()
-        .map(row -> new Task(Table.readWord(row.key(), 0), CommitKey.decodeKey(row.key(), 1)))
+        .map(row -> new Task(Table.readWord(row.key(), 0), PinKey.decodeKey(row.key(), 1)))
         .toList();
   }
 
   private static byte[] encodeKey(Task task) {
-    CommitKey key = task.key();
+    PinKey key = task.key();
     return Table.REPAIR_QUEUE.encodeKey(
-        task.rank(), key.folderId().value(), key.replicaId(), key.lastCounter());
+        task.rank(), key.folderId().value(), key.kind().getNumber(), key.id(), key.number());
   }
 }

@@ -19,6 +19,7 @@ import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.store.KeyValueStore;
+import no.flette.server.proto.CheckpointRecord;
 import no.flette.server.proto.CommitRecord;
 import no.flette.server.proto.PrepareRecord;
 import no.flette.server.proto.RecordMetadata;
@@ -88,7 +89,7 @@ public final class ShareStore implements Closeable {
     this.fileSystem = fileSystem;
     this.index = index;
     this.reservedBytes = reservedBytes;
-    this.indexer = new RecordIndexer(fileSystem, index, serverNumber);
+    this.indexer = new RecordIndexer(fileSystem, index, environment.clock(), serverNumber);
     indexer.replayVolumes();
     this.bulkQueue = createQueue(Lane.BULK, environment.random(), serverNumber);
     this.interactiveQueue = createQueue(Lane.INTERACTIVE, environment.random(), serverNumber);
@@ -115,9 +116,20 @@ public final class ShareStore implements Closeable {
     return indexer.getRepairQueue();
   }
 
-  /** Returns the references of a stored commit that are absent or known to be damaged. */
-  public List<PackRange> findMissingReferences(CommitKey key) {
-    return getExtents().findMissingRanges(key.folderId(), getCommits().getReferences(key));
+  public ReferenceIndex getReferences() {
+    return indexer.getReferences();
+  }
+
+  public CheckpointIndex getCheckpoints() {
+    return indexer.getCheckpoints();
+  }
+
+  public GroupIndex getGroups() {
+    return indexer.getGroups();
+  }
+
+  public Pins getPins() {
+    return indexer.getPins();
   }
 
   /** Sets the callback that runs after a read has found damage. */
@@ -127,7 +139,12 @@ public final class ShareStore implements Closeable {
 
   /** Stores the parts of {@code shares} that are missing or damaged. */
   public CompletableFuture<Void> putShares(Lane lane, FolderId folderId, List<ShareData> shares) {
-    return appendEntries(lane, createShareEntries(folderId, shares));
+    return putShares(lane, WritePurpose.DATA, folderId, shares);
+  }
+
+  public CompletableFuture<Void> putShares(
+      Lane lane, WritePurpose purpose, FolderId folderId, List<ShareData> shares) {
+    return appendEntries(lane, purpose, createShareEntries(folderId, shares));
   }
 
   /** Stores {@code shares} and pins a segment; in the interactive lane both share one fsync. */
@@ -149,14 +166,19 @@ public final class ShareStore implements Closeable {
     return appendMetadata(List.of(), newMetadata(folderId).setCommit(record));
   }
 
+  /** Stores a checkpoint that the caller has verified, or makes a stored one a base. */
+  public CompletableFuture<Void> putCheckpoint(FolderId folderId, CheckpointRecord record) {
+    Entry entry = new Entry(newMetadata(folderId).setCheckpoint(record).build(), ByteString.EMPTY);
+    return appendEntries(Lane.INTERACTIVE, WritePurpose.CHECKPOINT, List.of(entry));
+  }
+
   /**
    * Returns the verified bytes of each range, or no bytes for a range without a whole intact copy.
    * Flags the damage that it finds.
    */
   public CompletableFuture<List<ByteString>> readShares(
       Lane lane, FolderId folderId, List<PackRange> ranges) {
-    List<List<Extent>> extents =
-        ranges.stream().map(range -> getExtents().findExtents(folderId, range)).toList();
+    List<List<Extent>> extents = findExtents(folderId, ranges);
     ExtentReader reader = new ExtentReader(fileSystem);
     return scheduler
         .offload(
@@ -173,6 +195,10 @@ public final class ShareStore implements Closeable {
         .thenCompose(shares -> {
           if (isClosed) {
             return new CompletableFuture<>();
+          }
+          if (!reader.getDamages().isEmpty() && !extents.equals(findExtents(folderId, ranges))) {
+            // Compaction may have moved an extent and deleted its volume during the read.
+            return readShares(lane, folderId, ranges);
           }
           recordDamages(reader.getDamages());
           return CompletableFuture.completedFuture(shares);
@@ -208,6 +234,10 @@ public final class ShareStore implements Closeable {
     index.getStore().close();
   }
 
+  private List<List<Extent>> findExtents(FolderId folderId, List<PackRange> ranges) {
+    return ranges.stream().map(range -> getExtents().findExtents(folderId, range)).toList();
+  }
+
   private void recordDamages(List<ExtentReader.Damage> damages) {
     if (!damages.isEmpty()) {
       LOGGER.warn("{} ranges are damaged, first {}", damages.size(), damages.getFirst().range());
@@ -221,10 +251,10 @@ public final class ShareStore implements Closeable {
       List<Entry> shareEntries, RecordMetadata.Builder metadata) {
     List<Entry> entries = new ArrayList<>(shareEntries);
     entries.add(new Entry(metadata.build(), ByteString.EMPTY));
-    return appendEntries(Lane.INTERACTIVE, entries);
+    return appendEntries(Lane.INTERACTIVE, WritePurpose.DATA, entries);
   }
 
-  private CompletableFuture<Void> appendEntries(Lane lane, List<Entry> entries) {
+  CompletableFuture<Void> appendEntries(Lane lane, WritePurpose purpose, List<Entry> entries) {
     if (entries.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -235,7 +265,7 @@ public final class ShareStore implements Closeable {
     } catch (IOException failure) {
       return CompletableFuture.failedFuture(failure);
     }
-    return (lane == Lane.BULK ? bulkQueue : interactiveQueue).appendEntries(entries);
+    return (lane == Lane.BULK ? bulkQueue : interactiveQueue).appendEntries(purpose, entries);
   }
 
   /** Recovers from a disk that another program filled. Any other cause stops the server. */
@@ -276,7 +306,7 @@ public final class ShareStore implements Closeable {
     return entries;
   }
 
-  private static Entry createShareEntry(FolderId folderId, PackRange range, ByteString data) {
+  static Entry createShareEntry(FolderId folderId, PackRange range, ByteString data) {
     ShareRecord.Builder record =
         ShareRecord.newBuilder()
             .setPackHigh(range.packId().high())
@@ -290,7 +320,7 @@ public final class ShareStore implements Closeable {
     return new Entry(newMetadata(folderId).setShare(record).build(), data);
   }
 
-  private static RecordMetadata.Builder newMetadata(FolderId folderId) {
+  static RecordMetadata.Builder newMetadata(FolderId folderId) {
     return RecordMetadata.newBuilder().setFolderId(folderId.value());
   }
 

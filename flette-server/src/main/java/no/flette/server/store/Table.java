@@ -18,9 +18,9 @@ public enum Table {
   COMMIT('C'),
   /** As {@link #COMMIT}: the segment header. */
   HEADER('H'),
-  /** As {@link #COMMIT}: segments that this server keeps without being a listed holder. */
+  /** A {@link PinKey}: what this server keeps without being a listed holder. */
   SUBSTITUTE('S'),
-  /** Rank, folder, replica, last counter: pinned segments that may lack a reference. */
+  /** Rank, then a {@link PinKey}: pins that may lack a range. */
   REPAIR_QUEUE('Q'),
   /** Folder, replica: the highest counter. */
   REPLICA('R'),
@@ -36,6 +36,24 @@ public enum Table {
   INTACT('N'),
   /** No words: the progress of the scrubber. */
   SCRUB('B'),
+  /** Folder, first word of the checkpoint ID. */
+  CHECKPOINT('K'),
+  /** As {@link #CHECKPOINT}: how far a base checkpoint is applied. */
+  BASE_PINS('A'),
+  /** A {@link PinKey}: the pinned reference groups. */
+  GROUP('G'),
+  /** Folder, pack (2 words), owner (2 words): the ranges that must not be collected. */
+  REFERENCE('X'),
+  /** Folder, wall-clock time, pack (2 words): packs that may never get a reference. */
+  ORPHAN('W'),
+  /** Folder, pack (2 words): packs that have lost a reference. */
+  RELEASED('Y'),
+  /** Volume: its size and live bytes. */
+  VOLUME('M'),
+  /** Volume, position: the key of the row that depends on these bytes. */
+  LOCATION('J'),
+  /** No words: the number of rows in {@link #COMMIT}. */
+  COMMIT_COUNT('I'),
   /** No words: the total size of all extents. */
   SHARE_BYTES('Z');
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * fsync of the same file proves nothing about them.
  */
 final class VolumeWriter {
-  private static final long MAX_VOLUME_BYTES = 1L << 30;
+
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final FileSystem fileSystem;
@@ -50,11 +50,15 @@ final class VolumeWriter {
   }
 
   /** Makes {@code entries} durable with one fsync. */
-  List<StoredRecord> appendBatch(List<Entry> entries) throws IOException {
-    long batchBytes = entries.stream().mapToLong(Entry::getSize).sum();
-    DiskFullException.requireSpace(fileSystem, batchBytes + reservedBytes);
+  List<StoredRecord> appendBatch(WritePurpose purpose, List<Entry> entries) throws IOException {
+    long requiredBytes =
+        entries.stream().mapToLong(Entry::getSize).sum() + purpose.getMinFreeBytes(reservedBytes);
+    boolean startsVolume =
+        durableSize >= Volumes.getTargetBytes(reservedBytes)
+            || entries.stream().anyMatch(entry -> entry.metadata().getStartsVolume());
+    DiskFullException.requireSpace(fileSystem, requiredBytes);
     try {
-      FileHandle file = volume != null && durableSize < MAX_VOLUME_BYTES ? volume : createVolume();
+      FileHandle file = volume != null && !startsVolume ? volume : createVolume();
       List<StoredRecord> records = writeEntries(file, entries);
       file.sync();
       if (durableSize == 0) {
@@ -64,7 +68,7 @@ final class VolumeWriter {
       return records;
     } catch (IOException failure) {
       abandonVolume(failure);
-      DiskFullException.requireSpace(fileSystem, batchBytes + reservedBytes);
+      DiskFullException.requireSpace(fileSystem, requiredBytes);
       throw failure;
     }
   }

@@ -17,7 +17,19 @@ final class Volumes {
 
   private static final Pattern NAME = Pattern.compile("[0-7][0-9a-f]{15}\\.volume");
 
+  private static final long MIN_TARGET_BYTES = 64 << 10;
+  private static final long MAX_TARGET_BYTES = 64 << 20;
+
   private Volumes() {}
+
+  /** Returns the size at which a volume ends. Its copy must fit the reserve of a full disk. */
+  static long getTargetBytes(long reservedBytes) {
+    return Math.clamp(reservedBytes / 4, MIN_TARGET_BYTES, MAX_TARGET_BYTES);
+  }
+
+  static Lane getLane(long volumeId) {
+    return (volumeId >>> 32 & 1) == 1 ? Lane.BULK : Lane.INTERACTIVE;
+  }
 
   static long createNextId(long previousId, Lane lane, int salt) {
     return ((previousId >>> 33) + 1) << 33 | getLaneBit(lane) << 32 | Integer.toUnsignedLong(salt);
@@ -37,7 +49,7 @@ final class Volumes {
         .map(DirectoryEntry::name)
         .filter(NAME.asMatchPredicate())
         .map(name -> HexFormat.fromHexDigitsToLong(name, 0, 16))
-        .filter(id -> (id >>> 32 & 1) == getLaneBit(lane))
+        .filter(id -> getLane(id) == lane)
         .toList();
   }
 }

@@ -1,0 +1,113 @@
+package no.flette.server.feed;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.grid.FolderId;
+import no.flette.grid.proto.CheckpointStatus;
+import no.flette.grid.trust.SignedCheckpoint;
+import no.flette.platform.Clock;
+import no.flette.server.proto.CheckpointRecord;
+import no.flette.server.store.CheckpointIndex;
+import no.flette.server.store.ShareStore;
+import no.flette.server.store.StoredCheckpoint;
+
+/** Stores checkpoints, describes them, and announces each new one once it is durable. */
+public final class CheckpointLog {
+  private final Clock clock;
+  private final ShareStore store;
+  private final CheckpointIndex checkpoints;
+  private final CommitLog commitLog;
+  private final List<Runnable> listeners = new ArrayList<>();
+
+  public CheckpointLog(Clock clock, ShareStore store, CommitLog commitLog) {
+    this.clock = clock;
+    this.store = store;
+    this.checkpoints = store.getCheckpoints();
+    this.commitLog = commitLog;
+  }
+
+  /** Runs {@code listener} after a checkpoint was added or became a base. */
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Completes when the verified {@code checkpoint} is durable and announced. */
+  public CompletableFuture<Void> admitCheckpoint(
+      SignedCheckpoint checkpoint, ByteString header, long ageMillis, boolean isBase) {
+    StoredCheckpoint stored = checkpoints.findCheckpoint(checkpoint.folder(), checkpoint.id());
+    if (stored != null) {
+      return isBase ? adoptBase(stored) : CompletableFuture.completedFuture(null);
+    }
+    CheckpointRecord record =
+        CheckpointRecord.newBuilder()
+            .setCheckpoint(checkpoint.signed())
+            .setHeader(header)
+            .setArrivalMillis(clock.getWallMillis() - ageMillis)
+            .setIsBase(isBase)
+            .build();
+    return store
+        .putCheckpoint(checkpoint.folder(), record)
+        .thenRun(() -> {
+          announceCheckpoint(checkpoint);
+          listeners.forEach(Runnable::run);
+        });
+  }
+
+  /** Makes {@code stored} a base. From then on the commits that it covers are not accepted. */
+  public CompletableFuture<Void> adoptBase(StoredCheckpoint stored) {
+    if (stored.isBase()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return store
+        .putCheckpoint(
+            stored.getFolderId(), checkpoints.getRecord(stored).toBuilder().setIsBase(true).build())
+        .thenRun(() -> listeners.forEach(Runnable::run));
+  }
+
+  /** Describes the checkpoints of a folder, oldest first. */
+  public List<CheckpointStatus> listStatuses(FolderId folderId) {
+    return checkpoints.listCheckpoints(folderId).stream().map(this::getStatus).toList();
+  }
+
+  /** Sends the checkpoints with which a feed starts. */
+  public void announceCheckpoints(FolderId folderId, Subscription subscription) {
+    for (StoredCheckpoint stored : checkpoints.listCheckpoints(folderId)) {
+      if (!checkpoints.isSuperseded(stored)) {
+        subscription.sendCheckpoint(getStatus(stored));
+      }
+    }
+  }
+
+  public long getAgeMillis(StoredCheckpoint stored) {
+    return Math.max(0, clock.getWallMillis() - stored.arrivalMillis());
+  }
+
+  public boolean hasPages(StoredCheckpoint stored) {
+    return store
+        .getExtents()
+        .findMissingRanges(stored.getFolderId(), stored.parsed().listPageRanges())
+        .isEmpty();
+  }
+
+  private void announceCheckpoint(SignedCheckpoint checkpoint) {
+    StoredCheckpoint stored = checkpoints.findCheckpoint(checkpoint.folder(), checkpoint.id());
+    if (stored != null && !checkpoints.isSuperseded(stored)) {
+      CheckpointStatus status = getStatus(stored);
+      commitLog
+          .listSubscriptions(checkpoint.folder())
+          .forEach(subscription -> subscription.sendCheckpoint(status));
+    }
+  }
+
+  private CheckpointStatus getStatus(StoredCheckpoint stored) {
+    return CheckpointStatus.newBuilder()
+        .setCheckpoint(stored.parsed().checkpoint().signed())
+        .setAgeMillis(getAgeMillis(stored))
+        .setIsBase(stored.isBase())
+        .setIsSuperseded(checkpoints.isSuperseded(stored))
+        .setHasPages(hasPages(stored))
+        .build();
+  }
+}

@@ -1,0 +1,124 @@
+package no.flette.server.service;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.Hash;
+import no.flette.core.PackRange;
+import no.flette.grid.FolderId;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.CheckpointList;
+import no.flette.grid.proto.Failure;
+import no.flette.grid.proto.GetCheckpointHeader;
+import no.flette.grid.proto.ListCheckpoints;
+import no.flette.grid.proto.PutCheckpoint;
+import no.flette.grid.proto.Response;
+import no.flette.grid.rpc.RemoteException;
+import no.flette.grid.trust.Checkpoints;
+import no.flette.grid.trust.Member;
+import no.flette.grid.trust.Membership;
+import no.flette.grid.trust.ServerInfo;
+import no.flette.grid.trust.SignedCheckpoint;
+import no.flette.server.store.CheckpointIndex;
+import no.flette.server.store.ExtentIndex;
+import no.flette.server.store.StoredCheckpoint;
+
+/** Answers authorized requests that store and list checkpoints. */
+final class CheckpointService {
+  /** Reached only while thinning waits for a server; a folder normally has about 10. */
+  private static final int MAX_CHECKPOINT_COUNT = 64;
+
+  private final ServerContext context;
+  private final CheckpointIndex checkpoints;
+  private final Member peer;
+
+  CheckpointService(ServerContext context, Member peer) {
+    this.context = context;
+    this.checkpoints = context.store().getCheckpoints();
+    this.peer = peer;
+  }
+
+  CompletableFuture<Response> putCheckpoint(FolderId folderId, PutCheckpoint request)
+      throws IOException {
+    SignedCheckpoint checkpoint = Checkpoints.parse(request.getCheckpoint());
+    if (!checkpoint.folder().equals(folderId)) {
+      throw new FormatException(
+          "the checkpoint belongs to folder " + checkpoint.folder() + "; expected " + folderId);
+    }
+    ParsedCheckpoint parsed = ParsedCheckpoint.parse(checkpoint, request.getHeader());
+    if (checkpoints.findCheckpoint(folderId, checkpoint.id()) == null) {
+      checkNewCheckpoint(parsed);
+    }
+    ExtentIndex extents = context.store().getExtents();
+    List<PackRange> missing = extents.findMissingRanges(folderId, parsed.listPageRanges());
+    if (!missing.isEmpty()) {
+      return CompletableFuture.completedFuture(ShareService.createMissingResponse(missing));
+    }
+    // The pages are orphans until the record is indexed, so they are checked again.
+    return context
+        .checkpointLog()
+        .admitCheckpoint(checkpoint, request.getHeader(), 0, false)
+        .thenApply(_ ->
+            ShareService.createMissingResponse(
+                extents.findMissingRanges(folderId, parsed.listPageRanges())));
+  }
+
+  Response listCheckpoints(FolderId folderId, ListCheckpoints request) throws RemoteException {
+    if (request.getIsForAllFolders() && !(peer instanceof ServerInfo)) {
+      throw new RemoteException(Failure.Code.FORBIDDEN, "only a server may set is_for_all_folders");
+    }
+    CheckpointList.Builder list = CheckpointList.newBuilder();
+    for (FolderId id :
+        request.getIsForAllFolders() ? checkpoints.listFolders() : List.of(folderId)) {
+      list.addAllEntries(context.checkpointLog().listStatuses(id));
+    }
+    return Response.newBuilder().setCheckpoints(list).build();
+  }
+
+  Response getHeader(FolderId folderId, GetCheckpointHeader request) throws IOException {
+    StoredCheckpoint stored = requireCheckpoint(folderId, request.getCheckpointId());
+    return Response.newBuilder()
+        .setCheckpointHeader(checkpoints.getRecord(stored).getHeader())
+        .build();
+  }
+
+  StoredCheckpoint requireCheckpoint(FolderId folderId, ByteString idBytes) throws IOException {
+    Hash id = WireTypes.toHash(idBytes);
+    StoredCheckpoint stored = checkpoints.findCheckpoint(folderId, id);
+    if (stored == null) {
+      throw new RemoteException(
+          Failure.Code.UNKNOWN_CHECKPOINT, "checkpoint " + id + " is not retained");
+    }
+    return stored;
+  }
+
+  private void checkNewCheckpoint(ParsedCheckpoint parsed) throws RemoteException {
+    SignedCheckpoint checkpoint = parsed.checkpoint();
+    Membership membership = context.membership().get();
+    try {
+      Checkpoints.verify(checkpoint, membership);
+    } catch (IOException e) {
+      throw new RemoteException(Failure.Code.FORBIDDEN, String.valueOf(e.getMessage()));
+    }
+    if (!membership.canWrite(checkpoint.device(), checkpoint.folder())) {
+      throw new RemoteException(
+          Failure.Code.FORBIDDEN,
+          "device '%s' may no longer write folder %s"
+              .formatted(checkpoint.device(), checkpoint.folder()));
+    }
+    if (!parsed.vector().containsAll(checkpoints.getBaseVector(checkpoint.folder()))) {
+      throw new RemoteException(
+          Failure.Code.STALE_CHECKPOINT,
+          "checkpoint " + checkpoint.id() + " does not cover the base checkpoint");
+    }
+    if (checkpoints.listCheckpoints(checkpoint.folder()).size() >= MAX_CHECKPOINT_COUNT) {
+      throw new RemoteException(
+          Failure.Code.UNAVAILABLE,
+          "folder %s has reached the limit of %d checkpoints"
+              .formatted(checkpoint.folder(), MAX_CHECKPOINT_COUNT));
+    }
+  }
+}

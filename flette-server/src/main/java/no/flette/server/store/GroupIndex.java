@@ -1,0 +1,101 @@
+package no.flette.server.store;
+
+import java.util.List;
+import no.flette.core.PackRange;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.PageCodec;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.SegmentKey;
+import no.flette.platform.store.KeyValueStore.Row;
+import no.flette.server.proto.BasePinsRow;
+import no.flette.server.proto.GroupRow;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reference groups of base checkpoints that this server pins. They exist only in the index and
+ * are derived from the reference pages. The caller commits the index.
+ */
+public final class GroupIndex {
+  private final Index index;
+  private final int serverNumber;
+  private final ReferenceIndex references;
+
+  GroupIndex(Index index, int serverNumber, ReferenceIndex references) {
+    this.index = index;
+    this.serverNumber = serverNumber;
+    this.references = references;
+  }
+
+  /** Returns null until every group of {@code base} that this server must keep is pinned. */
+  public @Nullable BasePinsRow findProgress(StoredCheckpoint base) {
+    return index.getMessage(base.encodeKey(Table.BASE_PINS), BasePinsRow.parser());
+  }
+
+  public void saveProgress(StoredCheckpoint base, BasePinsRow progress) {
+    index.putMessage(base.encodeKey(Table.BASE_PINS), progress);
+  }
+
+  /**
+   * Idempotent. {@code number} identifies the group within {@code base}, equally on all servers.
+   */
+  public PinKey pinGroup(StoredCheckpoint base, long number, PageCodec.ReferenceGroup group) {
+    PinKey key =
+        new PinKey(base.getFolderId(), SegmentKey.Kind.GROUP, base.getId().word0(), number);
+    if (!index.containsKey(key.encodeKey(Table.GROUP))) {
+      index.putMessage(
+          key.encodeKey(Table.GROUP),
+          GroupRow.newBuilder()
+              .setCheckpointId(WireTypes.toProto(base.getId()))
+              .setHolders(WireTypes.toProto(group.holders()))
+              .addAllRanges(WireTypes.toRangeProtos(group.ranges()))
+              .build());
+      references.addRanges(ReferenceIndex.Owner.of(key), group.ranges());
+      if (!group.holders().numbers().contains(serverNumber)) {
+        index.putKey(key.encodeKey(Table.SUBSTITUTE));
+      }
+    }
+    return key;
+  }
+
+  /** Releases one group of {@code checkpoint}, and returns false if it had none. */
+  public boolean releaseNextGroup(StoredCheckpoint checkpoint) {
+    byte[] prefix =
+        Table.GROUP.encodeKey(
+            checkpoint.getFolderId().value(),
+            SegmentKey.Kind.GROUP_VALUE,
+            checkpoint.getId().word0());
+    List<Row> rows = index.scanPrefix(prefix, prefix, 1);
+    rows.forEach(row -> releaseGroup(PinKey.decodeKey(row.key(), 0)));
+    return !rows.isEmpty();
+  }
+
+  void releaseGroup(PinKey key) {
+    references.releaseRanges(ReferenceIndex.Owner.of(key), getRanges(key));
+    index.deleteKey(key.encodeKey(Table.GROUP));
+    index.deleteKey(key.encodeKey(Table.SUBSTITUTE));
+  }
+
+  @Nullable Pin findPin(PinKey key) {
+    GroupRow row = index.getMessage(key.encodeKey(Table.GROUP), GroupRow.parser());
+    try {
+      return row == null
+          ? null
+          : new Pin(
+              key,
+              WireTypes.toHash(row.getCheckpointId()),
+              WireTypes.toServerSet(row.getHolders()));
+    } catch (FormatException _) {
+      throw index.invalidate(key.encodeKey(Table.GROUP));
+    }
+  }
+
+  List<PackRange> getRanges(PinKey key) {
+    byte[] rowKey = key.encodeKey(Table.GROUP);
+    try {
+      return WireTypes.fromRangeProtos(
+          index.requireMessage(rowKey, GroupRow.parser()).getRangesList());
+    } catch (FormatException _) {
+      throw index.invalidate(rowKey);
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package no.flette.server.store;
+
+import no.flette.core.Hash;
+import no.flette.grid.FolderId;
+import no.flette.grid.format.ParsedCheckpoint;
+
+/**
+ * A durable checkpoint.
+ *
+ * @param arrivalMillis when it reached the grid, on this server's wall clock
+ * @param isBase whether this server may drop the segments that it covers
+ */
+public record StoredCheckpoint(ParsedCheckpoint parsed, long arrivalMillis, boolean isBase) {
+  public Hash getId() {
+    return parsed.getId();
+  }
+
+  public FolderId getFolderId() {
+    return parsed.checkpoint().folder();
+  }
+
+  public boolean supersedes(StoredCheckpoint other) {
+    return parsed.supersedes(other.parsed);
+  }
+
+  byte[] encodeKey(Table table) {
+    return table.encodeKey(getFolderId().value(), getId().word0());
+  }
+}

@@ -1,0 +1,100 @@
+package no.flette.server.store;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import no.flette.platform.store.KeyValueStore.Row;
+import no.flette.server.proto.Location;
+import no.flette.server.proto.VolumeRow;
+
+/**
+ * The rows that depend on each volume. Compaction copies only those, without reading the rest of
+ * the volume, and deletes a volume only when no row depends on it.
+ */
+public final class VolumeIndex {
+  /**
+   * The space use of one volume.
+   *
+   * @param liveBytes includes an upper bound on the headers of share records
+   */
+  public record Usage(long volumeId, long size, long liveBytes) {
+    public long getGarbageBytes() {
+      return Math.max(0, size - liveBytes);
+    }
+  }
+
+  /** The key of a row that depends on the bytes at {@code position}. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Dependent(long position, byte[] key) {}
+
+  private final Index index;
+  private final NavigableMap<Long, Usage> usages = new TreeMap<>();
+
+  VolumeIndex(Index index) {
+    this.index = index;
+  }
+
+  void loadUsages() {
+    usages.clear();
+    byte[] prefix = Table.VOLUME.encodeKey();
+    for (Row row : index.scanPrefix(prefix, prefix, Integer.MAX_VALUE)) {
+      VolumeRow volume = index.parseRow(row, VolumeRow.parser());
+      long volumeId = Table.readWord(row.key(), 0);
+      usages.put(volumeId, new Usage(volumeId, volume.getSize(), volume.getLiveBytes()));
+    }
+  }
+
+  public List<Usage> listUsages() {
+    return List.copyOf(usages.values());
+  }
+
+  List<Dependent> listDependents(long volumeId, long fromPosition, int limit) {
+    return index
+        .scanPrefix(
+            Table.LOCATION.encodeKey(volumeId),
+            Table.LOCATION.encodeKey(volumeId, fromPosition),
+            limit)
+        .stream()
+        .map(row -> new Dependent(Table.readWord(row.key(), 1), index.parseBytes(row)))
+        .toList();
+  }
+
+  void addLocation(Location location, byte[] dependentKey) {
+    index.putBytes(encodeKey(location), dependentKey);
+    addLiveBytes(location.getVolumeId(), location.getSize());
+  }
+
+  void removeLocation(Location location) {
+    index.deleteKey(encodeKey(location));
+    addLiveBytes(location.getVolumeId(), -location.getSize());
+  }
+
+  void setSize(long volumeId, long size) {
+    putUsage(new Usage(volumeId, size, getUsage(volumeId).liveBytes()));
+  }
+
+  void removeVolume(long volumeId) {
+    usages.remove(volumeId);
+    index.deleteKey(Table.VOLUME.encodeKey(volumeId));
+  }
+
+  private void addLiveBytes(long volumeId, long delta) {
+    Usage usage = getUsage(volumeId);
+    putUsage(new Usage(volumeId, usage.size(), usage.liveBytes() + delta));
+  }
+
+  private Usage getUsage(long volumeId) {
+    return usages.getOrDefault(volumeId, new Usage(volumeId, 0, 0));
+  }
+
+  private void putUsage(Usage usage) {
+    usages.put(usage.volumeId(), usage);
+    index.putMessage(
+        Table.VOLUME.encodeKey(usage.volumeId()),
+        VolumeRow.newBuilder().setSize(usage.size()).setLiveBytes(usage.liveBytes()).build());
+  }
+
+  private static byte[] encodeKey(Location location) {
+    return Table.LOCATION.encodeKey(location.getVolumeId(), location.getPosition());
+  }
+}
