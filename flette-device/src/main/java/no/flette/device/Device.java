@@ -20,6 +20,7 @@ import no.flette.grid.client.GridClient;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.Environment;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileSystem;
@@ -104,6 +105,10 @@ public final class Device implements DeviceApi, Closeable {
     folders.addFolder(name, root, config.getSelection(name));
   }
 
+  public String getName() {
+    return folders.getDeviceName();
+  }
+
   @Override
   public Status getStatus() {
     return new Status(
@@ -140,6 +145,11 @@ public final class Device implements DeviceApi, Closeable {
     return foldersByName.values().stream()
         .flatMap(folder -> folder.listConflicts().stream())
         .toList();
+  }
+
+  @Override
+  public FolderView getView(String folderName) throws IOException {
+    return getFolder(folderName).getView();
   }
 
   @Override
@@ -192,10 +202,11 @@ public final class Device implements DeviceApi, Closeable {
 
   private CompletableFuture<Void> awaitAllFolders(
       Function<FolderSync, CompletableFuture<Void>> await) {
-    return CompletableFuture.allOf(
+    return Futures.awaitAll(
         folders
             .awaitFolders()
-            .map(folder -> folder.thenCompose(Folder::awaitStart).thenCompose(await))
-            .toArray(CompletableFuture<?>[]::new));
+            .map(
+                folder -> Futures.composeCancellable(folder.thenCompose(Folder::awaitStart), await))
+            .toList());
   }
 }

@@ -90,6 +90,9 @@ public interface DeviceApi {
   /** Returns the recent mass deletes of all folders, each with the time to restore to. */
   List<HistoryApi.MassDelete> listMassDeletes();
 
+  /** Returns the paged listings of a folder, or throws if the device has no such folder. */
+  FolderView getView(String folder) throws IOException;
+
   /**
    * Queues a version with the content of {@code keepFile} that replaces all versions of {@code
    * path} shown in the working copy. Both paths are relative to the folder root. Completes when the

@@ -3,16 +3,11 @@ package no.flette.device;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import no.flette.core.CopyNames;
-import no.flette.core.Item;
 import no.flette.core.PathKeys;
-import no.flette.core.Version;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.filter.PathFilter;
@@ -21,9 +16,7 @@ import no.flette.device.history.FolderHistory;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.MassDeletes;
 import no.flette.device.index.Counter;
-import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.LocalFile;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SwapLocks;
 import no.flette.device.work.TransferLimits;
@@ -105,8 +98,8 @@ final class Folder implements Closeable {
   }
 
   List<DeviceApi.Conflict> listConflicts() {
-    return index.listConflictPaths().stream()
-        .map(path -> describeConflict(index.getEntry(path)))
+    return index.listConflictPaths("", Integer.MAX_VALUE).stream()
+        .map(getView()::describeConflict)
         .toList();
   }
 
@@ -119,6 +112,10 @@ final class Folder implements Closeable {
 
   List<HistoryApi.MassDelete> listMassDeletes() {
     return massDeletes.listNotices();
+  }
+
+  FolderView getView() {
+    return new FolderView(access.name(), index, sync);
   }
 
   CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
@@ -182,29 +179,5 @@ final class Folder implements Closeable {
             sync::awaitSynced);
     sync.start();
     started.complete(sync);
-  }
-
-  private DeviceApi.Conflict describeConflict(Entry entry) {
-    List<DeviceApi.ConflictVersion> versions = new ArrayList<>();
-    for (Version version : entry.getLive()) {
-      String file =
-          Stream.concat(Stream.of(entry.path()), entry.copyPaths().stream())
-              .filter(path -> isShownAt(path, version))
-              .findFirst()
-              .orElseGet(() ->
-                  version.item() instanceof Item.Directory
-                      ? entry.path()
-                      : CopyNames.getConflictPath(entry.path(), version));
-      long size = version.item() instanceof Item.File item ? item.content().size() : 0;
-      versions.add(
-          new DeviceApi.ConflictVersion(
-              version.dot().toString(), version.author(), version.timeMillis(), size, file));
-    }
-    return new DeviceApi.Conflict(access.name(), entry.path(), versions);
-  }
-
-  private boolean isShownAt(String path, Version version) {
-    LocalFile local = index.getEntry(path).local();
-    return local != null && local.base().contains(version.dot());
   }
 }

@@ -31,6 +31,7 @@ import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Ticket;
 import no.flette.device.work.TransferLimits;
 import no.flette.grid.client.FolderLog;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -121,18 +122,23 @@ final class FolderSync implements Closeable {
     List<DeviceApi.BlockedPath> blocked =
         Stream.of(
                 scanner.getDetector().streamBlocked(),
-                changes.streamBlocked(),
-                installer.streamBlocked())
+                changes.getBlocked().streamPaths(),
+                installer.getBlocked().streamPaths())
             .flatMap(Function.identity())
+            .limit(MAX_REPORTED_PATH_COUNT)
             .toList();
+    long blockedCount =
+        scanner.getDetector().countBlocked()
+            + changes.getBlocked().getCount()
+            + installer.getBlocked().getCount();
     return new DeviceApi.FolderStatus(
-        Math.max(changes.getQueuedCount(), index.getCount(Counter.UNPUBLISHED) - blocked.size()),
+        Math.max(changes.getQueuedCount(), index.getCount(Counter.UNPUBLISHED) - blockedCount),
         installer.getBacklogCount() + context.log().getUnmergedRecordCount(),
         index.getCount(Counter.CONFLICTS),
-        blocked.size(),
+        blockedCount,
         index.getCount(Counter.FILES),
         problems,
-        blocked.subList(0, Math.min(blocked.size(), MAX_REPORTED_PATH_COUNT)),
+        blocked,
         context.notices().listOpenPaths().entrySet().stream()
             .flatMap(notice ->
                 notice.getValue().stream()
@@ -140,20 +146,27 @@ final class FolderSync implements Closeable {
             .toList());
   }
 
+  FolderView.Activity getActivity() {
+    return changes.getActivity();
+  }
+
+  /** Cancelling the result withdraws its waiter. */
   CompletableFuture<Void> awaitAcknowledged() {
-    return adopted
-        .thenCompose(_ -> monitor.flushEvents())
-        .thenCompose(_ -> {
+    return Futures.composeCancellable(
+        adopted.thenCompose(_ -> monitor.flushEvents()),
+        _ -> {
           changes.retryWaiting();
           return changes.awaitAcknowledged();
         });
   }
 
+  /** Cancelling the result withdraws its waiters and its barrier. */
   CompletableFuture<Void> awaitSynced() {
-    CompletableFuture<Void> barrier = subscribed.thenCompose(_ -> context.log().awaitBarrier());
-    return awaitAcknowledged()
-        .thenCompose(_ -> barrier)
-        .thenCompose(_ -> {
+    CompletableFuture<Void> barrier =
+        Futures.composeCancellable(subscribed.copy(), _ -> context.log().awaitBarrier());
+    return Futures.composeCancellable(
+        Futures.awaitAll(List.of(barrier, awaitAcknowledged())),
+        _ -> {
           installer.retryAll();
           return context.remoteWork().awaitOpenTickets();
         });

@@ -74,6 +74,10 @@ final class FolderTable {
         pendingFolders.values().stream().map(PendingFolder::opened));
   }
 
+  String getDeviceName() {
+    return shared.deviceName();
+  }
+
   Map<String, DeviceApi.FolderStatus> getStatuses() {
     Map<String, DeviceApi.FolderStatus> statuses = new TreeMap<>();
     openFolders.forEach((name, folder) -> statuses.put(name, folder.getStatus()));

@@ -2,11 +2,56 @@ package no.flette.platform;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Helpers for future chains. */
 public final class Futures {
   private Futures() {}
+
+  /** Runs {@code action}, which must not throw, if {@code future} is cancelled. */
+  public static void onCancel(CompletableFuture<?> future, Runnable action) {
+    var _ =
+        future.whenComplete((_, _) -> {
+          if (future.isCancelled()) {
+            action.run();
+          }
+        });
+  }
+
+  /**
+   * Like {@code first.thenCompose(next)}, but cancelling the result cancels the pending stage. The
+   * caller must therefore own both stages.
+   */
+  public static <T extends @Nullable Object, U extends @Nullable Object>
+      CompletableFuture<U> composeCancellable(
+          CompletableFuture<T> first, Function<T, CompletableFuture<U>> next) {
+    CompletableFuture<Void> cancellation = new CompletableFuture<>();
+    CompletableFuture<U> result =
+        first.thenCompose(value -> {
+          CompletableFuture<U> second = next.apply(value);
+          onCancel(cancellation, () -> second.cancel(false));
+          return second;
+        });
+    onCancel(
+        result,
+        () -> {
+          first.cancel(false);
+          cancellation.cancel(false);
+        });
+    return result;
+  }
+
+  /** Like {@link CompletableFuture#allOf}, but cancelling the result cancels {@code futures}. */
+  public static CompletableFuture<Void> awaitAll(List<CompletableFuture<Void>> futures) {
+    CompletableFuture<Void> result =
+        CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+    onCancel(result, () -> futures.forEach(future -> future.cancel(false)));
+    return result;
+  }
 
   /**
    * Returns the I/O failure inside {@code error}.

@@ -14,6 +14,12 @@ public final class ApiMessages {
   /** The body of a response without data. */
   public record Empty() {}
 
+  /** A single-use URL that opens the web page. */
+  public record LoginLink(String url) {}
+
+  /** What the web page gets for the code in a {@link LoginLink}. */
+  record Session(String token) {}
+
   /** The body of a response with a status other than 200. */
   public record Failure(String error) {}
 

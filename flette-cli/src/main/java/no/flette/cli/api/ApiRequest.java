@@ -68,7 +68,6 @@ public final class ApiRequest {
   private void writeResponse(int statusCode, String text) throws IOException {
     if (exchange.getResponseCode() < 0) {
       exchange.getResponseHeaders().set("Content-Type", "application/json");
-      exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
       exchange.sendResponseHeaders(statusCode, 0);
     }
     exchange.getResponseBody().write(text.getBytes(UTF_8));

@@ -1,7 +1,5 @@
 package no.flette.cli.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.Closeable;
@@ -9,22 +7,22 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.security.MessageDigest;
-import java.security.SecureRandom;
-import java.util.HexFormat;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import no.flette.cli.api.ApiMessages.Failure;
+import no.flette.cli.api.ApiMessages.LoginLink;
+import no.flette.cli.api.ApiMessages.Session;
 import no.flette.cli.home.DaemonInfo.ApiEndpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves JSON over HTTP on a random loopback port to clients that present a random token. */
+/** Serves the web page, and JSON to clients with a random token, on a random loopback port. */
 public final class LocalApiServer implements Closeable {
   static final String HOST = "127.0.0.1";
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalApiServer.class);
-  private static final int TOKEN_BYTES = 32;
+  private static final String LOGIN_ROUTE = "POST login";
   private static final int MAX_CONCURRENT_REQUESTS = 1024;
 
   /** Answers a request on its own thread. An IOException is a refusal that the client sees. */
@@ -33,35 +31,34 @@ public final class LocalApiServer implements Closeable {
   }
 
   private final HttpServer server;
-  private final String token;
+  private final Credentials credentials = new Credentials(Credentials.CODE_LIFETIME);
   private final Map<String, Handler> handlersByRoute;
   private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS);
 
-  private LocalApiServer(HttpServer server, String token, Map<String, Handler> handlersByRoute) {
+  private LocalApiServer(HttpServer server, Map<String, Handler> handlersByRoute) {
     this.server = server;
-    this.token = token;
-    this.handlersByRoute = handlersByRoute;
+    this.handlersByRoute = new HashMap<>(handlersByRoute);
+    this.handlersByRoute.put("POST login-link", _ -> createLoginLink());
+    this.handlersByRoute.put(
+        LOGIN_ROUTE, request -> new Session(credentials.redeemCode(request.getParameter("code"))));
   }
 
   /** Starts serving. A route is a method and a path below the API prefix: {@code GET status}. */
   public static LocalApiServer start(Map<String, Handler> handlersByRoute) throws IOException {
     // Headers and body are separate writes, which Nagle's algorithm would delay by 40 ms.
     System.setProperty("sun.net.httpserver.nodelay", "true");
-    byte[] token = new byte[TOKEN_BYTES];
-    new SecureRandom().nextBytes(token);
     HttpServer server =
         HttpServer.create(
             new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), MAX_CONCURRENT_REQUESTS);
-    LocalApiServer api =
-        new LocalApiServer(server, HexFormat.of().formatHex(token), handlersByRoute);
-    server.createContext(ApiMessages.PATH_PREFIX, api::handleExchange);
+    LocalApiServer api = new LocalApiServer(server, handlersByRoute);
+    server.createContext("/", api::handleExchange);
     server.setExecutor(Thread::startVirtualThread);
     server.start();
     return api;
   }
 
   public ApiEndpoint getEndpoint() {
-    return new ApiEndpoint(server.getAddress().getPort(), token);
+    return new ApiEndpoint(server.getAddress().getPort(), credentials.getToken());
   }
 
   @Override
@@ -69,27 +66,50 @@ public final class LocalApiServer implements Closeable {
     server.stop(0);
   }
 
+  private LoginLink createLoginLink() {
+    return new LoginLink(
+        "http://%s:%d/#code=%s"
+            .formatted(HOST, server.getAddress().getPort(), credentials.createCode()));
+  }
+
   private void handleExchange(HttpExchange exchange) throws IOException {
     try (exchange) {
-      ApiRequest request = new ApiRequest(exchange);
-      String route =
-          exchange.getRequestMethod()
-              + " "
-              + exchange.getRequestURI().getPath().substring(ApiMessages.PATH_PREFIX.length());
-      Handler handler = handlersByRoute.get(route);
-      if (!isAuthorized(exchange)) {
-        request.sendResponse(
-            HttpURLConnection.HTTP_FORBIDDEN, new Failure("the bearer token is missing or wrong"));
-      } else if (handler == null) {
-        request.sendResponse(
-            HttpURLConnection.HTTP_NOT_FOUND, new Failure("unknown route '%s'".formatted(route)));
-      } else if (!requestPermits.tryAcquire()) {
-        request.sendResponse(
-            HttpURLConnection.HTTP_UNAVAILABLE,
-            new Failure("more than %d concurrent requests".formatted(MAX_CONCURRENT_REQUESTS)));
+      BrowserPolicy.setResponseHeaders(exchange.getResponseHeaders());
+      Optional<String> violation = BrowserPolicy.findHostViolation(exchange);
+      if (violation.isPresent()) {
+        new ApiRequest(exchange)
+            .sendResponse(HttpURLConnection.HTTP_FORBIDDEN, new Failure(violation.get()));
+      } else if (exchange.getRequestURI().getPath().startsWith(ApiMessages.PATH_PREFIX)) {
+        handleApiRequest(exchange);
       } else {
-        runHandler(route, handler, request);
+        PageAssets.sendAsset(exchange);
       }
+    }
+  }
+
+  private void handleApiRequest(HttpExchange exchange) throws IOException {
+    ApiRequest request = new ApiRequest(exchange);
+    String route =
+        exchange.getRequestMethod()
+            + " "
+            + exchange.getRequestURI().getPath().substring(ApiMessages.PATH_PREFIX.length());
+    Handler handler = handlersByRoute.get(route);
+    Optional<String> violation = BrowserPolicy.findOriginViolation(exchange);
+    if (violation.isPresent()) {
+      request.sendResponse(HttpURLConnection.HTTP_FORBIDDEN, new Failure(violation.get()));
+    } else if (!route.equals(LOGIN_ROUTE)
+        && !credentials.isAuthorized(exchange.getRequestHeaders().getFirst("Authorization"))) {
+      request.sendResponse(
+          HttpURLConnection.HTTP_FORBIDDEN, new Failure("the bearer token is missing or wrong"));
+    } else if (handler == null) {
+      request.sendResponse(
+          HttpURLConnection.HTTP_NOT_FOUND, new Failure("unknown route '%s'".formatted(route)));
+    } else if (!requestPermits.tryAcquire()) {
+      request.sendResponse(
+          HttpURLConnection.HTTP_UNAVAILABLE,
+          new Failure("more than %d concurrent requests".formatted(MAX_CONCURRENT_REQUESTS)));
+    } else {
+      runHandler(route, handler, request);
     }
   }
 
@@ -105,12 +125,5 @@ public final class LocalApiServer implements Closeable {
     } finally {
       requestPermits.release();
     }
-  }
-
-  private boolean isAuthorized(HttpExchange exchange) {
-    String authorization =
-        Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
-    return MessageDigest.isEqual(
-        authorization.getBytes(UTF_8), ("Bearer " + token).getBytes(UTF_8));
   }
 }

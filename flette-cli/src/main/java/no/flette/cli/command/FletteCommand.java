@@ -35,6 +35,7 @@ public final class FletteCommand {
           FolderCommand.class,
           ReloadCommand.class,
           CompletionCommand.class,
+          UiCommand.class,
           StatusCommand.class,
           WaitCommand.class,
           PauseCommand.class,

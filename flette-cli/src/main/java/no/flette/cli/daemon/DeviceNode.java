@@ -8,11 +8,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import no.flette.cli.api.DeviceRoutes;
 import no.flette.cli.api.LocalApiServer;
+import no.flette.cli.api.PageRoutes;
 import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.Home;
 import no.flette.device.Device;
 import no.flette.device.DeviceConfig;
 import no.flette.grid.coding.CodingWarmUp;
+import no.flette.grid.inspect.GridInspector;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.FileSystems;
 import no.flette.platform.store.SqliteStore;
@@ -48,6 +50,13 @@ public record DeviceNode(
     Thread.ofPlatform().name("warm-up").daemon().start(CodingWarmUp::warmUp);
     Map<String, LocalApiServer.Handler> routes =
         new HashMap<>(DeviceRoutes.create(device, context.loop()));
+    routes.putAll(
+        PageRoutes.createRoutes(
+            device,
+            device.getName(),
+            new GridInspector(
+                context.environment(), context.network(), context.identity(), context.membership()),
+            context.loop()));
     routes.put(
         "POST reload",
         new SettingsReloader(

@@ -80,7 +80,10 @@ class LocalApiTest {
     try (Socket socket =
         new Socket(InetAddress.ofLiteral(LocalApiServer.HOST), server.getEndpoint().port())) {
       String request =
-          "GET /api/v1/wait/synced?timeout_millis=3600000 HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n";
+          "GET /api/v1/wait/synced?timeout_millis=3600000 HTTP/1.1\r\n"
+              + "Host: 127.0.0.1:"
+              + socket.getPort()
+              + "\r\nAuthorization: Bearer %s\r\n\r\n";
       socket
           .getOutputStream()
           .write(

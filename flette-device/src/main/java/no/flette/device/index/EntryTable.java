@@ -43,11 +43,11 @@ final class EntryTable {
     }
   }
 
-  List<Entry> listChildren(String directory) {
+  List<Entry> listChildren(String directory, String afterName, int limit) {
     return scan(
-        Table.ENTRIES.getKey(directory + NAME_SEPARATOR),
+        Table.ENTRIES.getKey(directory + NAME_SEPARATOR + afterName + NAME_SEPARATOR),
         Table.ENTRIES.getKey(directory + (char) (NAME_SEPARATOR + 1)),
-        Integer.MAX_VALUE);
+        limit);
   }
 
   /** Returns the entries that follow {@code path}. A directory precedes its children. */

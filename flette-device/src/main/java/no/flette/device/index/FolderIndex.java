@@ -96,7 +96,7 @@ public final class FolderIndex implements Closeable {
   }
 
   public List<Entry> listChildren(String directory) {
-    return entries.listChildren(directory);
+    return entries.listChildren(directory, "", Integer.MAX_VALUE);
   }
 
   /** Pages through all entries, parents first. The first page follows the empty path. */
@@ -104,8 +104,16 @@ public final class FolderIndex implements Closeable {
     return entries.listAfter(path, limit);
   }
 
-  public List<String> listConflictPaths() {
-    return Table.CONFLICTS.scanAll(store).stream()
+  /** Pages through the children of {@code directory}. The first page follows the empty path. */
+  public List<Entry> listChildren(String directory, String afterPath, int limit) {
+    return entries.listChildren(directory, PathKeys.getName(afterPath), limit);
+  }
+
+  /** Pages through the conflicts. The first page follows the empty path. */
+  public List<String> listConflictPaths(String afterPath, int limit) {
+    return store
+        .scan(Table.CONFLICTS.getKey(afterPath + '\0'), Table.CONFLICTS.getEndKey(), limit)
+        .stream()
         .map(row -> Table.readText(row.key(), 1))
         .toList();
   }

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.IgnoreRules;
@@ -28,6 +27,7 @@ import no.flette.device.index.Snapshot;
 import no.flette.device.install.Outcome.Kind;
 import no.flette.device.install.Planner.Hold;
 import no.flette.device.work.Backoff;
+import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Ticket;
 import no.flette.device.work.TransferLimits;
@@ -95,7 +95,7 @@ public final class Installer {
   /** Resumes the work of the previous run. */
   public void start() {
     swapper.recoverIntents();
-    index.listConflictPaths().forEach(path -> request(path, Lane.BULK));
+    index.listConflictPaths("", Integer.MAX_VALUE).forEach(path -> request(path, Lane.BULK));
     if (index.getCount(Counter.UNSETTLED) > 0 || !context.filter().isEmpty()) {
       tasks.requestSweep();
     }
@@ -176,10 +176,8 @@ public final class Installer {
     return tasks.getBacklogCount();
   }
 
-  public Stream<DeviceApi.BlockedPath> streamBlocked() {
-    return tasks.stream()
-        .filter(task -> task.problem != null)
-        .map(task -> new DeviceApi.BlockedPath(task.path, Objects.requireNonNull(task.problem)));
+  public BlockedPaths getBlocked() {
+    return tasks.getBlocked();
   }
 
   private void planTask(Task task) {
@@ -291,8 +289,13 @@ public final class Installer {
     if (!isShown && local != null && local.copy() != null) {
       request(local.copy().ownerPath(), task.lane);
     }
-    task.problem =
-        task.isOpen ? "the file is open on this device; it is updated when it is closed" : null;
+    tasks
+        .getBlocked()
+        .setReason(
+            task.path,
+            task.isOpen
+                ? "the file is open on this device; it is updated when it is closed"
+                : null);
     tasks.suspend(
         task,
         Backoff.getDelay(task.failureCount++),
@@ -418,16 +421,19 @@ public final class Installer {
       // The source of a case-only rename is what takes the name, so it must not wait any longer.
       tasks.wakeDependents(task);
       boolean isPersistent = ++task.failureCount >= BLOCKED_FAILURE_COUNT;
-      task.problem =
-          !isPersistent || failure.kind() == Kind.OBSOLETE
-              ? null
-              : failure.reason().isEmpty()
-                  ? "the file on disk is in use or keeps changing"
-                  : failure.reason();
+      tasks
+          .getBlocked()
+          .setReason(
+              task.path,
+              !isPersistent || failure.kind() == Kind.OBSOLETE
+                  ? null
+                  : failure.reason().isEmpty()
+                      ? "the file on disk is in use or keeps changing"
+                      : failure.reason());
       tasks.suspend(
           task,
           Backoff.getDelay(task.failureCount - 1),
-          task.problem == null || failure.kind() == Kind.UNAVAILABLE);
+          !tasks.getBlocked().contains(task.path) || failure.kind() == Kind.UNAVAILABLE);
     }
   }
 

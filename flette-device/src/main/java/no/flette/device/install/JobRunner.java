@@ -171,7 +171,7 @@ final class JobRunner {
     if (outcome.kind() == Kind.APPLIED) {
       task.hasProgress = true;
       task.failureCount = 0;
-      task.problem = null;
+      tasks.getBlocked().setReason(task.path, null);
     } else {
       // An open copy only delays its own removal; it does not hold the main file.
       boolean isOpenCopy = outcome.kind() == Kind.OPEN && !job.operation.path().equals(task.path);

@@ -106,7 +106,8 @@ public final class Restorations {
         || !(entry.isSettled() || entry.isConflict() || isCopy)) {
       throw new BusyException(
           Objects.requireNonNullElse(
-              task == null ? null : task.problem, "a newer version is being installed"));
+              task == null ? null : tasks.getBlocked().findReason(task.path),
+              "a newer version is being installed"));
     }
   }
 

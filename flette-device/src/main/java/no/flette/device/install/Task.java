@@ -26,7 +26,6 @@ final class Task {
 
   Scheduler.@Nullable Timer timer;
   int failureCount;
-  @Nullable String problem;
 
   /** When a local change was first found in the way. */
   @Nullable Long heldSinceNanos;

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
+import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Ticket;
 import no.flette.platform.Lane;
@@ -43,6 +44,7 @@ final class TaskTable {
   private final Deque<Task> interactiveQueue = new ArrayDeque<>();
   private final Deque<Task> bulkQueue = new ArrayDeque<>();
   private final Map<String, Set<Task>> suspendedByDirectory = new HashMap<>();
+  private final BlockedPaths blocked = new BlockedPaths();
   private int awaitedCount;
   private int interactiveJobCount;
   private int bulkJobCount;
@@ -63,6 +65,10 @@ final class TaskTable {
 
   Stream<Task> stream() {
     return tasksByPath.values().stream();
+  }
+
+  BlockedPaths getBlocked() {
+    return blocked;
   }
 
   long getBacklogCount() {
@@ -167,6 +173,7 @@ final class TaskTable {
   void remove(Task task) {
     setState(task, Task.State.WAITING);
     tasksByPath.remove(task.path);
+    blocked.setReason(task.path, null);
     release(task);
   }
 

@@ -140,7 +140,9 @@ final class Capturer {
   private boolean needsPublishing(Job job, Capture capture) {
     Change change = job.change();
     LocalFile local = index.getEntry(change.path).local();
-    change.blockedReason = capture instanceof Capture.Unreadable ? change.blockedReason : null;
+    if (!(capture instanceof Capture.Unreadable)) {
+      queue.unblock(change);
+    }
     if (capture instanceof Capture.Unreadable(String reason)) {
       queue.block(change, reason);
     } else if (capture instanceof Capture.Unsettled(Duration delay)) {

@@ -2,6 +2,7 @@ package no.flette.device.publish;
 
 import java.util.Objects;
 import no.flette.core.Version;
+import no.flette.device.FolderView.QueueReason;
 import no.flette.device.work.Ticket;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -49,7 +50,6 @@ final class Change {
   /** Excludes failures of the grid, so that one read error after an outage ends no wait. */
   int readFailureCount;
 
-  @Nullable String blockedReason;
   @Nullable Long absentSinceNanos;
 
   /** The metadata when the file was last found open for writing, and since when it is the same. */
@@ -74,6 +74,15 @@ final class Change {
     this.path = path;
     this.lane = lane;
     this.createdNanos = createdNanos;
+  }
+
+  QueueReason getQueueReason() {
+    return switch (state) {
+      case QUEUED, PARKED, AWAITING_PARTNER -> QueueReason.BACKLOG;
+      case ACTIVE -> QueueReason.UPLOAD;
+      case DELAYED -> failureCount > 0 ? QueueReason.RETRY : QueueReason.APPLICATION;
+      case STALLED -> QueueReason.FOLDER_PROBLEM;
+    };
   }
 
   Draft getDraft() {

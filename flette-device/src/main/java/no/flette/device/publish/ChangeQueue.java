@@ -2,6 +2,7 @@ package no.flette.device.publish;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -11,19 +12,21 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
-import no.flette.device.DeviceApi;
+import no.flette.device.FolderView;
+import no.flette.device.FolderView.QueuedPath;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.work.Backoff;
+import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Ticket;
 import no.flette.device.work.TransferLimits;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +70,7 @@ public final class ChangeQueue {
   private final RenameTracker renames = new RenameTracker();
   private final Map<String, Change> changesByPath = new LinkedHashMap<>();
   private final Map<String, Set<String>> pathsByDirectory = new HashMap<>();
+  private final BlockedPaths blocked = new BlockedPaths();
   private int parkedCount;
   private @Nullable String lastFailure;
 
@@ -158,7 +162,8 @@ public final class ChangeQueue {
    * separately, because a scan that began later may be the one that found and sealed a change.
    */
   public CompletableFuture<Void> awaitAcknowledged() {
-    return context.localWork().awaitOpenTickets().thenCompose(_ -> sealer.awaitCommits());
+    return Futures.composeCancellable(
+        context.localWork().awaitOpenTickets(), _ -> sealer.awaitCommits());
   }
 
   public boolean isFull() {
@@ -167,14 +172,21 @@ public final class ChangeQueue {
 
   /** Returns the number of changes that are not acknowledged, excluding blocked ones. */
   public long getQueuedCount() {
-    return changesByPath.size() - streamBlocked().count() + sealer.getUnacknowledgedCount();
+    return changesByPath.size() - blocked.getCount() + sealer.getUnacknowledgedCount();
   }
 
-  public Stream<DeviceApi.BlockedPath> streamBlocked() {
-    return changesByPath.values().stream()
-        .filter(change -> change.blockedReason != null)
-        .map(change ->
-            new DeviceApi.BlockedPath(change.path, Objects.requireNonNull(change.blockedReason)));
+  public BlockedPaths getBlocked() {
+    return blocked;
+  }
+
+  /** Returns the oldest changes that are neither acknowledged nor blocked, and the latest saves. */
+  public FolderView.Activity getActivity() {
+    List<QueuedPath> queued = new ArrayList<>(sealer.getRecentSaves().listUnacknowledged());
+    changesByPath.values().stream()
+        .filter(change -> !blocked.contains(change.path))
+        .limit(RecentSaves.MAX_PATH_COUNT - queued.size())
+        .forEach(change -> queued.add(new QueuedPath(change.path, change.getQueueReason())));
+    return new FolderView.Activity(queued, sealer.getRecentSaves().listSaved());
   }
 
   public Optional<String> findProblem() {
@@ -245,9 +257,13 @@ public final class ChangeQueue {
     delay(change, Backoff.getDelay(change.failureCount++));
     if (++change.readFailureCount >= BLOCKED_FAILURE_COUNT
         && change.state == Change.State.DELAYED) {
-      change.blockedReason = reason;
+      blocked.setReason(change.path, reason);
       closeTicket(change);
     }
+  }
+
+  void unblock(Change change) {
+    blocked.setReason(change.path, null);
   }
 
   /** Passes a change with a draft to the sealer, together with the other half of its rename. */
@@ -283,6 +299,7 @@ public final class ChangeQueue {
     separate(change);
     boolean wasFull = isFull();
     changesByPath.remove(change.path);
+    unblock(change);
     lastFailure = null;
     String parentPath = PathKeys.getParent(change.path);
     Set<String> siblingPaths = Objects.requireNonNull(pathsByDirectory.get(parentPath));

@@ -48,6 +48,7 @@ final class Sealer {
   private final SealQueue interactive = new SealQueue(Lane.INTERACTIVE);
   private final SealQueue bulk = new SealQueue(Lane.BULK);
   private final WorkTracker commits;
+  private final RecentSaves recentSaves = new RecentSaves();
   private boolean isBusy;
   private long lastBulkNanos;
   private long nextCommitSequence;
@@ -73,6 +74,10 @@ final class Sealer {
   /** Completes when every segment sealed so far is acknowledged. */
   CompletableFuture<Void> awaitCommits() {
     return commits.awaitOpenTickets();
+  }
+
+  RecentSaves getRecentSaves() {
+    return recentSaves;
   }
 
   long getUnacknowledgedCount() {
@@ -193,6 +198,7 @@ final class Sealer {
     OutboxCommit commit = new OutboxCommit(nextCommitSequence++, prepared.commit(), records.size());
     index.getJournal().putCommit(commit);
     unacknowledgedCount += records.size();
+    recentSaves.addCommit(commit.sequence(), records);
     context.syncIndex(
         Lane.INTERACTIVE,
         () -> {
@@ -247,6 +253,8 @@ final class Sealer {
             _ -> {
               index.getJournal().removeCommit(commit);
               unacknowledgedCount -= commit.recordCount();
+              recentSaves.markAcknowledged(
+                  commit.sequence(), context.environment().clock().getWallMillis());
               ticket.close();
             });
   }

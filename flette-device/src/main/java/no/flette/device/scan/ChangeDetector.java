@@ -68,6 +68,10 @@ public final class ChangeDetector {
     return signs;
   }
 
+  public long countBlocked() {
+    return blockedByDirectory.values().stream().mapToLong(Map::size).sum();
+  }
+
   public Stream<DeviceApi.BlockedPath> streamBlocked() {
     return blockedByDirectory.values().stream()
         .flatMap(reasons -> reasons.entrySet().stream())

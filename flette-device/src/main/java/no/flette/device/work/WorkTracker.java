@@ -3,6 +3,7 @@ package no.flette.device.work;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
 
 /** Lets a caller wait for the work that exists now, while new work keeps arriving. */
@@ -23,7 +24,9 @@ public final class WorkTracker {
   /** Completes when the tickets open now, and all their forks, are closed. */
   public CompletableFuture<Void> awaitOpenTickets() {
     CompletableFuture<Void> waiter = new CompletableFuture<>();
-    waitersByGeneration.put(generation++, waiter);
+    long waiterGeneration = generation++;
+    waitersByGeneration.put(waiterGeneration, waiter);
+    Futures.onCancel(waiter, () -> waitersByGeneration.remove(waiterGeneration));
     completeWaiters();
     return waiter;
   }

@@ -1,0 +1,96 @@
+package no.flette.cli.api;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import no.flette.cli.api.ApiMessages.Empty;
+import no.flette.device.DeviceApi;
+import no.flette.device.DeviceApi.ConflictVersion;
+import no.flette.device.FolderView;
+import no.flette.grid.inspect.GridInspector;
+import no.flette.grid.inspect.GridStatus;
+
+/** The routes that the web page needs beyond those of the commands. Each has a bounded cost. */
+public final class PageRoutes {
+  /** The device that serves the page. */
+  public record DeviceName(String name) {}
+
+  private final DeviceApi device;
+  private final GridInspector inspector;
+  private final LoopBridge loop;
+
+  private PageRoutes(DeviceApi device, GridInspector inspector, LoopBridge loop) {
+    this.device = device;
+    this.inspector = inspector;
+    this.loop = loop;
+  }
+
+  public static Map<String, LocalApiServer.Handler> createRoutes(
+      DeviceApi device, String deviceName, GridInspector inspector, LoopBridge loop) {
+    PageRoutes routes = new PageRoutes(device, inspector, loop);
+    return Map.of(
+        "GET device",
+        _ -> new DeviceName(deviceName),
+        "GET grid",
+        _ -> loop.runAsyncOperation(routes::readGridStatus),
+        "GET folder/activity",
+        request -> routes.queryView(request, FolderView::getActivity),
+        "GET folder/conflicts",
+        routes::listConflicts,
+        "GET folder/directory",
+        routes::listDirectory,
+        "POST folder/keep",
+        routes::keepVersion);
+  }
+
+  private CompletableFuture<GridStatus> readGridStatus() throws IOException {
+    if (device.getStatus().isPaused()) {
+      throw new IOException("the device is paused, so it contacts no server");
+    }
+    return inspector.readStatus();
+  }
+
+  private Object listConflicts(ApiRequest request) throws IOException {
+    String afterPath = request.getParameter("after");
+    return queryView(request, view -> view.listConflicts(afterPath));
+  }
+
+  private Object listDirectory(ApiRequest request) throws IOException {
+    String path = request.getParameter("path");
+    String afterPath = request.getParameter("after");
+    return queryView(request, view -> view.listDirectory(path, afterPath));
+  }
+
+  private Object queryView(ApiRequest request, Function<FolderView, Object> query)
+      throws IOException {
+    String folder = request.getParameter("folder");
+    return loop.runOperation(() -> query.apply(device.getView(folder)));
+  }
+
+  /**
+   * Refuses if the versions differ from {@code versions}, so none is replaced without being seen.
+   */
+  private Empty keepVersion(ApiRequest request) throws IOException {
+    String folder = request.getParameter("folder");
+    String path = request.getParameter("path");
+    String keptVersion = request.getParameter("version");
+    String expectedVersions = request.getParameter("versions");
+    loop.runAsyncOperation(() -> {
+      List<ConflictVersion> versions = device.getView(folder).describeConflict(path).versions();
+      String actualVersions =
+          versions.stream().map(ConflictVersion::version).collect(Collectors.joining(","));
+      ConflictVersion kept =
+          versions.stream()
+              .filter(version ->
+                  version.version().equals(keptVersion) && actualVersions.equals(expectedVersions))
+              .findFirst()
+              .orElseThrow(() ->
+                  new IOException("the versions of %s have changed; choose again".formatted(path)));
+      return device.resolveConflict(folder, path, kept.file());
+    });
+    return new Empty();
+  }
+}

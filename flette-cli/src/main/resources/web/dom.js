@@ -1,0 +1,154 @@
+// Builds elements. A string always becomes a text node, so no name is parsed as markup.
+
+import { escapeControls, formatError, formatUrl } from "./format.js";
+
+/** @typedef {Node | string | false} Child */
+
+const MESSAGE_TIMEOUT_MILLIS = 8000;
+
+/** @type {WeakMap<Element, string>} */
+const renderedStates = new WeakMap();
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Partial<HTMLElementTagNameMap[NoInfer<Tag>]>} properties
+ * @param {Child[]} children
+ * @returns {HTMLElementTagNameMap[Tag]}
+ */
+export function createElement(tag, properties = {}, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  setChildren(element, ...children);
+  return element;
+}
+
+/** @param {Element} element @param {Child[]} children */
+export function setChildren(element, ...children) {
+  element.replaceChildren(
+    ...children
+      .filter((child) => child !== false)
+      .map((child) => (typeof child === "string" ? escapeControls(child) : child)),
+  );
+}
+
+/**
+ * Rebuilds `element` only if `state` has changed, and keeps the keyboard focus on the same control.
+ * @param {Element} element
+ * @param {unknown} state
+ * @param {() => Child[]} createChildren
+ */
+export function renderChanges(element, state, createChildren) {
+  const serialized = JSON.stringify(state);
+  if (renderedStates.get(element) === serialized) {
+    return;
+  }
+  renderedStates.set(element, serialized);
+  const focusKey = element.contains(document.activeElement) && getFocusKey(document.activeElement);
+  setChildren(element, ...createChildren());
+  if (focusKey) {
+    [...element.querySelectorAll("a"), ...element.querySelectorAll("button")]
+      .find((control) => getFocusKey(control) === focusKey)
+      ?.focus();
+  }
+}
+
+/** @param {Element | null} control */
+function getFocusKey(control) {
+  return control?.id || control?.getAttribute("href");
+}
+
+/**
+ * Creates a button that ignores clicks while `action` runs, and reports the action's failure.
+ * @param {string} label
+ * @param {() => Promise<void>} action
+ * @param {Partial<HTMLButtonElement>} properties
+ */
+export function createButton(label, action, properties = {}) {
+  const button = createElement("button", { type: "button", ...properties }, label);
+  button.addEventListener("click", async () => {
+    // The disabled attribute would drop the keyboard focus.
+    if (button.ariaDisabled !== "true") {
+      button.ariaDisabled = "true";
+      await action().catch((error) => showMessage("error", formatError(error)));
+      button.ariaDisabled = null;
+    }
+  });
+  return button;
+}
+
+/** @param {"ok" | "busy" | "warning" | "error" | "neutral"} tone @param {string} text */
+export function createBadge(tone, text) {
+  return createElement("span", { className: `badge ${tone}` }, text);
+}
+
+/** @param {"ok" | "busy" | "warning" | "error"} tone @param {Child[]} children */
+export function createNotice(tone, ...children) {
+  return createElement("div", { className: `notice ${tone}` }, ...children);
+}
+
+/** @param {Child[]} children */
+export function createHint(...children) {
+  return createElement("p", { className: "hint" }, ...children);
+}
+
+/** Links to the history of a file. @param {string} folder @param {string} path */
+export function createFileLink(folder, path, text = path) {
+  return createElement(
+    "a",
+    { className: "name", href: formatUrl("history", { folder, path }) },
+    text,
+  );
+}
+
+/** @param {string[]} headings @param {Child[][]} rows */
+export function createTable(headings, rows) {
+  const headingCells = headings.map((heading) => createElement("th", { scope: "col" }, heading));
+  return createElement(
+    "table",
+    {},
+    createElement("thead", {}, createElement("tr", {}, ...headingCells)),
+    createElement(
+      "tbody",
+      {},
+      ...rows.map((cells) =>
+        createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell))),
+      ),
+    ),
+  );
+}
+
+/**
+ * Links to the first and the next page of a listing.
+ * @param {string} view
+ * @param {Record<string, string>} parameters those of the current page, including `after`
+ * @param {string | undefined} nextCursor
+ */
+export function createPageLinks(view, parameters, nextCursor) {
+  /** @param {string} text @param {string} after */
+  const createLink = (text, after) =>
+    createElement("a", { href: formatUrl(view, { ...parameters, after }) }, text);
+  return createElement(
+    "p",
+    { className: "page-links" },
+    parameters.after !== "" && createLink("First page", ""),
+    nextCursor !== undefined && createLink("Next page", nextCursor),
+  );
+}
+
+/**
+ * Shows a message above every view and returns it. An `ok` message removes itself.
+ * @param {"ok" | "busy" | "warning" | "error"} tone
+ * @param {Child[]} children
+ */
+export function showMessage(tone, ...children) {
+  const message = createNotice(
+    tone,
+    createElement("div", {}, ...children),
+    tone !== "busy" && createButton("Close", async () => message.remove()),
+  );
+  document.getElementById("messages")?.append(message);
+  if (tone === "ok") {
+    setTimeout(() => message.remove(), MESSAGE_TIMEOUT_MILLIS);
+  }
+  return message;
+}

@@ -1,0 +1,231 @@
+// The state of the device and of each folder.
+
+import { sendRequest } from "./api.js";
+import { createBadge, createButton, createElement, createFileLink, createHint } from "./dom.js";
+import { createNotice, createTable, renderChanges } from "./dom.js";
+import { formatCount, formatPath, formatTime, formatUrl } from "./format.js";
+import { runRestore } from "./restore.js";
+import { SHARE_COUNT } from "./servers.js";
+
+/** @import { FolderStatus, Status, View } from "./api.js" */
+/** @import { Child } from "./dom.js" */
+
+/**
+ * @typedef {object} MassDelete
+ * @property {string} folder
+ * @property {string} directory
+ * @property {string} device
+ * @property {number} delete_count
+ * @property {number} restore_time_millis
+ */
+
+/**
+ * @typedef {object} Activity
+ * @property {{path: string, reason: keyof typeof QUEUE_REASONS}[]} queued
+ * @property {{path: string, is_delete: boolean, time_millis: number}[]} saved
+ */
+
+const QUEUE_REASONS = {
+  BACKLOG: "Waiting for other changes",
+  UPLOAD: "Uploading",
+  APPLICATION: "Waiting for the application to finish saving",
+  RETRY: "Will be retried after a failure",
+  FOLDER_PROBLEM: "Waiting until the folder can be saved to",
+  ACKNOWLEDGEMENT: "Waiting for the servers to confirm",
+};
+
+/** @returns {View} */
+export function createOverview() {
+  const summary = createElement("div", { className: "summary" });
+  const notices = createElement("div");
+  const element = createElement("div", {}, summary, notices);
+  /** @type {Map<string, View>} */
+  const cardsByFolder = new Map();
+  return {
+    element,
+    async update(status) {
+      const [title, detail] = summarizeDevice(status);
+      renderChanges(summary, [title, detail], () => [
+        createElement("h1", {}, title),
+        createHint(detail),
+      ]);
+      for (const name of Object.keys(status.folders)) {
+        if (!cardsByFolder.has(name)) {
+          const card = createFolderCard(name);
+          cardsByFolder.set(name, card);
+          element.append(card.element);
+        }
+      }
+      await Promise.all([...cardsByFolder.values()].map((card) => card.update(status)));
+      /** @type {MassDelete[]} */
+      const massDeletes = (await sendRequest("GET", "mass-deletes")).mass_deletes;
+      renderChanges(notices, massDeletes, () => massDeletes.map(createMassDeleteNotice));
+    },
+  };
+}
+
+/** @param {Status} status @returns {[string, string]} */
+function summarizeDevice(status) {
+  const folders = Object.values(status.folders);
+  const servers = `${status.reachable_server_count} of ${status.server_count} servers are reachable.`;
+  const queueing = "You can keep working. Changes stay on this computer until they can be saved.";
+  if (status.is_paused) {
+    return ["Syncing is paused", queueing];
+  } else if (status.reachable_server_count < SHARE_COUNT) {
+    return ["Changes cannot be saved now", `${servers} Saving needs ${SHARE_COUNT}. ${queueing}`];
+  } else if (folders.length === 0) {
+    return ["This computer has no folders yet", servers];
+  } else if (folders.some((folder) => countPending(folder) > 0)) {
+    return ["Syncing", servers];
+  }
+  return [folders.some(needsAttention) ? "Some files need attention" : "Up to date", servers];
+}
+
+/** @param {FolderStatus} folder */
+function countPending(folder) {
+  return folder.queued_count + folder.download_count;
+}
+
+/** @param {FolderStatus} folder */
+function needsAttention(folder) {
+  return folder.conflict_count + folder.blocked_count + folder.problems.length > 0;
+}
+
+/** @param {Status} status @param {FolderStatus} folder */
+function createStateBadge(status, folder) {
+  if (status.is_paused) {
+    return createBadge("neutral", "Paused");
+  } else if (status.reachable_server_count < SHARE_COUNT) {
+    return createBadge("neutral", "Waiting for servers");
+  } else if (countPending(folder) > 0) {
+    return createBadge("busy", "Syncing");
+  }
+  return needsAttention(folder)
+    ? createBadge("warning", "Needs attention")
+    : createBadge("ok", "Up to date");
+}
+
+/** @param {MassDelete} massDelete */
+function createMassDeleteNotice({ folder, directory, device, delete_count, restore_time_millis }) {
+  const source = { time_millis: String(restore_time_millis), missing_only: "true" };
+  return createNotice(
+    "warning",
+    createElement(
+      "div",
+      {},
+      createElement("strong", {}, `${device} deleted ${formatCount(delete_count, "item")} in `),
+      createElement("strong", { className: "name" }, formatPath(folder, directory)),
+      createHint(`${formatTime(restore_time_millis)}. Undo brings them back on every computer.`),
+    ),
+    createButton("Undo delete", () => runRestore(folder, directory, source), {
+      className: "primary",
+    }),
+  );
+}
+
+/** @param {string} name @returns {View} */
+function createFolderCard(name) {
+  const state = createElement("div");
+  const blocked = createListing("Not syncing", ["File", "Reason"], true);
+  const opened = createListing("Open on other computers", ["File", "Open on"], true);
+  const queued = createListing("Waiting to be saved", ["File", "State"], false);
+  const saved = createListing("Recently saved from this computer", ["File", "When"], false);
+  const listings = [blocked, opened, queued, saved].map((listing) => listing.element);
+  /** The largest backlog since the folder was last idle, which stands for 100%. */
+  let peakCount = 0;
+  return {
+    element: createElement("section", { className: "card" }, state, ...listings),
+    async update(status) {
+      const folder = status.folders[name];
+      if (folder === undefined) {
+        return;
+      }
+      peakCount = countPending(folder) === 0 ? 0 : Math.max(peakCount, countPending(folder));
+      const badge = createStateBadge(status, folder);
+      renderChanges(state, [folder, badge.textContent], () =>
+        createFolderState(name, folder, badge, peakCount),
+      );
+      /** @type {Activity} */
+      const activity = await sendRequest("GET", "folder/activity", { folder: name });
+      blocked.setRows(
+        folder.blocked.map(({ path, reason }) => [path, reason]),
+        folder.blocked_count,
+      );
+      opened.setRows(folder.open_elsewhere.map(({ path, device }) => [path, device]));
+      queued.setRows(
+        activity.queued.map(({ path, reason }) => [
+          path,
+          status.is_paused ? "Waiting until syncing resumes" : QUEUE_REASONS[reason],
+        ]),
+        folder.queued_count,
+      );
+      saved.setRows(
+        activity.saved.map(({ path, is_delete, time_millis }) => [
+          path,
+          `${is_delete ? "Deleted" : "Saved"} ${formatTime(time_millis)}`,
+        ]),
+      );
+    },
+  };
+
+  /** A collapsible table of paths. @param {string} title @param {string[]} headings @param {boolean} open */
+  function createListing(title, headings, open) {
+    const summary = createElement("summary");
+    const content = createElement("div");
+    const element = createElement("details", { open, hidden: true }, summary, content);
+    return {
+      element,
+      /** @param {[string, string][]} rows */
+      setRows(rows, totalCount = rows.length) {
+        element.hidden = totalCount === 0;
+        renderChanges(summary, totalCount, () => [`${title} (${totalCount.toLocaleString()})`]);
+        renderChanges(content, [rows, totalCount], () => [
+          createTable(
+            headings,
+            rows.map(([path, text]) => [createFileLink(name, path), text]),
+          ),
+          totalCount > rows.length &&
+            createHint(`and ${(totalCount - rows.length).toLocaleString()} more`),
+        ]);
+      },
+    };
+  }
+}
+
+/**
+ * @param {string} name
+ * @param {FolderStatus} folder
+ * @param {HTMLElement} badge
+ * @param {number} peakCount
+ * @returns {Child[]}
+ */
+function createFolderState(name, folder, badge, peakCount) {
+  const counts = [
+    formatCount(folder.file_count, "file"),
+    folder.queued_count > 0 && `${formatCount(folder.queued_count, "change")} to save`,
+    folder.download_count > 0 && `${formatCount(folder.download_count, "change")} to download`,
+  ];
+  const link = createElement("a", { href: formatUrl("files", { folder: name }) }, name);
+  return [
+    createElement(
+      "div",
+      { className: "row" },
+      createElement("h2", { className: "name" }, link),
+      badge,
+    ),
+    createHint(counts.filter(Boolean).join(" · ")),
+    peakCount > 0 &&
+      createElement("progress", {
+        max: peakCount,
+        value: peakCount - countPending(folder),
+        ariaLabel: "Sync progress",
+      }),
+    ...folder.problems.map((problem) => createNotice("warning", problem)),
+    folder.conflict_count > 0 &&
+      createNotice(
+        "warning",
+        `${formatCount(folder.conflict_count, "file")} with conflicting versions. All versions are kept until someone chooses one.`,
+        createElement("a", { href: formatUrl("conflicts", { folder: name }) }, "Review"),
+      ),
+  ];
+}

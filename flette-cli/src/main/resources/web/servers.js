@@ -1,0 +1,123 @@
+// The health of the grid: a redundancy gauge and a tile per server.
+
+import { sendRequest } from "./api.js";
+import { createBadge, createElement, createHint, createNotice, renderChanges } from "./dom.js";
+import { formatBytes, formatError } from "./format.js";
+
+/** @import { View } from "./api.js" */
+
+/**
+ * @typedef {object} Server
+ * @property {number} number
+ * @property {{host: string, port: number}} address
+ * @property {keyof typeof STATES} state
+ * @property {number} share_bytes
+ * @property {number} usable_bytes
+ * @property {string} failure
+ */
+
+export const SHARE_COUNT = 10;
+const REQUIRED_SHARE_COUNT = 3;
+
+/** A query connects to every server, so it runs less often than the status poll. */
+const REFRESH_INTERVAL_MILLIS = 15_000;
+
+const STATES = /** @type {const} */ ({
+  READY: ["ok", "Ready"],
+  REPAIRING: ["busy", "Repairing"],
+  RECOVERING: ["busy", "Catching up"],
+  DRAINING: ["neutral", "Draining"],
+  FULL: ["warning", "Full"],
+  UNREACHABLE: ["error", "Unreachable"],
+});
+
+/** @returns {View} */
+export function createServersView() {
+  const content = createElement("div", {}, createHint("Asking the servers…"));
+  let refreshMillis = 0;
+  let lastConnectivity = "";
+  let isLoading = false;
+
+  async function loadGrid() {
+    isLoading = true;
+    try {
+      /** @type {{min_share_count: number, servers: Server[]}} */
+      const grid = await sendRequest("GET", "grid");
+      renderChanges(content, grid, () => [
+        createRedundancyCard(grid.min_share_count),
+        createElement("ul", { className: "servers" }, ...grid.servers.map(createServerTile)),
+      ]);
+    } catch (error) {
+      const message = formatError(error);
+      renderChanges(content, message, () => [createNotice("warning", message)]);
+    }
+    refreshMillis = performance.now() + REFRESH_INTERVAL_MILLIS;
+    isLoading = false;
+  }
+
+  return {
+    element: createElement("div", {}, createElement("h1", {}, "Servers"), content),
+    async update(status) {
+      const connectivity = `${status.is_paused} ${status.reachable_server_count}`;
+      if (!isLoading && (connectivity !== lastConnectivity || performance.now() > refreshMillis)) {
+        lastConnectivity = connectivity;
+        // Not awaited, because a server that does not answer must not delay the status poll.
+        void loadGrid();
+      }
+    },
+  };
+}
+
+/** @param {number} shareCount a lower bound for every saved version */
+function createRedundancyCard(shareCount) {
+  const spareCount = shareCount - REQUIRED_SHARE_COUNT;
+  const tone = shareCount === SHARE_COUNT ? "ok" : spareCount > 0 ? "warning" : "error";
+  const cells = Array.from({ length: SHARE_COUNT }, (_, index) =>
+    createElement(
+      "span",
+      { className: index < shareCount ? tone : "" },
+      index < REQUIRED_SHARE_COUNT ? "needed" : "spare",
+    ),
+  );
+  return createElement(
+    "section",
+    { className: "card" },
+    createElement(
+      "h2",
+      {},
+      spareCount < 0
+        ? "Some files may be unavailable until more servers are reachable"
+        : `Every file stays readable if ${spareCount} more of the servers fail`,
+    ),
+    createElement("div", { className: "shares", ariaHidden: "true" }, ...cells),
+    createHint(
+      `Each version is stored as ${SHARE_COUNT} shares on different servers, and any ${REQUIRED_SHARE_COUNT} rebuild it. At least ${shareCount} are reachable from this computer.`,
+    ),
+  );
+}
+
+/** @param {Server} server */
+function createServerTile({ number, address, state, share_bytes, usable_bytes, failure }) {
+  const [tone, label] = STATES[state];
+  const isReachable = state !== "UNREACHABLE";
+  return createElement(
+    "li",
+    { className: `card ${tone}` },
+    createElement(
+      "div",
+      { className: "row" },
+      createElement("strong", {}, `Server ${number}`),
+      createBadge(tone, label),
+    ),
+    createHint(`${address.host}:${address.port}`),
+    isReachable &&
+      createElement("progress", {
+        max: share_bytes + usable_bytes,
+        value: share_bytes,
+        ariaLabel: "Used space",
+      }),
+    createHint(
+      isReachable ? `${formatBytes(share_bytes)} used, ${formatBytes(usable_bytes)} free` : failure,
+    ),
+  );
+}

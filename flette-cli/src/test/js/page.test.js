@@ -1,0 +1,367 @@
+// Drives the web page in Chromium against real server and device processes.
+// FLETTE_SCREENSHOT_DIRECTORY, if set, receives a screenshot of each view.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import fs from "node:fs";
+import http from "node:http";
+import os from "node:os";
+import path from "node:path";
+import { after, afterEach, before, test } from "node:test";
+import { pathToFileURL } from "node:url";
+import { chromium } from "playwright-core";
+
+const LAUNCHER = path.resolve(import.meta.dirname, "../../../../bin/flette");
+const TIMEOUT_SECONDS = 120;
+const FOLDER = "Prosjekter";
+const DEVICES = ["d000", "d001"];
+
+const cluster = fs.mkdtempSync(path.join(os.tmpdir(), "flette-page-"));
+
+/** @type {import("playwright-core").Browser} */
+let browser;
+/** @type {import("playwright-core").Page} */
+let page;
+/** Script errors, dialogs and policy violations of `page`. @type {string[]} */
+const browserErrors = [];
+
+/** @param {string[]} commandLine */
+function runFlette(...commandLine) {
+  return execFileSync(LAUNCHER, commandLine, { encoding: "utf8" });
+}
+
+/** @param {string} device @param {string[]} commandLine */
+function runOnDevice(device, ...commandLine) {
+  return runFlette(...commandLine, "--home", path.join(cluster, "devices", device));
+}
+
+/** @param {string} device @param {string} name */
+function getPath(device, name) {
+  return path.join(cluster, "devices", device, "folders", FOLDER, name);
+}
+
+/** @param {string} device @param {string} name @param {string} content */
+function writeFile(device, name, content) {
+  fs.mkdirSync(path.dirname(getPath(device, name)), { recursive: true });
+  fs.writeFileSync(getPath(device, name), content);
+}
+
+/** @param {string} device @param {string} name */
+function readFile(device, name) {
+  return fs.readFileSync(getPath(device, name), "utf8");
+}
+
+function syncDevices() {
+  for (const condition of ["acknowledged", "synced"]) {
+    for (const device of DEVICES) {
+      runOnDevice(device, "wait", "--until", condition, "--timeout", String(TIMEOUT_SECONDS));
+    }
+  }
+}
+
+/** Each device writes its own name to each file. @param {string[]} names */
+function createConflicts(...names) {
+  DEVICES.forEach((device) => runOnDevice(device, "pause"));
+  DEVICES.forEach((device) => names.forEach((name) => writeFile(device, name, device)));
+  DEVICES.forEach((device) => runOnDevice(device, "resume"));
+  syncDevices();
+}
+
+/** @param {string} name */
+function openTab(name) {
+  return page.locator("header").getByRole("link", { name }).click();
+}
+
+/** @param {string} name */
+function clickLink(name) {
+  return page.getByRole("main").getByRole("link", { name, exact: true }).first().click();
+}
+
+/** @param {string} name */
+async function saveScreenshot(name) {
+  const directory = process.env.FLETTE_SCREENSHOT_DIRECTORY;
+  if (directory !== undefined) {
+    for (const colorScheme of /** @type {const} */ (["dark", "light"])) {
+      await page.emulateMedia({ colorScheme });
+      await page.screenshot({ path: path.join(directory, `${name}-${colorScheme}.png`) });
+    }
+  }
+}
+
+/** @returns {Promise<string>} */
+function readToken() {
+  return page.evaluate("sessionStorage.token");
+}
+
+/**
+ * Unlike fetch, node:http lets the caller set the Host header.
+ * @param {string} method
+ * @param {string} target
+ * @param {Record<string, string>} headers
+ */
+async function requestStatusCode(method, target, headers) {
+  const request = http.request(new URL(target, page.url()), { method, headers }).end();
+  const [response] = await once(request, "response");
+  response.resume();
+  return response.statusCode;
+}
+
+before(async () => {
+  runFlette("cluster", "init", cluster, "--servers=11", "--devices=2", `--folders=${FOLDER},Maler`);
+  runFlette("cluster", "up", cluster);
+  browser = await chromium.launch({
+    executablePath: execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim(),
+  });
+  page = await browser.newPage({ viewport: { width: 1000, height: 680 }, locale: "en-GB" });
+  page.setDefaultTimeout(TIMEOUT_SECONDS * 1000);
+  page.on("pageerror", (error) => browserErrors.push(error.message));
+  page.on("dialog", (dialog) => browserErrors.push(`dialog: ${dialog.message()}`));
+  page.on("console", (message) => {
+    // A refusal is logged as a failed resource, and some tests expect one.
+    if (message.type() === "error" && !message.text().startsWith("Failed to load resource")) {
+      browserErrors.push(message.text());
+    }
+  });
+  await page.goto(runOnDevice("d000", "ui", "--no-browser").trim());
+  await page.getByRole("heading", { name: "Up to date" }).waitFor();
+});
+
+afterEach(() => assert.deepEqual(browserErrors.splice(0), []));
+
+after(async () => {
+  runFlette("cluster", "down", cluster);
+  fs.rmSync(cluster, { recursive: true });
+  await browser.close();
+});
+
+test("a login link works once and leaves no secret in the URL", async () => {
+  const link = runOnDevice("d000", "ui", "--no-browser").trim();
+  assert.ok(!link.includes(await readToken()));
+  const firstPage = await browser.newPage();
+  await firstPage.goto(link);
+  await firstPage.getByRole("heading", { name: "Up to date" }).waitFor();
+  assert.equal(firstPage.url(), new URL("/", link).href);
+  await firstPage.reload();
+  await firstPage.getByRole("heading", { name: "Up to date" }).waitFor();
+  await firstPage.close();
+
+  const secondPage = await browser.newPage();
+  await secondPage.goto(link);
+  await secondPage.getByText("already used").waitFor();
+  await secondPage.getByRole("heading", { name: "not logged in" }).waitFor();
+  await secondPage.close();
+});
+
+test("the desktop's browser gets a private file instead of the link", async () => {
+  const directory = fs.mkdtempSync(path.join(cluster, "bin-"));
+  fs.writeFileSync(path.join(directory, "xdg-open"), "#!/bin/sh\n", { mode: 0o755 });
+  const home = path.join(cluster, "devices", "d000");
+  execFileSync(LAUNCHER, ["ui", "--home", home], {
+    env: { ...process.env, PATH: directory + path.delimiter + process.env.PATH },
+  });
+  const redirectFile = path.join(home, "run", "ui.html");
+  assert.equal(fs.statSync(redirectFile).mode & 0o777, 0o600);
+  const redirectedPage = await browser.newPage();
+  await redirectedPage.goto(pathToFileURL(redirectFile).href, { waitUntil: "commit" });
+  await redirectedPage.getByRole("heading", { name: "Up to date" }).waitFor();
+  await redirectedPage.close();
+});
+
+test("tokenless, rebound and cross-origin requests are refused", async () => {
+  const authorized = { Authorization: `Bearer ${await readToken()}` };
+  const foreignHost = { Host: `example.invalid:${new URL(page.url()).port}` };
+  assert.equal(await requestStatusCode("GET", "/api/v1/status", authorized), 200);
+  assert.equal(await requestStatusCode("GET", "/", foreignHost), 403);
+  assert.equal(await requestStatusCode("GET", "/%2e%2e/simplelogger.properties", {}), 404);
+  assert.equal(await requestStatusCode("POST", "/api/v1/login-link", {}), 403);
+  assert.equal(await requestStatusCode("POST", "/api/v1/login?code=", {}), 400);
+  for (const headers of [
+    {},
+    { ...authorized, ...foreignHost },
+    { ...authorized, Origin: "null" },
+    { ...authorized, Origin: "http://127.0.0.1:1" },
+    { ...authorized, "Sec-Fetch-Site": "same-site" },
+  ]) {
+    assert.equal(await requestStatusCode("POST", "/api/v1/pause", headers), 403);
+  }
+  assert.equal(JSON.parse(runOnDevice("d000", "status", "--json")).is_paused, false);
+});
+
+test("another site can neither call the API nor frame the page, even with the token", async (t) => {
+  const origin = new URL(page.url()).origin;
+  const site = http.createServer((_, response) =>
+    response.setHeader("Content-Type", "text/html").end(`<iframe src="${origin}/"></iframe>`),
+  );
+  t.after(() => site.close());
+  await once(site.listen(0, "127.0.0.1"), "listening");
+  const { port } = /** @type {import("node:net").AddressInfo} */ (site.address());
+  const sitePage = await browser.newPage();
+  await sitePage.goto(`http://127.0.0.1:${port}/`);
+  const outcomes = await sitePage.evaluate(
+    async ({ url, token }) => {
+      const results = await Promise.allSettled([
+        fetch(url, { method: "POST", headers: { Authorization: `Bearer ${token}` } }),
+        fetch(url, { method: "POST", mode: "no-cors" }),
+      ]);
+      return results.map((result) => result.status);
+    },
+    { url: `${origin}/api/v1/pause`, token: await readToken() },
+  );
+  assert.deepEqual(outcomes, ["rejected", "rejected"]);
+  assert.ok(sitePage.frames().every((frame) => !frame.url().startsWith(origin)));
+  assert.equal(JSON.parse(runOnDevice("d000", "status", "--json")).is_paused, false);
+  await sitePage.close();
+});
+
+test("a change is shown as queued while paused, and as saved after resuming", async () => {
+  await page.getByRole("button", { name: "Pause syncing" }).click();
+  await page.getByRole("heading", { name: "Syncing is paused" }).waitFor();
+  writeFile("d000", "notat.txt", "draft");
+  await page.getByText("Waiting to be saved (1)").click();
+  await page.getByRole("row", { name: "notat.txt Waiting until syncing resumes" }).waitFor();
+  await saveScreenshot("paused");
+  await page.getByRole("button", { name: "Resume syncing" }).click();
+  await page.getByText("Recently saved from this computer (1)").click();
+  await page.getByRole("row", { name: "notat.txt Saved" }).waitFor();
+});
+
+test("a document that is open on another device is listed", async () => {
+  writeFile("d001", "Møtereferat.odt", "minutes");
+  writeFile("d001", ".~lock.Møtereferat.odt#", "lock");
+  await page.getByRole("row", { name: "Møtereferat.odt d001" }).waitFor();
+});
+
+test("one click resolves a conflict on every device", async () => {
+  createConflicts("Skole/Plan 1. etasje.dwg", "Skole/Snitt A-A.dwg");
+  await page.getByText("2 files with conflicting versions").waitFor();
+  await saveScreenshot("overview");
+  await clickLink("Review");
+  const cards = page.locator("section");
+  await cards.first().waitFor();
+  await saveScreenshot("conflicts");
+  await cards.filter({ hasText: "Plan" }).getByRole("button", { name: "from d001" }).click();
+  await page.getByText("Kept", { exact: true }).waitFor();
+  await saveScreenshot("resolved");
+  await cards.filter({ hasText: "Snitt" }).getByRole("button", { name: "from d000" }).click();
+  await page.getByText("Kept", { exact: true }).nth(1).waitFor();
+  syncDevices();
+  for (const device of DEVICES) {
+    assert.equal(fs.readdirSync(getPath(device, "Skole")).length, 2);
+    assert.equal(readFile(device, "Skole/Plan 1. etasje.dwg"), "d001");
+    assert.equal(readFile(device, "Skole/Snitt A-A.dwg"), "d000");
+  }
+});
+
+test("a choice among outdated versions is refused", async () => {
+  createConflicts("fasade.dwg");
+  await page.getByRole("link", { name: "fasade.dwg" }).waitFor();
+  writeFile("d001", "fasade.dwg", "edited after the page was shown");
+  syncDevices();
+  await page.getByRole("button", { name: "from d000" }).click();
+  await page.getByText("have changed; choose again").waitFor();
+  await page.getByRole("button", { name: "Close" }).click();
+  await page.getByRole("button", { name: "Refresh" }).click();
+  await page.getByText("31 bytes").waitFor();
+  await page.getByRole("button", { name: "from d001" }).click();
+  await page.getByText("Kept", { exact: true }).waitFor();
+  syncDevices();
+  assert.equal(readFile("d000", "fasade.dwg"), "edited after the page was shown");
+});
+
+test("an earlier version is restored from a file's history", async () => {
+  for (const content of ["first", "second version"]) {
+    writeFile("d001", "Skole/Romprogram.xlsx", content);
+    syncDevices();
+  }
+  await openTab("Files");
+  await clickLink(FOLDER);
+  await page.getByRole("link", { name: "Skole" }).waitFor();
+  await saveScreenshot("files");
+  await clickLink("Skole");
+  await clickLink("Romprogram.xlsx");
+  await page.getByRole("row", { name: "5 bytes" }).getByRole("button").click();
+  await page.getByRole("row", { name: "5 bytes Current" }).waitFor();
+  await saveScreenshot("history");
+  syncDevices();
+  DEVICES.forEach((device) => assert.equal(readFile(device, "Skole/Romprogram.xlsx"), "first"));
+});
+
+test("a deleted file is found in its directory's recent changes and restored", async () => {
+  fs.rmSync(getPath("d001", "notat.txt"));
+  syncDevices();
+  await clickLink(FOLDER);
+  await page.getByText("Recent changes and deleted files").click();
+  await page.getByRole("row", { name: "notat.txt d000" }).getByRole("button").click();
+  await page.getByText("notat.txt: restored 1 item").waitFor();
+  syncDevices();
+  assert.equal(readFile("d001", "notat.txt"), "draft");
+});
+
+test("a mass delete is undone, and a large directory is listed in pages", async () => {
+  const names = Array.from({ length: 150 }, (_, index) => `Foto/${100 + index}.jpg`);
+  names.forEach((name) => writeFile("d000", name, name));
+  syncDevices();
+  fs.rmSync(getPath("d001", "Foto"), { recursive: true });
+  syncDevices();
+  await openTab("Overview");
+  await page.getByText(/d001 deleted 15\d items/).waitFor();
+  await saveScreenshot("mass-delete");
+  const undoButton = page.getByRole("button", { name: "Undo delete" });
+  await undoButton.click();
+  await undoButton.waitFor({ state: "detached" });
+  syncDevices();
+  names.forEach((name) => assert.equal(readFile("d001", name), name));
+
+  await clickLink(FOLDER);
+  await clickLink("Foto");
+  await page.getByRole("link", { name: "199.jpg" }).waitFor();
+  assert.equal(await page.locator("tbody tr").count(), 100);
+  await clickLink("Next page");
+  await page.getByRole("link", { name: "200.jpg" }).waitFor();
+  assert.equal(await page.locator("tbody tr").count(), 50);
+});
+
+test("names like markup or commands stay text in the page and in the terminal", async () => {
+  const plainNames = ["<img src=x onerror=alert(1)>.txt", "$(echo x) `id` ; a&b=c #%.txt"];
+  const shownNames = [...plainNames, "photo\\u202egpj.exe"];
+  createConflicts(...plainNames, "photo\u202egpj.exe");
+  const output = runOnDevice("d000", "conflicts").split("\n");
+  shownNames.forEach((name) => assert.ok(output.includes(`${FOLDER}/${name}`), name));
+
+  for (const name of shownNames) {
+    await openTab("Conflicts");
+    await clickLink(`${FOLDER}/${name}`);
+    await page.getByRole("heading", { name, exact: true }).waitFor();
+    await page.getByRole("row", { name: "d001" }).getByText(name, { exact: true }).waitFor();
+    await clickLink(FOLDER);
+    await page.getByRole("row", { name: "Conflict" }).getByText(name, { exact: true }).waitFor();
+    assert.equal(await page.locator("main img").count(), 0);
+  }
+  await openTab("Conflicts");
+  for (const name of shownNames) {
+    const card = page.locator("section").filter({ hasText: `${FOLDER}/${name}` });
+    await card.getByRole("button", { name: "from d001" }).click();
+    await card.getByText("Kept", { exact: true }).waitFor();
+  }
+  syncDevices();
+  plainNames.forEach((name) => assert.equal(readFile("d000", name), "d001"));
+});
+
+test("the grid's picture shows a stopped server", async () => {
+  await openTab("Servers");
+  await page.getByRole("heading", { name: "if 7 more" }).waitFor();
+  const daemonFile = path.join(cluster, "servers", "s004", "run", "daemon.json");
+  process.kill(JSON.parse(fs.readFileSync(daemonFile, "utf8")).process_id);
+  await page.getByRole("heading", { name: "if 6 more" }).waitFor();
+  await page
+    .getByRole("listitem")
+    .filter({ hasText: /Server 4.*Unreachable/ })
+    .waitFor();
+  await saveScreenshot("servers");
+});
+
+test("a stopped daemon is reported instead of its last state", async () => {
+  runFlette("cluster", "down", cluster);
+  await page.getByRole("heading", { name: "Flette has stopped" }).waitFor();
+});
