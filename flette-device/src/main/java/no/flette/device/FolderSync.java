@@ -201,7 +201,7 @@ final class FolderSync implements Closeable {
         _ -> {
           boolean isIncomplete =
               detector.hasUnreadableDirectories()
-                  || changes.streamBlocked().findAny().isPresent()
+                  || changes.getBlocked().getCount() > 0
                   || context.filter().getProblem().isPresent();
           if (!isIncomplete || retryCount == MAX_HASHING_RETRY_COUNT) {
             followLog();
