@@ -33,6 +33,7 @@ public final class SyncthingSystem implements SyncSystem {
   private static final Pattern GENERATED_CONFIG =
       Pattern.compile("<configuration version=\"([0-9]+)\">\\s*<device id=\"([A-Z0-9-]+)\"");
   private static final Pattern CONFLICT_SUFFIX = Pattern.compile("\\.sync-conflict-[^.]*");
+  private static final String TEMPORARY_PREFIX = ".syncthing.";
   private static final Duration RESPONSE_TIMEOUT = Duration.ofMinutes(5);
 
   private final Path executable;
@@ -171,6 +172,7 @@ public final class SyncthingSystem implements SyncSystem {
   public long countConflicts(int device, String folder) throws IOException {
     try (Stream<Path> paths = Files.walk(getRoot(device, folder))) {
       return paths
+          .filter(path -> !path.getFileName().toString().startsWith(TEMPORARY_PREFIX))
           .map(path -> CONFLICT_SUFFIX.matcher(path.toString()))
           .filter(Matcher::find)
           .map(matcher -> matcher.replaceAll(""))
