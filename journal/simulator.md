@@ -19,7 +19,7 @@ rule.
 
 ## Product bugs found
 
-All were in the device. The first 600 seeds had 8 failures. Later kinds appeared at rates down to 1 in 40,000 seeds.
+All were in the device. The first 600 seeds had 8 failures. The last kinds appeared once in 20,000-40,000 seeds.
 `RaceScenarioTest` has minimal forms of all but 10 and 13.
 
 | | Symptom | Cause | Fix |
@@ -38,6 +38,13 @@ All were in the device. The first 600 seeds had 8 failures. Later kinds appeared
 | 12 | A power loss repeated a finished adoption, and a later delete was lost (P2). | Nothing had synced the index. | The adoption ends with a sync. |
 | 13 | After index loss, a conflict copy became an ordinary file. | Copies under an alternative name were not matched. | Alternative names are probed. |
 | 14 | A removed directory stayed blocked; a read error on the ignore file blocked new files for ever; a watcher that could not start stopped the device. | No retry or cleanup. | Each is retried or cleared. |
+| 15 | Saves in one directory went unnoticed, and a wait acknowledged them (P1). | A read error on a newly installed directory left it without a watch. | The directory is scanned again, and polled if that fails. |
+
+## Open
+
+- A sync wait stops covering a path once it is blocked, for example by a full disk. If the path recovers before the wait
+  ends for other reasons, the wait completes with the file neither installed nor reported. Seen once in 20,000 seeds.
+- `awaitAcknowledged` completes while a local change is blocked by read errors. Only the status shows it.
 
 ## Where the oracle or the workload was wrong
 
@@ -47,7 +54,8 @@ All were in the device. The first 600 seeds had 8 failures. Later kinds appeared
   two system calls of the device, may remove only a duplicate, so that delete is optional.
 - Without an index, a file renamed back to a path that once held the same bytes is identical to a stale copy. A clone
   that loses its index also loses the bases of the writes that it inherited. A displaced save that was queued only in
-  the lost index is kept in `.flette/orphans-*` and not published.
+  the lost index is kept in `.flette/orphans-*` and not published. Unacknowledged saves that such a write overwrote
+  can vanish with it.
 - A file that stays unreadable throughout an adoption is published later with an empty base. That can only add a
   conflict, so that pair of faults is not injected.
 - Waits do not cover paths that they report as blocked, and a resolve counts from its completion, not from its call.

@@ -106,6 +106,10 @@ public final class ChangeDetector {
       case Observation.Unreadable(String reason) -> {
         if (request.scope() == Scope.PATH) {
           scanner.scanDirectory(PathKeys.getParent(path), lane, request.ticket().fork());
+          if (index.isLocalDirectory(path)) {
+            // The directory may be new and unwatched, and its parent's listing does not descend.
+            scanner.scanTree(path, lane, request.ticket().fork());
+          }
         } else {
           blockedByDirectory.put(path, Map.of(path, reason));
           startPolling(path);

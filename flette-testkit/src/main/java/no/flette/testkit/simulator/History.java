@@ -87,5 +87,20 @@ final class History {
     write.certainParents.clear();
     write.isOptional |= write.isDelete() || findVersions(write.getKey()).size() > 1;
     write.isRepeatable = true;
+    if (write.isOptional) {
+      markOverwrittenOptional(write);
+    }
+  }
+
+  /** The saves that {@code write} overwrote before any acknowledgement can vanish with it. */
+  private void markOverwrittenOptional(Write write) {
+    for (Write earlier : getWrites(write.path)) {
+      if (earlier.machine.equals(write.machine)
+          && !earlier.isAcknowledged()
+          && earlier.possibleChildren.contains(write)) {
+        earlier.isOptional = true;
+        markOverwrittenOptional(earlier);
+      }
+    }
   }
 }

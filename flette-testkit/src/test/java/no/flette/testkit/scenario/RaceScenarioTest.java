@@ -224,6 +224,15 @@ class RaceScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void installedDirectoryIsWatchedDespiteReadError() throws IOException {
+    failOnce(beta, Operation.STAT, "d");
+    alpha.getDisk().createDirectory("d");
+    runFor(2);
+    beta.writeText("d/plan.dwg", "original");
+    assertEverywhere(Map.of("d/plan.dwg", "original"));
+  }
+
+  @Test
   void failureToReadIgnoreFileIsRetried() throws IOException {
     alpha.getNode().crash();
     failOnce(alpha, Operation.STAT, ".fletteignore");
