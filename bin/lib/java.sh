@@ -1,54 +1,13 @@
 # shellcheck shell=bash
-# Shared by the scripts in bin/: finds the JDK, builds a module and starts its main class.
+# Shared by the scripts in bin/: builds a module and starts its main class.
 #
 #   source "$(dirname "$(readlink -f "$0")")/lib/java.sh"
 #   exec_main_class flette-bench no.flette.bench.Main "$@"
 
 ROOT_DIRECTORY=$(cd "$(dirname "${BASH_SOURCE[0]}")/../.." && pwd -P)
 DISTRIBUTIONS_DIRECTORY=$ROOT_DIRECTORY/target/dist
-REQUIRED_JAVA_VERSION=25
-
-# Options that a caller adds before exec_main_class. FLETTE_JAVA_OPTS follows them, so it wins.
-JAVA_OPTIONS=(
-  --enable-native-access=ALL-UNNAMED
-  --sun-misc-unsafe-memory-access=allow
-  -XX:+UseCompactObjectHeaders
-  "-Dflette.launcher=$ROOT_DIRECTORY/bin/flette"
-)
-
-# Under LANG=C the JVM cannot represent non-ASCII file names. macOS always uses UTF-8.
-if [[ $OSTYPE == linux* ]]; then
-  export LC_ALL=C.UTF-8
-fi
-
-exit_with_error() {
-  printf 'flette: %s\n' "$1" >&2
-  exit 1
-}
-
-# Reads the release file, because running `java -version` would add a JVM start to every command.
-has_required_java_version() {
-  [[ -x $1/bin/java && -r $1/release && $(<"$1/release") =~ JAVA_VERSION=\"${REQUIRED_JAVA_VERSION}[.\"] ]]
-}
-
-export_java_home() {
-  local candidate
-  for candidate in "${JAVA_HOME:-}" /usr/lib/jvm/* /usr/lib64/jvm/* /opt/java/* /opt/*jdk* \
-    /Library/Java/JavaVirtualMachines/*/Contents/Home \
-    /opt/homebrew/opt/openjdk*/libexec/openjdk.jdk/Contents/Home \
-    ~/.sdkman/candidates/java/* ~/.jdks/*; do
-    if has_required_java_version "$candidate"; then
-      export JAVA_HOME=$candidate
-      return
-    fi
-  done
-  candidate=$(readlink -f "$(command -v java)" || true)
-  has_required_java_version "${candidate%/bin/java}" || exit_with_error \
-    "no JDK $REQUIRED_JAVA_VERSION found. Install one (Debian, Ubuntu: apt install \
-openjdk-$REQUIRED_JAVA_VERSION-jdk-headless; macOS: brew install openjdk@$REQUIRED_JAVA_VERSION; \
-any system: https://adoptium.net) or set JAVA_HOME to it."
-  export JAVA_HOME=${candidate%/bin/java}
-}
+# shellcheck source=bin/lib/launch.sh
+source "$ROOT_DIRECTORY/bin/lib/launch.sh"
 
 require_maven() {
   command -v mvn >/dev/null || exit_with_error \
@@ -112,19 +71,6 @@ delete_unused_distributions() {
   done < <(find "$DISTRIBUTIONS_DIRECTORY" -maxdepth 1 -name "$1-*" -mmin +10)
 }
 
-# Runs the command $2... unless path $1 exists. Concurrent callers wait for the first one. The lock
-# only saves duplicate work, so systems without flock go without it.
-create_once() {
-  local output=$1
-  shift
-  [[ -e $output ]] && return
-  mkdir -p "$DISTRIBUTIONS_DIRECTORY"
-  {
-    if command -v flock >/dev/null; then flock 9; fi
-    [[ -e $output ]] || "$@" 9>&-
-  } 9>"$DISTRIBUTIONS_DIRECTORY/lock"
-}
-
 replace_distribution() {
   build_distribution "$1" "$2"
   delete_unused_distributions "$1"
@@ -135,15 +81,6 @@ prepare_distribution() {
   export_java_home
   DISTRIBUTION=$DISTRIBUTIONS_DIRECTORY/$1-$(compute_source_checksum "$1")
   create_once "$DISTRIBUTION" replace_distribution "$1" "$DISTRIBUTION"
-}
-
-# Replaces the shell with a JVM on the class path of DISTRIBUTION. "$@" includes the main class.
-exec_java() {
-  local user_options jars=("$DISTRIBUTION"/lib/*.jar)
-  read -r -a user_options <<<"${FLETTE_JAVA_OPTS:-}"
-  local IFS=:
-  exec "$JAVA_HOME/bin/java" "${JAVA_OPTIONS[@]}" ${user_options[@]+"${user_options[@]}"} \
-    -cp "${jars[*]}" "$@"
 }
 
 # Builds module $1 if necessary and replaces the shell with its class $2, with arguments $3...

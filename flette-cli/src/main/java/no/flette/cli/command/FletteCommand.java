@@ -22,6 +22,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 /** The root of the command tree, and the mapping of failures to messages and exit codes. */
 @Command(
     name = "flette",
+    versionProvider = VersionProvider.class,
     description = "Syncs shared folders through a grid of storage servers, with no coordinator.",
     footer = {"", "Exit codes: 0 success, 1 failure or timeout, 2 usage error."})
 public final class FletteCommand {
@@ -52,6 +53,9 @@ public final class FletteCommand {
       scope = ScopeType.INHERIT,
       description = "Show this help.")
   boolean isHelpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean isVersionRequested;
 
   private FletteCommand() {}
 

@@ -1,0 +1,107 @@
+# shellcheck shell=bash
+# Starts the JVM, in a checkout and in a release alike. The caller sets ROOT_DIRECTORY before it
+# sources this file, and DISTRIBUTION, whose lib/ has the jars, before it calls an exec function.
+
+REQUIRED_JAVA_VERSION=25
+
+# Options that a caller adds before exec_java. FLETTE_JAVA_OPTS follows them, so it wins.
+JAVA_OPTIONS=("@$ROOT_DIRECTORY/bin/lib/java.options" "-Dflette.launcher=$ROOT_DIRECTORY/bin/flette")
+
+# Under LANG=C the JVM cannot represent non-ASCII file names. macOS always uses UTF-8.
+if [[ $OSTYPE == linux* ]]; then
+  export LC_ALL=C.UTF-8
+fi
+
+exit_with_error() {
+  printf 'flette: %s\n' "$1" >&2
+  exit 1
+}
+
+# Reads the release file, because running `java -version` would add a JVM start to every command.
+has_required_java_version() {
+  [[ -x $1/bin/java && -r $1/release && $(<"$1/release") =~ JAVA_VERSION=\"${REQUIRED_JAVA_VERSION}[.\"] ]]
+}
+
+export_java_home() {
+  local candidate
+  for candidate in "${JAVA_HOME:-}" /usr/lib/jvm/* /usr/lib64/jvm/* /opt/java/* /opt/*jdk* \
+    /Library/Java/JavaVirtualMachines/*/Contents/Home \
+    /opt/homebrew/opt/openjdk*/libexec/openjdk.jdk/Contents/Home \
+    ~/.sdkman/candidates/java/* ~/.jdks/*; do
+    if has_required_java_version "$candidate"; then
+      export JAVA_HOME=$candidate
+      return
+    fi
+  done
+  candidate=$(readlink -f "$(command -v java)" || true)
+  has_required_java_version "${candidate%/bin/java}" || exit_with_error \
+    "no JDK $REQUIRED_JAVA_VERSION found. Install one (Debian, Ubuntu: apt install \
+openjdk-$REQUIRED_JAVA_VERSION-jdk-headless; macOS: brew install openjdk@$REQUIRED_JAVA_VERSION; \
+any system: https://adoptium.net) or set JAVA_HOME to it."
+  export JAVA_HOME=${candidate%/bin/java}
+}
+
+# Runs the command $2... unless path $1 exists. Concurrent callers wait for the first one. The lock
+# only saves duplicate work, so systems without flock go without it.
+create_once() {
+  local output=$1
+  shift
+  [[ -e $output ]] && return
+  mkdir -p "${output%/*}"
+  {
+    if command -v flock >/dev/null; then flock 9; fi
+    [[ -e $output ]] || "$@" 9>&-
+  } 9>"${output%/*}/lock"
+}
+
+# Replaces the shell with a JVM on the class path of DISTRIBUTION. "$@" includes the main class.
+exec_java() {
+  local user_options jars=("$DISTRIBUTION"/lib/*.jar)
+  read -r -a user_options <<<"${FLETTE_JAVA_OPTS:-}"
+  local IFS=:
+  exec "$JAVA_HOME/bin/java" "${JAVA_OPTIONS[@]}" ${user_options[@]+"${user_options[@]}"} \
+    -cp "${jars[*]}" "$@"
+}
+
+# The JVM accepts a cache only if the jars have the modification times that it recorded. A fixed
+# time keeps the cache valid in a copy of the tree.
+reset_jar_times() {
+  TZ=UTC0 touch -c -t 200001010000 "$DISTRIBUTION"/lib/*.jar 2>/dev/null || true
+}
+
+# Writes the JVM's ahead-of-time cache to $1. After a failure the file is empty, so that the
+# training does not run again with every command.
+train_aot_cache() {
+  local output=$1.$$
+  echo "flette: training the start-up cache" >&2
+  if ! (FLETTE_JAVA_OPTS=-XX:+UseSerialGC exec_java "-XX:AOTCacheOutput=$output" \
+    no.flette.cli.AotTraining) </dev/null >"$1.log" 2>&1; then
+    echo "flette: the training failed, so commands start more slowly; see $1.log" >&2
+    : >"$output"
+  fi
+  mv "$output" "$1"
+}
+
+# Replaces the shell with the flette command. Trains the start-up cache on first use.
+exec_flette() {
+  JAVA_OPTIONS+=("@$ROOT_DIRECTORY/bin/lib/flette.options")
+  export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-2}
+
+  reset_jar_times
+  local aot_cache
+  aot_cache=$DISTRIBUTION/$(cksum <"$JAVA_HOME/release" | tr ' ' -).aot
+  if [[ ${FLETTE_JAVA_OPTS:-} != *-XX:AOT* ]]; then
+    [[ ! -w $DISTRIBUTION ]] || create_once "$aot_cache" train_aot_cache "$aot_cache"
+    [[ ! -s $aot_cache ]] || JAVA_OPTIONS+=("-XX:AOTCache=$aot_cache")
+  fi
+
+  # The JVM rejects two collectors, so the default applies only if the user selects none.
+  [[ ${FLETTE_JAVA_OPTS:-} =~ -XX:\+Use[A-Za-z0-9]+GC( |$) ]] || JAVA_OPTIONS+=(-XX:+UseSerialGC)
+
+  # These commands only send a request, and end before C2 would pay off.
+  case ${1:-} in
+    status | ui | wait | pause | resume | resolve | history | restore) JAVA_OPTIONS+=(-XX:TieredStopAtLevel=1) ;;
+  esac
+
+  exec_java no.flette.cli.Main "$@"
+}

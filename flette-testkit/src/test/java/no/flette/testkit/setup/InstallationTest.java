@@ -1,0 +1,211 @@
+package no.flette.testkit.setup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import no.flette.cli.api.DeviceClient;
+import no.flette.cli.api.WaitCondition;
+import no.flette.cli.home.Directories;
+import no.flette.cli.home.Json;
+import no.flette.device.history.HistoryApi;
+import no.flette.testkit.process.CommandResult;
+import no.flette.testkit.process.TreeSnapshot;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Follows the manual outside the checkout, with each way to install Flette. */
+@Tag("long")
+class InstallationTest {
+  private static final Path CHECKOUT =
+      Path.of(System.getProperty("flette.launcher")).getParent().getParent();
+  private static final String FOLDER = "Prosjekter";
+  private static final String[] DEVICES = {"desk-1", "laptop-1", "laptop-2"};
+
+  private static List<String> releaseFiles;
+
+  @TempDir Path directory;
+  private ManualGrid grid;
+
+  @BeforeAll
+  static void buildRelease(@TempDir Path outputDirectory) throws IOException {
+    releaseFiles =
+        runProgram(CHECKOUT + "/bin/package", outputDirectory.toString()).lines().toList();
+  }
+
+  @Test
+  void followsTheManualFromTheDebianPackage() throws IOException {
+    Path prefix = directory.resolve("prefix");
+    runProgram("dpkg-deb", "--extract", findReleaseFile(".*\\.deb"), prefix.toString());
+
+    requireStartUpCache(prefix.resolve("usr/lib/flette"));
+    followManual(prefix.resolve("usr/bin/flette"));
+  }
+
+  @Test
+  void followsTheManualFromAClone() throws IOException {
+    Path clone = directory.resolve("clone");
+    runProgram("git", "clone", CHECKOUT.toUri().toString(), clone.toString());
+
+    followManual(clone.resolve("bin/flette"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".*-linux-[^/]*\\.tar\\.gz", ".*-portable\\.tar\\.gz"})
+  void passesTheDemoFromAnArchive(String pattern) throws IOException {
+    Path root = Files.createDirectory(directory.resolve("installert på Øya"));
+    runProgram(
+        "tar", "-xzf", findReleaseFile(pattern), "--strip-components=1", "-C", root.toString());
+
+    assertThat(runProgram(root + "/bin/flette", "demo")).contains("Demo passed");
+    requireStartUpCache(root);
+  }
+
+  private void followManual(Path launcher) throws IOException {
+    try (ManualGrid newGrid = new ManualGrid(launcher, directory.resolve("firm"))) {
+      grid = newGrid;
+      grid.createGrid(12);
+      Files.writeString(grid.getDirectory().resolve("passphrase"), "fjord lykt sju blyant\n");
+      grid.runAdmin("backup", "grid.backup", "--passphrase-file", "passphrase");
+      grid.runAdmin("create-folder", FOLDER, "--retention", "90d");
+      for (String name : DEVICES) {
+        grid.addDevice(name, "--share", FOLDER);
+        grid.joinFolder(name, FOLDER);
+      }
+      for (int index = 0; index < 20; index++) {
+        saveFile("desk-1", "sheet-" + index + ".txt", "sheet " + index);
+      }
+      resolveConflict();
+      restoreFile();
+      recoverAdministratorKey();
+      replaceLostServer();
+      drainServer();
+      revokeDevice();
+    }
+  }
+
+  private void resolveConflict() throws IOException {
+    grid.run("laptop-1", "pause");
+    Files.writeString(getFile("laptop-1", "plan.txt"), "edited on site");
+    saveFile("desk-1", "plan.txt", "edited in the office");
+    grid.run("laptop-1", "resume");
+    grid.syncDevices(DEVICES);
+    assertThat(grid.run("laptop-2", "conflicts")).contains("plan.txt", "desk-1", "laptop-1");
+
+    grid.run("laptop-1", "resolve", FOLDER + "/plan.txt", "--keep", "plan.txt");
+    assertContentEverywhere("plan.txt", "edited on site");
+    assertThat(grid.run("desk-1", "status")).contains("conflicts 0");
+  }
+
+  private void restoreFile() throws IOException {
+    Files.delete(getFile("desk-1", "sheet-3.txt"));
+    grid.syncDevices(DEVICES);
+    assertThat(getFile("laptop-2", "sheet-3.txt")).doesNotExist();
+
+    String path = FOLDER + "/sheet-3.txt";
+    String version =
+        Json.parse(grid.run("laptop-2", "history", path, "--json"), HistoryApi.History.class)
+            .versions()
+            .getLast()
+            .version();
+    grid.run("laptop-2", "restore", path, "--version", version);
+    assertContentEverywhere("sheet-3.txt", "sheet 3");
+  }
+
+  private void recoverAdministratorKey() throws IOException {
+    String listing = grid.runAdmin("list", "--json");
+    Directories.deleteRecursively(grid.getHome("admin").directory());
+
+    grid.runAdmin("recover", "grid.backup", "--passphrase-file", "passphrase");
+    assertThat(grid.runAdmin("list", "--json")).isEqualTo(listing);
+  }
+
+  private void replaceLostServer() throws IOException {
+    grid.killDaemon("s4");
+    saveFile("laptop-1", "during.txt", "saved with a server down");
+
+    grid.addServer("--replace", "4");
+    waitForFullRedundancy();
+    assertContentEverywhere("during.txt", "saved with a server down");
+  }
+
+  private void drainServer() throws IOException {
+    assertThat(grid.tryRun("admin", "admin", "remove-server", "7").errorOutput())
+        .contains("not drained");
+    grid.addServer();
+    grid.runAdmin("drain", "7");
+    saveFile("laptop-1", "during.txt", "saved during a drain");
+
+    grid.waitForOutput("removed server 7", "admin", "admin", "remove-server", "7");
+    grid.killDaemon("s7");
+    waitForFullRedundancy();
+    assertContentEverywhere("during.txt", "saved during a drain");
+  }
+
+  private void revokeDevice() throws IOException {
+    grid.runAdmin("revoke", "laptop-2");
+    Files.writeString(getFile("laptop-2", "plan.txt"), "refused");
+    saveFile("desk-1", "later.txt", "under the new key");
+    grid.waitForOutput("is revoked", "laptop-2", "status");
+
+    grid.addDevice("laptop-3", "--share", FOLDER);
+    grid.joinFolder("laptop-3", FOLDER);
+    grid.syncDevices("laptop-3", "desk-1");
+    TreeSnapshot.read(getFile("desk-1", "")).verifyTree(getFile("laptop-3", ""));
+    assertThat(getFile("laptop-3", "plan.txt")).hasContent("edited on site");
+    assertThat(getFile("laptop-2", "later.txt")).doesNotExist();
+  }
+
+  private void waitForFullRedundancy() throws IOException {
+    grid.waitForOutput("at least 10 of 10", "admin", "grid", "status");
+    grid.waitForOutput("Problems: 0. Fewest intact shares: 10", "admin", "grid", "verify");
+  }
+
+  private void saveFile(String deviceName, String name, String content) throws IOException {
+    Files.writeString(getFile(deviceName, name), content);
+    assertThat(
+            new DeviceClient(grid.getHome(deviceName))
+                .waitUntil(WaitCondition.ACKNOWLEDGED, ManualGrid.TIMEOUT))
+        .isTrue();
+  }
+
+  private void assertContentEverywhere(String name, String content) throws IOException {
+    grid.syncDevices(DEVICES);
+    for (String deviceName : DEVICES) {
+      assertThat(getFile(deviceName, name)).hasContent(content);
+    }
+  }
+
+  private Path getFile(String deviceName, String name) {
+    return grid.getRoot(deviceName, FOLDER).resolve(name);
+  }
+
+  /** With AOTMode=on the JVM fails instead of ignoring a cache that it cannot use. */
+  private static void requireStartUpCache(Path root) throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(root + "/bin/flette", "--version");
+    try (DirectoryStream<Path> caches = Files.newDirectoryStream(root, "*.aot")) {
+      builder.directory(root.toFile());
+      builder
+          .environment()
+          .put(
+              "FLETTE_JAVA_OPTS",
+              "-XX:AOTMode=on -XX:AOTCache=" + caches.iterator().next().getFileName());
+    }
+    assertThat(CommandResult.runCommand(builder).requireSuccess()).matches("flette [0-9.]+\n");
+  }
+
+  private static String findReleaseFile(String pattern) {
+    return releaseFiles.stream().filter(file -> file.matches(pattern)).findFirst().orElseThrow();
+  }
+
+  private static String runProgram(String... command) throws IOException {
+    return CommandResult.runCommand(new ProcessBuilder(command)).requireSuccess();
+  }
+}

@@ -1,0 +1,18 @@
+@echo off
+rem Runs Flette from a release on Windows. JAVA_HOME must be a JDK 25.
+setlocal
+for %%D in ("%~dp0..") do set "ROOT=%%~fD"
+if not exist "%JAVA_HOME%\bin\java.exe" (
+  echo flette: set JAVA_HOME to a JDK 25, for example from https://adoptium.net 1>&2
+  exit /b 1
+)
+if not defined FLETTE_HOME set "FLETTE_HOME=%LOCALAPPDATA%\Flette"
+set JAVA="%JAVA_HOME%\bin\java.exe" "@%ROOT%\bin\lib\java.options" "@%ROOT%\bin\lib\flette.options" -XX:+UseSerialGC -cp "%ROOT%\lib\*"
+
+rem The log marks a training that was tried, so that a failed one is not repeated.
+set "CACHE=%ROOT%\windows.aot"
+if not exist "%CACHE%.log" %JAVA% "-XX:AOTCacheOutput=%CACHE%" no.flette.cli.AotTraining >"%CACHE%.log" 2>&1
+if exist "%CACHE%" set JAVA=%JAVA% "-XX:AOTCache=%CACHE%"
+
+%JAVA% %FLETTE_JAVA_OPTS% no.flette.cli.Main %*
+exit /b %ERRORLEVEL%
