@@ -14,6 +14,7 @@ import no.flette.server.feed.CheckpointLog;
 import no.flette.server.feed.CommitLog;
 import no.flette.server.repair.Peers;
 import no.flette.server.repair.SelfHealing;
+import no.flette.server.retention.GarbageCollector;
 import no.flette.server.service.NoticeRelay;
 import no.flette.server.service.ServerContext;
 import no.flette.server.service.Session;
@@ -76,6 +77,9 @@ public final class StorageServer implements Closeable {
     this.healing =
         new SelfHealing(
             scheduler, environment.clock(), peers, store, commitLog, checkpointLog, config);
+    GarbageCollector collector =
+        new GarbageCollector(
+            scheduler, environment.clock(), peers, store, checkpointLog, healing, config);
     ServerContext context =
         new ServerContext(
             scheduler,
@@ -86,6 +90,7 @@ public final class StorageServer implements Closeable {
             commitLog,
             checkpointLog,
             healing,
+            collector,
             new NoticeRelay());
     this.rpcServer =
         new RpcServer(
@@ -94,6 +99,7 @@ public final class StorageServer implements Closeable {
             self.address(),
             membership,
             (peer, channel) -> new Session(context, peer, channel));
+    collector.start();
     healing.start();
   }
 

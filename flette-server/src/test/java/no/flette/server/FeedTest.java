@@ -105,6 +105,20 @@ class FeedTest {
   }
 
   @Test
+  void newCommitPrecedesTheBacklog() throws IOException {
+    grid.crashServers(listRange(1, 10));
+    storeSegments(300);
+    grid.reader.subscribe(0, DotSet.EMPTY, 0);
+    TestSegment segment = storeSegments(1).getFirst();
+    grid.reader.addCredit(0, 2);
+    grid.world.await(grid.reader.sendBarrier(0));
+
+    assertThat(grid.reader.announcements).hasSize(301);
+    assertThat(grid.reader.announcements.getFirst().getCommit())
+        .isEqualTo(segment.commit().signed());
+  }
+
+  @Test
   void revokedAccessEndsTheFeed() throws IOException {
     storeSegments(1);
     grid.reader.subscribe(0, DotSet.EMPTY, 10);

@@ -22,7 +22,9 @@ import no.flette.grid.inspect.GridStatus;
 import no.flette.grid.inspect.VerifyReport;
 import no.flette.grid.proto.Announcement;
 import no.flette.grid.proto.Barrier;
+import no.flette.grid.proto.CheckpointStatus;
 import no.flette.grid.proto.FeedCredit;
+import no.flette.grid.proto.ListCheckpoints;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
@@ -35,6 +37,7 @@ import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.MembershipEdit;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.grid.trust.Replica;
+import no.flette.platform.fs.FileStat;
 import no.flette.platform.net.Address;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedNode;
@@ -218,6 +221,51 @@ final class TestGrid {
         .equals(segment.encodeShare(number));
   }
 
+  /** Stores a checkpoint on the first 10 servers. It covers {@code live} and {@code dead}. */
+  TestCheckpoint writeCheckpoint(List<TestSegment> live, List<TestSegment> dead)
+      throws IOException {
+    TestCheckpoint checkpoint = createCheckpoint(live, dead);
+    for (int number : FIRST_TEN) {
+      writer.call(number, checkpoint.createPutShares(number));
+      assertThat(
+              writer
+                  .call(number, checkpoint.createPutCheckpoint())
+                  .getMissingRanges()
+                  .getRangesList())
+          .isEmpty();
+    }
+    return checkpoint;
+  }
+
+  TestCheckpoint createCheckpoint(List<TestSegment> live, List<TestSegment> dead)
+      throws IOException {
+    return TestCheckpoint.create(
+        random,
+        writer.identity,
+        folderId,
+        writer.node.getEnvironment().clock().getWallMillis(),
+        live,
+        dead);
+  }
+
+  List<CheckpointStatus> listCheckpoints(int number) throws IOException {
+    return reader
+        .call(
+            number,
+            Request.newBuilder()
+                .setFolderId(folderId.value())
+                .setListCheckpoints(ListCheckpoints.getDefaultInstance()))
+        .getCheckpoints()
+        .getEntriesList();
+  }
+
+  long getVolumeBytes(int number) {
+    return getDisk(number).listRecursively().values().stream()
+        .filter(stat -> stat.type() == FileStat.Type.FILE)
+        .mapToLong(FileStat::size)
+        .sum();
+  }
+
   VerifyReport verifyShares() throws IOException {
     return world.await(reader.createInspector().verifyShares());
   }
@@ -238,6 +286,7 @@ final class TestGrid {
     final Identity identity;
     final List<Announcement> announcements = new ArrayList<>();
 
+    final List<CheckpointStatus> checkpoints = new ArrayList<>();
     private final SimulatedNode node;
     private final MembershipStore membership;
     private final Map<Integer, ServerLink> links = new TreeMap<>();
@@ -310,6 +359,9 @@ final class TestGrid {
     @Override
     public void onNotification(Notification notification) {
       announcements.addAll(notification.getFeedBatch().getAnnouncementsList());
+      if (notification.hasCheckpoint()) {
+        checkpoints.add(notification.getCheckpoint());
+      }
     }
 
     private ServerLink connect(int number) {

@@ -20,6 +20,11 @@ final class GridText {
     lines.add(
         "Redundancy: every version has at least %d of 10 shares reachable; 3 are needed."
             .formatted(status.minShareCount()));
+    for (GridStatus.Server server : status.servers()) {
+      if (server.state() == GridStatus.State.DRAINED) {
+        lines.add("Server %d is drained and can be removed.".formatted(server.number()));
+      }
+    }
     return lines;
   }
 
@@ -38,10 +43,10 @@ final class GridText {
               .formatted(report.skippedFolderCount()));
     }
     lines.add(
-        "Read %s of %d segments in %d folders. Problems: %d. Fewest intact shares: %d."
+        "Read %s of %d segments and %d checkpoints in %d folders. Problems: %d. Fewest intact shares: %d."
             .formatted(
                 formatBytes(report.shareBytes()),
-                report.segmentCount(),
+                report.segmentCount(), report.checkpointCount(),
                 report.folderCount(),
                 report.problemCount(),
                 report.minShareCount()));
@@ -65,9 +70,9 @@ final class GridText {
   }
 
   private static String formatProblem(VerifyReport.Problem problem) {
-    return "Segment %s of device %s in folder %s: intact on %s, incomplete on %s, inconsistent on %s"
+    return "%s of device %s in folder %s: intact on %s, incomplete on %s, inconsistent on %s"
         .formatted(
-            problem.firstDot(),
+            problem.subject(),
             problem.device(),
             problem.folderId(),
             problem.intactServers().numbers(),

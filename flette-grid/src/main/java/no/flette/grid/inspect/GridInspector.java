@@ -55,7 +55,10 @@ public final class GridInspector {
     });
   }
 
-  /** Reads every share of every segment: of all folders for a server, of its own for a device. */
+  /**
+   * Reads every share of every retained version: of all folders for a server, of its own for a
+   * device.
+   */
   public CompletableFuture<VerifyReport> verifyShares() {
     return runInspection(links -> {
       Membership current = membership.get();
@@ -112,12 +115,12 @@ public final class GridInspector {
     if (status.getIsRecovering()) {
       return State.RECOVERING;
     }
+    if (server.isDraining()) {
+      return State.DRAINING;
+    }
     if (status.getIsFull()) {
       return State.FULL;
     }
-    if (status.getPendingRepairCount() > 0) {
-      return State.REPAIRING;
-    }
-    return server.isDraining() ? State.DRAINING : State.READY;
+    return status.getPendingRepairCount() > 0 ? State.REPAIRING : State.READY;
   }
 }

@@ -19,6 +19,8 @@ public record GridStatus(int minShareCount, List<Server> servers) {
     FULL,
     REPAIRING,
     DRAINING,
+    /** Draining, and substitutes hold everything, so the server can be removed. */
+    DRAINED,
     READY
   }
 
@@ -26,7 +28,8 @@ public record GridStatus(int minShareCount, List<Server> servers) {
    * One server. The counts of an unreachable one are 0.
    *
    * @param pendingRepairCount incomplete segments and damaged extents, capped at 1,000
-   * @param replacedServers the missing servers whose segments this one has taken its part of
+   * @param replacedServers the missing or draining servers whose segments this one has taken its
+   *     part of
    * @param failure why the server is unreachable; otherwise empty
    */
   public record Server(
@@ -56,7 +59,39 @@ public record GridStatus(int minShareCount, List<Server> servers) {
             .filter(server -> !isReplaced(server, reachable))
             .count();
     long holderCount = Math.min(Placement.HOLDER_COUNT - unreplacedCount, reachable.size());
-    return new GridStatus((int) Math.max(0, holderCount - incompleteCount), List.copyOf(servers));
+    return new GridStatus(
+        (int) Math.max(0, holderCount - incompleteCount),
+        servers.stream()
+            .map(server -> isDrained(server, servers) ? markDrained(server) : server)
+            .toList());
+  }
+
+  /** An unreachable server may be one of the substitutes, unless it is replaced as well. */
+  private static boolean isDrained(Server server, List<Server> servers) {
+    List<Server> others =
+        servers.stream()
+            .filter(other -> other.state() != State.UNREACHABLE && other.state() != State.DRAINING)
+            .toList();
+    return server.state() == State.DRAINING
+        && others.size() >= Placement.HOLDER_COUNT
+        && others.stream()
+            .allMatch(other -> other.state() != State.RECOVERING && other.pendingRepairCount() == 0)
+        && servers.stream()
+            .filter(other -> !others.contains(other))
+            .allMatch(other -> isReplaced(other, others));
+  }
+
+  private static Server markDrained(Server server) {
+    return new Server(
+        server.number(),
+        server.address(),
+        State.DRAINED,
+        server.shareBytes(),
+        server.usableBytes(),
+        server.commitCount(),
+        server.pendingRepairCount(),
+        server.replacedServers(),
+        server.failure());
   }
 
   private static boolean isReplaced(Server server, List<Server> reachable) {

@@ -1,6 +1,7 @@
 package no.flette.grid.inspect;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,14 +18,15 @@ import no.flette.grid.coding.ShareSlice;
 import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.ShareMessages;
 import no.flette.grid.format.WireTypes;
-import no.flette.grid.inspect.SegmentListing.ListedSegment;
 import no.flette.grid.proto.GetShares;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Shares;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 
-/** Reads a segment's references from all its holders and compares their shares. */
+/**
+ * Reads the references of a segment or a checkpoint from its holders, and compares their shares.
+ */
 final class SegmentVerifier {
   private static final int TRANSFER_BYTES = 512 << 10;
   private static final int TRANSFER_RANGE_COUNT = 256;
@@ -34,6 +36,13 @@ final class SegmentVerifier {
   record Findings(Set<Integer> incompleteServers, Set<Integer> inconsistentServers) {
     Findings() {
       this(new TreeSet<>(), new TreeSet<>());
+    }
+
+    Set<Integer> listIntactServers(Collection<Integer> servers) {
+      Set<Integer> intact = new TreeSet<>(servers);
+      intact.removeAll(incompleteServers);
+      intact.removeAll(inconsistentServers);
+      return intact;
     }
 
     boolean isEmpty() {
@@ -59,11 +68,10 @@ final class SegmentVerifier {
     return shareBytes;
   }
 
-  CompletableFuture<Findings> verifySegment(ListedSegment segment) {
-    FolderId folderId = segment.commit().folder();
-    ServerSet holders = new ServerSet(List.copyOf(segment.holders()));
+  CompletableFuture<Findings> verifyRanges(
+      FolderId folderId, ServerSet holders, List<PackRange> ranges) {
     List<PackRange> unverified = new ArrayList<>();
-    for (PackRange range : segment.header().references()) {
+    for (PackRange range : ranges) {
       PackCopies key = new PackCopies(folderId, range.packId(), holders);
       unverified.addAll(
           PackRanges.subtract(List.of(range), verifiedRanges.getOrDefault(key, List.of())));

@@ -6,16 +6,22 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import no.flette.core.Dot;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
+import no.flette.grid.format.PageCodec;
+import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.inspect.SegmentListing.ListedSegment;
 import no.flette.grid.inspect.SegmentVerifier.Findings;
 import no.flette.grid.placement.Placement;
+import no.flette.grid.trust.SignedCheckpoint;
 import no.flette.grid.trust.SignedCommit;
+import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
 
-/** One pass over the segments of some folders. */
+/** One pass over the base checkpoints and the segments of some folders. */
 final class Verification {
   private static final int PARALLEL_SEGMENT_COUNT = 8;
 
@@ -29,6 +35,7 @@ final class Verification {
   private final List<VerifyReport.Problem> problems = new ArrayList<>();
   private final CompletableFuture<VerifyReport> result = new CompletableFuture<>();
   private long segmentCount;
+  private int checkpointCount;
   private long problemCount;
   private int minShareCount = Placement.HOLDER_COUNT;
 
@@ -52,8 +59,17 @@ final class Verification {
 
   private void verifyNextFolder() {
     if (remainingFolders.hasNext()) {
-      verifyNextSegments(
-          new SegmentListing(links, remainingFolders.next(), new Dot(0, 0), unreachableServers));
+      FolderId folderId = remainingFolders.next();
+      BaseListing bases = new BaseListing(links, folderId);
+      scheduler.observe(
+          bases
+              .refreshBases()
+              .thenCompose(
+                  _ -> runInSequence(bases.listCurrentBases(), base -> verifyBase(bases, base))),
+          _ ->
+              verifyNextSegments(
+                  bases, new SegmentListing(links, folderId, new Dot(0, 0), unreachableServers)),
+          result::completeExceptionally);
       return;
     }
     result.complete(
@@ -61,6 +77,7 @@ final class Verification {
             folderIds.size(),
             skippedFolderCount,
             segmentCount,
+            checkpointCount,
             verifier.getShareBytes(),
             minShareCount,
             toServerSet(unreachableServers),
@@ -68,7 +85,98 @@ final class Verification {
             List.copyOf(problems)));
   }
 
-  private void verifyNextSegments(SegmentListing listing) {
+  /** The base has the versions whose segments are dropped. Any server may hold their content. */
+  private CompletableFuture<Void> verifyBase(BaseListing bases, ParsedCheckpoint base) {
+    checkpointCount++;
+    ReferenceReader reader =
+        new ReferenceReader(
+            scheduler,
+            base.checkpoint().folder(),
+            links.listNumbers(),
+            (server, request) ->
+                links
+                    .sendToEach(List.of(server), _ -> request)
+                    .thenApply(answers -> answers.getFirst().response()));
+    return verifyGroup(
+            bases,
+            base,
+            "Pages",
+            new PageCodec.ReferenceGroup(new ServerSet(links.listNumbers()), base.listPageRanges()))
+        .thenCompose(_ ->
+            runInSequence(
+                base.referencePages(), page -> verifyPage(bases, base, reader.readPage(page))));
+  }
+
+  private CompletableFuture<Void> verifyPage(
+      BaseListing bases,
+      ParsedCheckpoint base,
+      CompletableFuture<List<PageCodec.ReferenceGroup>> page) {
+    return page.exceptionallyCompose(error ->
+            addBaseResult(
+                    bases,
+                    base,
+                    "Reference page (" + Futures.requireIoException(error).getMessage() + ")",
+                    new TreeSet<>(),
+                    new Findings())
+                .thenApply(_ -> List.of()))
+        .thenCompose(groups ->
+            runInSequence(
+                groups,
+                group ->
+                    verifyGroup(
+                        bases, base, "Content of holders " + group.holders().numbers(), group)));
+  }
+
+  private CompletableFuture<Void> verifyGroup(
+      BaseListing bases, ParsedCheckpoint base, String part, PageCodec.ReferenceGroup group) {
+    ServerSet servers = new ServerSet(links.listNumbers());
+    return verifier
+        .verifyRanges(base.checkpoint().folder(), servers, group.ranges())
+        .thenCompose(findings -> {
+          Set<Integer> intactServers = findings.listIntactServers(servers.numbers());
+          findings.incompleteServers().retainAll(group.holders().numbers());
+          return addBaseResult(bases, base, part, intactServers, findings);
+        });
+  }
+
+  private CompletableFuture<Void> addBaseResult(
+      BaseListing bases,
+      ParsedCheckpoint base,
+      String part,
+      Set<Integer> intactServers,
+      Findings findings) {
+    SignedCheckpoint checkpoint = base.checkpoint();
+    return addResult(
+        bases,
+        () -> bases.isSuperseded(base),
+        createProblem(
+            checkpoint.folder(),
+            checkpoint.device(),
+            part + " in checkpoint " + checkpoint.id(),
+            intactServers,
+            findings));
+  }
+
+  private <T> CompletableFuture<Void> runInSequence(
+      List<T> inputs, Function<T, CompletableFuture<Void>> step) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    runRemaining(inputs.iterator(), step, done);
+    return done;
+  }
+
+  private <T> void runRemaining(
+      Iterator<T> inputs, Function<T, CompletableFuture<Void>> step, CompletableFuture<Void> done) {
+    if (inputs.hasNext()) {
+      scheduler.observe(
+          step.apply(inputs.next()),
+          _ -> runRemaining(inputs, step, done),
+          done::completeExceptionally);
+    } else {
+      done.complete(null);
+    }
+  }
+
+  private void verifyNextSegments(BaseListing bases, SegmentListing listing) {
     scheduler.observe(
         listing.readSegments(PARALLEL_SEGMENT_COUNT),
         segments -> {
@@ -78,17 +186,33 @@ final class Verification {
             scheduler.observe(
                 CompletableFuture.allOf(
                     segments.stream()
-                        .map(this::verifySegment)
+                        .filter(segment -> !bases.covers(segment.commit().getDots()))
+                        .map(segment -> verifySegment(bases, segment))
                         .toArray(CompletableFuture<?>[]::new)),
-                _ -> verifyNextSegments(listing));
+                _ -> verifyNextSegments(bases, listing),
+                result::completeExceptionally);
           }
         });
   }
 
-  private CompletableFuture<Void> verifySegment(ListedSegment listed) {
+  private CompletableFuture<Void> verifySegment(BaseListing bases, ListedSegment listed) {
+    segmentCount++;
+    SignedCommit commit = listed.commit();
     return refreshHolders(listed)
         .thenCompose(segment ->
-            verifier.verifySegment(segment).thenAccept(findings -> addFindings(segment, findings)));
+            verifier
+                .verifyRanges(
+                    commit.folder(), toServerSet(segment.holders()), segment.header().references())
+                .thenCompose(findings ->
+                    addResult(
+                        bases,
+                        () -> bases.covers(commit.getDots()),
+                        createProblem(
+                            commit.folder(),
+                            commit.device(),
+                            "Segment " + commit.firstDot(),
+                            findings.listIntactServers(segment.holders()),
+                            findings))));
   }
 
   /** A segment that was written during the listing appears on only some of the pages. */
@@ -108,26 +232,40 @@ final class Verification {
                 .orElse(segment));
   }
 
-  private void addFindings(ListedSegment segment, Findings findings) {
-    Set<Integer> intactServers = new TreeSet<>(segment.holders());
-    intactServers.removeAll(findings.incompleteServers());
-    intactServers.removeAll(findings.inconsistentServers());
-    segmentCount++;
-    minShareCount = Math.min(minShareCount, intactServers.size());
-    if (intactServers.size() >= Placement.HOLDER_COUNT
-        && findings.inconsistentServers().isEmpty()) {
-      return;
+  /** Records {@code candidate} if it is a problem, unless a newer base has made it garbage. */
+  private CompletableFuture<Void> addResult(
+      BaseListing bases, BooleanSupplier isCollectable, VerifyReport.Problem candidate) {
+    int intactCount = candidate.intactServers().numbers().size();
+    if (intactCount >= Placement.HOLDER_COUNT
+        && candidate.inconsistentServers().numbers().isEmpty()) {
+      return CompletableFuture.completedFuture(null);
     }
-    if (++problemCount <= VerifyReport.MAX_LISTED_PROBLEM_COUNT) {
-      problems.add(
-          new VerifyReport.Problem(
-              segment.commit().folder(),
-              segment.commit().device(),
-              segment.commit().firstDot(),
-              toServerSet(intactServers),
-              toServerSet(findings.incompleteServers()),
-              toServerSet(findings.inconsistentServers())));
-    }
+    return (problemCount < VerifyReport.MAX_LISTED_PROBLEM_COUNT
+            ? bases.refreshBases()
+            : CompletableFuture.<Void>completedFuture(null))
+        .thenRun(() -> {
+          if (!isCollectable.getAsBoolean()) {
+            minShareCount = Math.min(minShareCount, intactCount);
+            if (++problemCount <= VerifyReport.MAX_LISTED_PROBLEM_COUNT) {
+              problems.add(candidate);
+            }
+          }
+        });
+  }
+
+  private static VerifyReport.Problem createProblem(
+      FolderId folderId,
+      String device,
+      String subject,
+      Set<Integer> intactServers,
+      Findings findings) {
+    return new VerifyReport.Problem(
+        folderId,
+        device,
+        subject,
+        toServerSet(intactServers),
+        toServerSet(findings.incompleteServers()),
+        toServerSet(findings.inconsistentServers()));
   }
 
   private static ServerSet toServerSet(Set<Integer> servers) {

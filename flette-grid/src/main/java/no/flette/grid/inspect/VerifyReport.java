@@ -1,13 +1,12 @@
 package no.flette.grid.inspect;
 
 import java.util.List;
-import no.flette.core.Dot;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.placement.Placement;
 
 /**
- * The result of reading every share of every committed segment.
+ * The result of reading every share of every retained segment and base checkpoint.
  *
  * @param skippedFolderCount the folders that the inspecting device may not read
  * @param shareBytes the bytes read from all servers together
@@ -18,6 +17,7 @@ public record VerifyReport(
     int folderCount,
     int skippedFolderCount,
     long segmentCount,
+    int checkpointCount,
     long shareBytes,
     int minShareCount,
     ServerSet unreachableServers,
@@ -26,16 +26,18 @@ public record VerifyReport(
   public static final int MAX_LISTED_PROBLEM_COUNT = 1000;
 
   /**
-   * A segment with fewer than 10 intact servers, or with a share that contradicts the others.
+   * A segment, or a part of a base checkpoint, with fewer than 10 intact servers, or with a share
+   * that contradicts the others.
    *
-   * @param intactServers those with the commit and a consistent share of every reference
+   * @param subject names the segment or the part
+   * @param intactServers those with a consistent share of every reference
    * @param incompleteServers those that should have every reference and could not supply one
    * @param inconsistentServers those with a share that has valid checksums and wrong bytes
    */
   public record Problem(
       FolderId folderId,
       String device,
-      Dot firstDot,
+      String subject,
       ServerSet intactServers,
       ServerSet incompleteServers,
       ServerSet inconsistentServers) {}

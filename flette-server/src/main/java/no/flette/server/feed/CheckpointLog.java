@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import no.flette.grid.FolderId;
 import no.flette.grid.proto.CheckpointStatus;
 import no.flette.grid.trust.SignedCheckpoint;
@@ -19,7 +20,7 @@ public final class CheckpointLog {
   private final ShareStore store;
   private final CheckpointIndex checkpoints;
   private final CommitLog commitLog;
-  private final List<Runnable> listeners = new ArrayList<>();
+  private final List<Consumer<FolderId>> listeners = new ArrayList<>();
 
   public CheckpointLog(Clock clock, ShareStore store, CommitLog commitLog) {
     this.clock = clock;
@@ -29,7 +30,7 @@ public final class CheckpointLog {
   }
 
   /** Runs {@code listener} after a checkpoint was added or became a base. */
-  public void addListener(Runnable listener) {
+  public void addListener(Consumer<FolderId> listener) {
     listeners.add(listener);
   }
 
@@ -51,7 +52,7 @@ public final class CheckpointLog {
         .putCheckpoint(checkpoint.folder(), record)
         .thenRun(() -> {
           announceCheckpoint(checkpoint);
-          listeners.forEach(Runnable::run);
+          listeners.forEach(listener -> listener.accept(checkpoint.folder()));
         });
   }
 
@@ -63,7 +64,7 @@ public final class CheckpointLog {
     return store
         .putCheckpoint(
             stored.getFolderId(), checkpoints.getRecord(stored).toBuilder().setIsBase(true).build())
-        .thenRun(() -> listeners.forEach(Runnable::run));
+        .thenRun(() -> listeners.forEach(listener -> listener.accept(stored.getFolderId())));
   }
 
   /** Describes the checkpoints of a folder, oldest first. */

@@ -81,19 +81,19 @@ public final class Peers {
     applyMembership();
   }
 
-  int getSelfNumber() {
+  public int getSelfNumber() {
     return self.number();
   }
 
-  Membership getMembership() {
+  public Membership getMembership() {
     return membership.get();
   }
 
-  List<Integer> listNumbers() {
+  public List<Integer> listNumbers() {
     return List.copyOf(peers.keySet());
   }
 
-  List<Integer> listReachable() {
+  public List<Integer> listReachable() {
     return peers.keySet().stream().filter(this::isReachable).toList();
   }
 
@@ -103,7 +103,7 @@ public final class Peers {
   }
 
   /** Returns the servers, this one included, that are neither missing nor draining. */
-  ServerSet getAvailableServers() {
+  public ServerSet getAvailableServers() {
     return new ServerSet(
         membership.get().listServers().stream()
             .filter(server -> !server.isDraining())
@@ -112,7 +112,7 @@ public final class Peers {
             .toList());
   }
 
-  CompletableFuture<Response> sendRequest(int number, Request.Builder request) {
+  public CompletableFuture<Response> sendRequest(int number, Request.Builder request) {
     Peer peer = peers.get(number);
     if (peer == null) {
       return CompletableFuture.failedFuture(new IOException("no server has number " + number));

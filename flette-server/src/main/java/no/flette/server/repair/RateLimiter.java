@@ -6,13 +6,13 @@ import no.flette.platform.Clock;
 import no.flette.platform.Scheduler;
 
 /** Spaces transfers so that their average rate stays within a limit. */
-final class RateLimiter {
+public final class RateLimiter {
   private final Scheduler scheduler;
   private final Clock clock;
   private final long bytesPerSecond;
   private long nextStartNanos;
 
-  RateLimiter(Scheduler scheduler, Clock clock, long bytesPerSecond) {
+  public RateLimiter(Scheduler scheduler, Clock clock, long bytesPerSecond) {
     this.scheduler = scheduler;
     this.clock = clock;
     this.bytesPerSecond = bytesPerSecond;
@@ -20,7 +20,7 @@ final class RateLimiter {
   }
 
   /** Completes when a transfer of {@code bytes} may start. */
-  CompletableFuture<Void> acquireBytes(long bytes) {
+  public CompletableFuture<Void> acquireBytes(long bytes) {
     long nowNanos = clock.getMonotonicNanos();
     long delayNanos = Math.max(0, nextStartNanos - nowNanos);
     nextStartNanos =

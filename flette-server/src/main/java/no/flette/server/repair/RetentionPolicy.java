@@ -12,10 +12,13 @@ public record RetentionPolicy(long retentionMillis) {
   private static final long MIN_ORPHAN_GRACE_MILLIS = Duration.ofMinutes(1).toMillis();
   private static final long MAX_ORPHAN_GRACE_MILLIS = Duration.ofDays(7).toMillis();
 
-  /** Requires a folder of {@code membership}. */
+  /** A folder whose definition has not arrived yet retains everything. */
   public static RetentionPolicy of(Membership membership, FolderId folderId) {
     return new RetentionPolicy(
-        membership.findFolder(folderId).orElseThrow().retention().toMillis());
+        membership
+            .findFolder(folderId)
+            .map(folder -> folder.retention().toMillis())
+            .orElse(Long.MAX_VALUE / 2));
   }
 
   /**

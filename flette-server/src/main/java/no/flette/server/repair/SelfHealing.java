@@ -37,6 +37,7 @@ public final class SelfHealing {
   private final Trimmer trimmer;
   private final TableSweep trimSweep;
   private final Scrubber scrubber;
+  private final List<Runnable> peerListeners = new ArrayList<>();
   private final Map<Integer, LogFollower> followers = new TreeMap<>();
 
   public SelfHealing(
@@ -68,8 +69,8 @@ public final class SelfHealing {
         new TableSweep(scheduler, store.getIndex(), Table.SUBSTITUTE, trimmer::trimSegments);
     scrubber = new Scrubber(scheduler, clock, store, scrubLimiter, config.scrubInterval());
     commitLog.addListener(this::handleCommit);
-    checkpointLog.addListener(notifier::reportChange);
-    checkpointLog.addListener(segmentRepairer::resume);
+    checkpointLog.addListener(_ -> notifier.reportChange());
+    checkpointLog.addListener(_ -> segmentRepairer.resume());
   }
 
   public void start() {
@@ -103,23 +104,45 @@ public final class SelfHealing {
     return rebuilder;
   }
 
-  /** Returns the number of incomplete segments and damaged extents, up to a limit. */
+  /** Runs {@code listener} after a change of the membership or of the reachable servers. */
+  public void addPeerListener(Runnable listener) {
+    peerListeners.add(listener);
+  }
+
+  /** Resumes repair and trimming after pins were added or dropped. */
+  public void handlePinChange() {
+    segmentRepairer.expediteRetry();
+    segmentRepairer.resume();
+    trimSweep.requestPass();
+  }
+
+  /** Returns the number of incomplete pins and damaged extents, up to a limit. */
   public int countPendingRepairs() {
     int segmentCount =
         store.getRepairQueue().listTasks(RepairQueue.UNRANKED, MAX_REPORTED_REPAIR_COUNT).size();
     byte[] prefix = Table.DAMAGED_EXTENT.encodeKey();
     int extentCount = store.getIndex().scanPrefix(prefix, prefix, MAX_REPORTED_REPAIR_COUNT).size();
-    return Math.min(MAX_REPORTED_REPAIR_COUNT, segmentCount + extentCount);
+    return Math.min(MAX_REPORTED_REPAIR_COUNT, segmentCount + extentCount + countUnpinnedBases());
   }
 
   /** Returns the unavailable peers, once this server has queued its part of their segments. */
   public ServerSet getReplacedServers() {
-    if (peers.listReachable().stream().anyMatch(peer -> getFollower(peer).isRescanning())) {
+    if (countUnpinnedBases() > 0
+        || peers.listReachable().stream().anyMatch(peer -> getFollower(peer).isRescanning())) {
       return ServerSet.EMPTY;
     }
     List<Integer> replaced = new ArrayList<>(peers.listNumbers());
     replaced.removeAll(peers.getAvailableServers().numbers());
     return new ServerSet(replaced);
+  }
+
+  private int countUnpinnedBases() {
+    ServerSet available = peers.getAvailableServers();
+    return (int)
+        store.getCheckpoints().listFolders().stream()
+            .flatMap(folderId -> store.getCheckpoints().listCurrentBases(folderId).stream())
+            .filter(base -> !store.getGroups().isPinnedFor(base, available))
+            .count();
   }
 
   private void handleCommit(SignedCommit commit) {
@@ -135,10 +158,9 @@ public final class SelfHealing {
   private void handlePeersChange() {
     recovery.checkCompletion();
     followers.values().forEach(LogFollower::resume);
-    segmentRepairer.expediteRetry();
-    segmentRepairer.resume();
+    handlePinChange();
     damageSweep.requestPass();
-    trimSweep.requestPass();
+    peerListeners.forEach(Runnable::run);
   }
 
   private LogFollower getFollower(int peer) {

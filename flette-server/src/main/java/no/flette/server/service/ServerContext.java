@@ -7,6 +7,7 @@ import no.flette.server.ServerConfig;
 import no.flette.server.feed.CheckpointLog;
 import no.flette.server.feed.CommitLog;
 import no.flette.server.repair.SelfHealing;
+import no.flette.server.retention.GarbageCollector;
 import no.flette.server.store.ShareStore;
 
 /** The components of one server that its sessions share. */
@@ -19,4 +20,5 @@ public record ServerContext(
     CommitLog commitLog,
     CheckpointLog checkpointLog,
     SelfHealing healing,
+    GarbageCollector collector,
     NoticeRelay notices) {}

@@ -34,6 +34,8 @@ public final class Session implements RpcChannel.Handler {
       List.of(
           Request.BodyCase.GET_STATUS,
           Request.BodyCase.LIST_SEGMENTS,
+          Request.BodyCase.LIST_CHECKPOINTS,
+          Request.BodyCase.GET_CHECKPOINT_HEADER,
           Request.BodyCase.CHECK_RANGES,
           Request.BodyCase.GET_SHARES);
 

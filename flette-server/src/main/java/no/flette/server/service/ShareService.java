@@ -45,6 +45,7 @@ final class ShareService {
   CompletableFuture<Response> putShares(FolderId folderId, PutShares request)
       throws FormatException {
     List<ShareData> shares = parseShares(request.getSharesList());
+    context.collector().recordUpload(folderId);
     return store
         .putShares(ShareStore.chooseLane(request.getSerializedSize()), folderId, shares)
         .thenApply(_ -> Response.getDefaultInstance());
@@ -66,6 +67,7 @@ final class ShareService {
   CompletableFuture<Response> replicateRanges(FolderId folderId, Replicate request)
       throws FormatException {
     List<PackRange> ranges = parseTransferRanges(request.getRangesList());
+    context.collector().recordUpload(folderId);
     return context
         .healing()
         .getRebuilder()

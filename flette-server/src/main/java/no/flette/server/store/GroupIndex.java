@@ -2,6 +2,7 @@ package no.flette.server.store;
 
 import java.util.List;
 import no.flette.core.PackRange;
+import no.flette.core.ServerSet;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.WireTypes;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * are derived from the reference pages. The caller commits the index.
  */
 public final class GroupIndex {
+  private static final int BATCH_GROUP_COUNT = 32;
+  private static final int BATCH_RANGE_COUNT = 256;
+
   private final Index index;
   private final int serverNumber;
   private final ReferenceIndex references;
@@ -29,6 +33,12 @@ public final class GroupIndex {
   /** Returns null until every group of {@code base} that this server must keep is pinned. */
   public @Nullable BasePinsRow findProgress(StoredCheckpoint base) {
     return index.getMessage(base.encodeKey(Table.BASE_PINS), BasePinsRow.parser());
+  }
+
+  /** Returns whether the groups of {@code base} were selected with {@code available} servers. */
+  public boolean isPinnedFor(StoredCheckpoint base, ServerSet available) {
+    BasePinsRow progress = findProgress(base);
+    return progress != null && progress.getAvailableServers().equals(WireTypes.toProto(available));
   }
 
   public void saveProgress(StoredCheckpoint base, BasePinsRow progress) {
@@ -57,16 +67,21 @@ public final class GroupIndex {
     return key;
   }
 
-  /** Releases one group of {@code checkpoint}, and returns false if it had none. */
-  public boolean releaseNextGroup(StoredCheckpoint checkpoint) {
+  /** Releases a batch of the groups of {@code checkpoint}, and returns false if it had none. */
+  public boolean releaseGroups(StoredCheckpoint checkpoint) {
     byte[] prefix =
         Table.GROUP.encodeKey(
             checkpoint.getFolderId().value(),
             SegmentKey.Kind.GROUP_VALUE,
             checkpoint.getId().word0());
-    List<Row> rows = index.scanPrefix(prefix, prefix, 1);
-    rows.forEach(row -> releaseGroup(PinKey.decodeKey(row.key(), 0)));
-    return !rows.isEmpty();
+    int rangeCount = 0;
+    for (Row row : index.scanPrefix(prefix, prefix, BATCH_GROUP_COUNT)) {
+      if (rangeCount < BATCH_RANGE_COUNT) {
+        rangeCount += index.parseRow(row, GroupRow.parser()).getRangesCount();
+        releaseGroup(PinKey.decodeKey(row.key(), 0));
+      }
+    }
+    return rangeCount > 0;
   }
 
   void releaseGroup(PinKey key) {

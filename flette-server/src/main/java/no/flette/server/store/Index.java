@@ -29,6 +29,7 @@ public final class Index {
   private final KeyValueStore.Factory stores;
   private KeyValueStore store;
   private @Nullable IOException failure;
+  private int generation;
 
   Index(KeyValueStore.Factory stores) throws IOException {
     this.stores = stores;
@@ -40,7 +41,7 @@ public final class Index {
     return failure != null;
   }
 
-  void requireWritable() throws IOException {
+  public void requireWritable() throws IOException {
     if (failure != null) {
       throw new IOException("the index cannot be written: " + failure.getMessage(), failure);
     }
@@ -51,6 +52,12 @@ public final class Index {
     store.close();
     store = stores.open(STORE_NAME);
     failure = null;
+    generation++;
+  }
+
+  /** Returns the number of times that the index has returned to an earlier commit. */
+  public int getGeneration() {
+    return generation;
   }
 
   KeyValueStore getStore() {

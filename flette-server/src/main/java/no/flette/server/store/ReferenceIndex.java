@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import no.flette.core.Hash;
 import no.flette.core.PackId;
 import no.flette.core.PackRange;
@@ -42,11 +43,17 @@ public final class ReferenceIndex {
   private final Index index;
   private final Clock clock;
   private final ExtentIndex extents;
+  private Consumer<FolderId> listener = _ -> {};
 
   ReferenceIndex(Index index, Clock clock, ExtentIndex extents) {
     this.index = index;
     this.clock = clock;
     this.extents = extents;
+  }
+
+  /** Sets the callback that runs, inside the transaction, when a pack is queued. */
+  public void setListener(Consumer<FolderId> newListener) {
+    listener = newListener;
   }
 
   /** Returns the folder's oldest queued orphan. */
@@ -73,6 +80,7 @@ public final class ReferenceIndex {
 
   void addOrphan(FolderId folderId, PackId packId) {
     index.putKey(encodeOrphanKey(folderId, new Orphan(packId, Math.max(0, clock.getWallMillis()))));
+    listener.accept(folderId);
   }
 
   void addRanges(Owner owner, List<PackRange> ranges) {
@@ -91,6 +99,7 @@ public final class ReferenceIndex {
       index.deleteKey(owner.encodeKey(packId));
       index.putKey(Table.RELEASED.encodeKey(owner.folderId().value(), packId.high(), packId.low()));
     }
+    listener.accept(owner.folderId());
   }
 
   /** Removes references whose bytes get a grace period, since a writer may seal them again. */

@@ -132,6 +132,11 @@ public final class ShareStore implements Closeable {
     return indexer.getPins();
   }
 
+  /** Returns a compactor whose callbacks run on {@code owner}, which stops before this store. */
+  public VolumeCompactor createCompactor(Scheduler owner) {
+    return new VolumeCompactor(owner, fileSystem, this, indexer, reservedBytes);
+  }
+
   /** Sets the callback that runs after a read has found damage. */
   public void setDamageListener(Runnable listener) {
     damageListener = listener;

@@ -72,6 +72,10 @@ public enum Table {
     return key.array();
   }
 
+  boolean containsKey(byte[] key) {
+    return key[0] == prefix;
+  }
+
   /** Returns the word at {@code index} of a key. */
   public static long readWord(byte[] key, int index) {
     return ByteBuffer.wrap(key).getLong(1 + index * Long.BYTES);

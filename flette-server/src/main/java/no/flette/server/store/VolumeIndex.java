@@ -29,6 +29,7 @@ public final class VolumeIndex {
 
   private final Index index;
   private final NavigableMap<Long, Usage> usages = new TreeMap<>();
+  private Runnable listener = () -> {};
 
   VolumeIndex(Index index) {
     this.index = index;
@@ -44,7 +45,11 @@ public final class VolumeIndex {
     }
   }
 
-  public List<Usage> listUsages() {
+  void setListener(Runnable newListener) {
+    listener = newListener;
+  }
+
+  List<Usage> listUsages() {
     return List.copyOf(usages.values());
   }
 
@@ -67,6 +72,7 @@ public final class VolumeIndex {
   void removeLocation(Location location) {
     index.deleteKey(encodeKey(location));
     addLiveBytes(location.getVolumeId(), -location.getSize());
+    listener.run();
   }
 
   void setSize(long volumeId, long size) {

@@ -1,0 +1,70 @@
+package no.flette.server.retention;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import no.flette.grid.FolderId;
+import no.flette.platform.Clock;
+import no.flette.server.repair.Peers;
+import no.flette.server.repair.Recovery;
+import no.flette.server.repair.RetentionPolicy;
+import no.flette.server.store.ReferenceIndex;
+import no.flette.server.store.ShareStore;
+
+/** Frees the ranges of one folder that nothing on this server references. */
+final class RangeCollector implements Job.Step {
+  private static final int BATCH_PACK_COUNT = 64;
+
+  private final Clock clock;
+  private final FolderId folderId;
+  private final Peers peers;
+  private final ShareStore store;
+  private final Recovery recovery;
+  private long lastUploadMillis;
+
+  RangeCollector(Clock clock, FolderId folderId, Peers peers, ShareStore store, Recovery recovery) {
+    this.clock = clock;
+    this.folderId = folderId;
+    this.peers = peers;
+    this.store = store;
+    this.recovery = recovery;
+    this.lastUploadMillis = clock.getWallMillis();
+  }
+
+  void recordUpload() {
+    lastUploadMillis = clock.getWallMillis();
+  }
+
+  @Override
+  public CompletableFuture<Long> runStep() throws IOException {
+    // Until then a missing reference is no evidence: a base may list the range.
+    if (!recovery.knowsBases()
+        || store.getCheckpoints().listCurrentBases(folderId).stream()
+            .anyMatch(base -> store.getGroups().findProgress(base) == null)) {
+      throw new IOException("the base checkpoint of folder " + folderId + " is not pinned yet");
+    }
+    long delayMillis = 0;
+    for (int count = 0; count < BATCH_PACK_COUNT && delayMillis <= 0; count++) {
+      delayMillis = store.getReferences().collectReleasedPack(folderId) ? 0 : collectOrphan();
+    }
+    store.getIndex().commit();
+    return Job.continueAfter(Math.max(delayMillis, Job.BATCH_PAUSE_MILLIS));
+  }
+
+  /** Collects the oldest orphan if it is due; otherwise returns the time until it is. */
+  private long collectOrphan() {
+    ReferenceIndex.Orphan orphan = store.getReferences().findFirstOrphan(folderId);
+    if (orphan == null) {
+      return Job.IDLE;
+    }
+    long nowMillis = clock.getWallMillis();
+    lastUploadMillis = Math.min(lastUploadMillis, nowMillis);
+    long delayMillis =
+        RetentionPolicy.of(peers.getMembership(), folderId)
+                .getOrphanDeadline(orphan.timeMillis(), lastUploadMillis)
+            - nowMillis;
+    if (delayMillis <= 0) {
+      store.getReferences().collectOrphan(folderId, orphan);
+    }
+    return delayMillis;
+  }
+}
