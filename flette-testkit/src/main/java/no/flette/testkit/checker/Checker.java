@@ -123,15 +123,14 @@ final class Checker {
               .mapToLong(Event::timeMillis)
               .min()
               .orElse(history.listEvents(Event.class).getLast().timeMillis());
-      long delayMillis = reachability.measureDelayMillis(acknowledgedMillis, shownMillis);
       if (!device.equals(burst.device())) {
-        report.addBurstDelay(delayMillis);
-        if (delayMillis > VersionChecks.VISIBILITY_LIMIT_MILLIS) {
-          report.addViolation(
-              Promise.P5,
-              "%s took %s to show all of %s"
-                  .formatted(device, Report.formatTime(delayMillis), burst));
-        }
+        report.addBurstDelivery(
+            Delivery.measure(
+                history,
+                reachability,
+                acknowledgedMillis,
+                shownMillis,
+                () -> "show all of " + burst.name()));
       }
     });
   }

@@ -13,7 +13,7 @@ import no.flette.testkit.checker.Event.Synced;
 /** Which versions one device showed in which scans. */
 final class DeviceView {
   /** The scans from {@code firstIndex} to before {@code endIndex} show one file. */
-  private record Span(int firstIndex, int endIndex) {}
+  private record Span(String file, int firstIndex, int endIndex) {}
 
   private record OpenSpan(Version version, int firstIndex) {}
 
@@ -39,7 +39,7 @@ final class DeviceView {
         for (String file : files) {
           OpenSpan span = openSpans.remove(file);
           if (span != null) {
-            closeSpan(span, index);
+            closeSpan(file, span, index);
           }
         }
       }
@@ -61,7 +61,7 @@ final class DeviceView {
                                       Report.formatTime(scan.timeMillis())))));
     }
     openSpans.forEach((file, span) -> {
-      closeSpan(span, scans.size());
+      closeSpan(file, span, scans.size());
       finalFiles.put(file, span.version());
     });
   }
@@ -93,6 +93,18 @@ final class DeviceView {
     return scans.size();
   }
 
+  /**
+   * Returns whether {@code operation} may have removed only a second file of {@code version}. A
+   * conflict copy that takes over the path is installed there before the copy is removed.
+   */
+  boolean isDuplicateRemoval(Version version, Operation operation) {
+    int index = NodeHistory.findFirst(scans, scan -> scan.startMillis() >= operation.endMillis());
+    return !operation.displaced().contains(version.key)
+        && spansByVersion.getOrDefault(version, List.of()).stream()
+            .filter(span -> span.file().equals(version.key.file()))
+            .anyMatch(span -> span.firstIndex() <= index && index <= span.endIndex());
+  }
+
   /** Returns the end of scan {@code index}, or of the last scan if there are fewer. */
   long getScanMillis(int index) {
     return scans.get(Math.min(index, scans.size() - 1)).timeMillis();
@@ -107,9 +119,9 @@ final class DeviceView {
         .anyMatch(operation -> FileNames.isWithin(path, operation.start().path()));
   }
 
-  private void closeSpan(OpenSpan span, int endIndex) {
+  private void closeSpan(String file, OpenSpan span, int endIndex) {
     spansByVersion
         .computeIfAbsent(span.version(), _ -> new ArrayList<>())
-        .add(new Span(span.firstIndex(), endIndex));
+        .add(new Span(file, span.firstIndex(), endIndex));
   }
 }

@@ -21,6 +21,7 @@ final class NodeHistory {
   final List<Interval> outages = new ArrayList<>();
 
   private final List<Event> events;
+  private final List<Interval> indexLosses;
   private final List<Event.Acknowledged> acknowledgements;
 
   NodeHistory(String name, List<Event> events) {
@@ -29,6 +30,7 @@ final class NodeHistory {
     // Two threads wait, so starts can be out of order. Leaving out a wait only delays the bound.
     this.acknowledgements = keepAscendingStarts(listEvents(Event.Acknowledged.class));
     addOutages();
+    this.indexLosses = listIndexLosses();
     addOperations();
   }
 
@@ -42,6 +44,12 @@ final class NodeHistory {
     return index < acknowledgements.size()
         ? acknowledgements.get(index).timeMillis()
         : Long.MAX_VALUE;
+  }
+
+  /** Returns whether the device lost or was rebuilding its index between the two times. */
+  boolean hasIndexLoss(long startMillis, long endMillis) {
+    return indexLosses.stream()
+        .anyMatch(loss -> startMillis <= loss.endMillis() && endMillis >= loss.startMillis());
   }
 
   /** Returns the first index at which the monotonic {@code predicate} holds, or the size. */
@@ -92,7 +100,6 @@ final class NodeHistory {
   private void addOperations() {
     Map<String, OperationEnded> endsById = new HashMap<>();
     listEvents(OperationEnded.class).forEach(end -> endsById.put(end.id(), end));
-    List<Interval> indexLosses = listIndexLosses();
     List<OperationStarted> starts = listEvents(OperationStarted.class);
     for (int index = 0; index < starts.size(); index++) {
       OperationStarted start = starts.get(index);
@@ -102,11 +109,7 @@ final class NodeHistory {
               ? end.timeMillis()
               : (index + 1 < starts.size() ? starts.get(index + 1) : events.getLast()).timeMillis();
       long acknowledgedMillis = findAcknowledgedMillis(endMillis);
-      boolean hasBase =
-          indexLosses.stream()
-              .noneMatch(loss ->
-                  start.timeMillis() <= loss.endMillis()
-                      && acknowledgedMillis >= loss.startMillis());
+      boolean hasBase = !hasIndexLoss(start.timeMillis(), acknowledgedMillis);
       operations.add(
           new Operation(
               name,

@@ -1,10 +1,12 @@
 package no.flette.testkit.checker;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 
 /** The figures and violations of one run. */
 final class Report {
@@ -20,22 +22,20 @@ final class Report {
   private final Map<String, Integer> operationCounts = new TreeMap<>();
   private final Map<String, Integer> faultCounts = new TreeMap<>();
   private final List<Long> delaysMillis = new ArrayList<>();
-  private long maxBurstDelayMillis;
+  private final Map<String, Delivery> slowestDeliveriesByCase = new TreeMap<>();
 
   void addChecks(Promise promise, long count) {
     getRow(promise).checkCount += count;
   }
 
-  /** Adds the time to visibility of one change on one device, under P5 and {@code promises}. */
-  void addDelay(long delayMillis, List<Promise> promises) {
-    delaysMillis.add(delayMillis);
-    addChecks(Promise.P5, 1);
-    raiseMaxDelay(Promise.P5, delayMillis);
-    promises.forEach(promise -> raiseMaxDelay(promise, delayMillis));
+  /** Checks a delivery against P5, and adds its delay to the figures of {@code promises}. */
+  void addDelivery(Delivery delivery, List<Promise> promises) {
+    promises.forEach(promise -> raiseMaxDelay(promise, delivery.delayMillis()));
+    checkDelivery("change", delivery);
   }
 
-  void addBurstDelay(long delayMillis) {
-    maxBurstDelayMillis = Math.max(maxBurstDelayMillis, delayMillis);
+  void addBurstDelivery(Delivery delivery) {
+    checkDelivery("burst", delivery);
   }
 
   void addViolation(Promise promise, String description) {
@@ -81,17 +81,31 @@ final class Report {
     List<Long> delays = delaysMillis.stream().sorted().toList();
     if (!delays.isEmpty()) {
       lines.add(
-          "time to visibility: median %s, 99th percentile %s, slowest complete burst %s"
+          "time to visibility: median %s, 99th percentile %s"
               .formatted(
                   formatTime(delays.get(delays.size() / 2)),
-                  formatTime(delays.get((int) (delays.size() * 0.99))),
-                  formatTime(maxBurstDelayMillis)));
+                  formatTime(delays.get((int) (delays.size() * 0.99)))));
     }
+    slowestDeliveriesByCase.forEach(
+        (name, delivery) -> lines.add("slowest " + name + ": " + delivery));
     return String.join("\n", lines);
   }
 
   static String formatTime(long millis) {
     return String.format(Locale.ROOT, "%.3f s", millis / 1e3);
+  }
+
+  private void checkDelivery(String subject, Delivery delivery) {
+    delaysMillis.add(delivery.delayMillis());
+    addChecks(Promise.P5, 1);
+    raiseMaxDelay(Promise.P5, delivery.delayMillis());
+    slowestDeliveriesByCase.merge(
+        subject + (delivery.hasIndexLoss() ? ", index lost" : ", index intact"),
+        delivery,
+        BinaryOperator.maxBy(Comparator.comparingLong(Delivery::delayMillis)));
+    if (delivery.delayMillis() > Delivery.LIMIT_MILLIS) {
+      addViolation(Promise.P5, delivery.toString());
+    }
   }
 
   private void raiseMaxDelay(Promise promise, long delayMillis) {

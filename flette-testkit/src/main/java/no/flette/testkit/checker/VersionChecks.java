@@ -5,14 +5,13 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import no.flette.testkit.checker.Ancestry.Version;
 
 /** Checks that each device shows a version while it is live, and stops once it is displaced. */
 final class VersionChecks {
-  static final long VISIBILITY_LIMIT_MILLIS = 60_000;
-
   private final Ancestry ancestry;
   private final Map<String, DeviceView> views;
 
@@ -123,19 +122,14 @@ final class VersionChecks {
     if (reachability == null || visibleMillis < operation.acknowledgedMillis()) {
       return;
     }
-    long delayMillis =
-        reachability.measureDelayMillis(operation.acknowledgedMillis(), visibleMillis);
-    report.addDelay(delayMillis, promises);
-    if (delayMillis > VISIBILITY_LIMIT_MILLIS) {
-      report.addViolation(
-          Promise.P5,
-          "%s took %s, until %s, to %s"
-              .formatted(
-                  view.history.name,
-                  Report.formatTime(delayMillis),
-                  Report.formatTime(visibleMillis),
-                  describeChange.get()));
-    }
+    report.addDelivery(
+        Delivery.measure(
+            view.history,
+            reachability,
+            operation.acknowledgedMillis(),
+            visibleMillis,
+            describeChange),
+        promises);
   }
 
   /** Returns the operation after whose acknowledgement no write of {@code version} is live. */
@@ -148,6 +142,7 @@ final class VersionChecks {
           version.displacers.stream()
               .filter(ancestry::isCertainDisplacer)
               .filter(displacer -> displacer.acknowledgedMillis() != Long.MAX_VALUE)
+              .filter(displacer -> !getView(displacer).isDuplicateRemoval(version, displacer))
               .filter(displacer -> hasSeenWrite(displacer, version, writer))
               .min(byAcknowledgement);
       if (first.isEmpty()) {
@@ -163,13 +158,14 @@ final class VersionChecks {
     if (writer.equals(version.writers.getFirst())) {
       return true;
     }
-    DeviceView view = views.get(displacer.device());
-    if (view == null) {
-      return false;
-    }
+    DeviceView view = getView(displacer);
     int scanIndex = view.findBindingScan(version.key.file(), writer.acknowledgedMillis());
     return scanIndex < view.scans.size()
         && view.getScanMillis(scanIndex) < displacer.getStartMillis();
+  }
+
+  private DeviceView getView(Operation operation) {
+    return Objects.requireNonNull(views.get(operation.device()), operation.device());
   }
 
   private boolean wasOffline(Operation operation) {

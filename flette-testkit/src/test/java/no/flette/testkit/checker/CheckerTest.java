@@ -112,6 +112,23 @@ class CheckerTest {
   }
 
   @Test
+  void acceptsASurvivorOnlyIfItsDeletedCopyWasADuplicate() {
+    deleteCopyOfFirstVersion();
+    scanFiles(SECOND, Map.of(PATH, "v1"));
+
+    assertThat(finishWith(Map.of(PATH, "v1"))).isEmpty();
+  }
+
+  @Test
+  void rejectsADeletedCopyThatReturnsUnderThePath() {
+    scanFiles(SECOND, Map.of(COPY, "v1"));
+    deleteCopyOfFirstVersion();
+    scanFiles(SECOND, Map.of());
+
+    assertThat(finishWith(Map.of(PATH, "v1"))).containsExactly(Promise.P4);
+  }
+
+  @Test
   void rejectsALateVersion() {
     saveFile(SECOND, "v2", "v1");
     nowMillis += 61_000;
@@ -187,6 +204,18 @@ class CheckerTest {
     finishDevices(Map.of(PATH, "v1"), List.of(), FIRST, READER);
 
     assertThat(listViolations()).containsExactly(Promise.CONVERGENCE, Promise.STABILITY);
+  }
+
+  private void deleteCopyOfFirstVersion() {
+    addEvent(
+        SECOND,
+        new Event.OperationStarted(
+            advanceTime(), "delete", OperationKind.DELETE_CONFLICT_COPY, COPY, "", 0));
+    addEvent(
+        SECOND,
+        new Event.OperationEnded(
+            advanceTime(), "delete", List.of(), List.of(new FileContent(COPY, "v1"))));
+    addEvent(SECOND, new Event.Acknowledged(advanceTime(), advanceTime()));
   }
 
   private void saveFile(String device, String id, String... displacedIds) {
