@@ -55,11 +55,36 @@ public final class DotSet {
     return triples.length == 0;
   }
 
+  public int countIntervals() {
+    return triples.length / STRIDE;
+  }
+
+  /** Returns the number of dots, or {@link Long#MAX_VALUE} if there are more. */
+  public long countDots() {
+    long count = 0;
+    for (int i = 0; i < triples.length; i += STRIDE) {
+      count += Math.min(triples[i + 2] - triples[i + 1] + 1, Long.MAX_VALUE - count);
+    }
+    return count;
+  }
+
   public boolean contains(Dot dot) {
+    return findIntervalIndex(dot) >= 0;
+  }
+
+  /** Returns the index in {@link #listIntervals} of the interval with {@code dot}, or -1. */
+  public int findIntervalIndex(Dot dot) {
     int index = findFirstNotBefore(dot.replicaId(), dot.counter());
     return index < triples.length
-        && triples[index] == dot.replicaId()
-        && triples[index + 1] <= dot.counter();
+            && triples[index] == dot.replicaId()
+            && triples[index + 1] <= dot.counter()
+        ? index / STRIDE
+        : -1;
+  }
+
+  public Interval getInterval(int index) {
+    int start = index * STRIDE;
+    return new Interval(triples[start], triples[start + 1], triples[start + 2]);
   }
 
   public boolean containsAll(DotSet other) {

@@ -163,7 +163,12 @@ final class Folder implements Closeable {
             new WorkTracker(environment.scheduler()),
             new WorkTracker(environment.scheduler()));
     try {
-      sync = new FolderSync(context, shared.uploadLimits(), shared.downloadLimits());
+      sync =
+          new FolderSync(
+              context,
+              shared.grid().openSearch(access.id()),
+              shared.uploadLimits(),
+              shared.downloadLimits());
     } catch (IOException e) {
       retryOpen(e);
       return;

@@ -1,5 +1,6 @@
 package no.flette.device;
 
+import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -8,10 +9,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.Segment;
+import no.flette.device.checkpoint.CheckpointMerger;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
@@ -21,6 +24,7 @@ import no.flette.device.install.Installer;
 import no.flette.device.install.Restorations;
 import no.flette.device.publish.Adoption;
 import no.flette.device.publish.ChangeQueue;
+import no.flette.device.publish.HistoryMatcher;
 import no.flette.device.publish.Spool;
 import no.flette.device.scan.ChangeDetector;
 import no.flette.device.scan.ChangeMonitor;
@@ -30,7 +34,10 @@ import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Ticket;
 import no.flette.device.work.TransferLimits;
+import no.flette.grid.client.CheckpointReader;
+import no.flette.grid.client.CheckpointSource;
 import no.flette.grid.client.FolderLog;
+import no.flette.grid.history.LogSearch;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -62,6 +69,8 @@ final class FolderSync implements Closeable {
   private final Installer installer;
   private final ChangeMonitor monitor;
   private final Scanner scanner;
+  private final LogSearch search;
+  private final CheckpointMerger merger;
 
   /** Completes once the log is followed. */
   private final CompletableFuture<Void> subscribed = new CompletableFuture<>();
@@ -71,9 +80,13 @@ final class FolderSync implements Closeable {
 
   private Adoption.Phase adoptionPhase;
   private boolean isIgnoreFileRetryScheduled;
-  private boolean hasMatchedSegment;
+  private boolean hasStartedMatching;
 
-  FolderSync(FolderContext context, TransferLimits uploadLimits, TransferLimits downloadLimits)
+  FolderSync(
+      FolderContext context,
+      LogSearch search,
+      TransferLimits uploadLimits,
+      TransferLimits downloadLimits)
       throws IOException {
     this.context = context;
     this.index = context.index();
@@ -83,13 +96,14 @@ final class FolderSync implements Closeable {
     this.monitor =
         new ChangeMonitor(context, changes, installer::retryDirectory, this::reloadIgnoreFile);
     this.scanner = monitor.getScanner();
+    this.search = search;
+    this.merger = new CheckpointMerger(context, this::matchEntry, this::requestBulkInstall);
     // A restart after the log was first read continues the matching. So does one with spooled
-    // saves,
-    // which wait for the matching and would therefore keep the hashing from ending.
+    // saves, which wait for the matching and would therefore keep the hashing from ending.
     this.adoptionPhase =
         !index.isAdopting()
             ? Adoption.Phase.DONE
-            : index.getKnowledge().isEmpty() && spool.isEmpty()
+            : index.getKnowledge().isEmpty() && !index.isMergingCheckpoint() && spool.isEmpty()
                 ? Adoption.Phase.HASHING
                 : Adoption.Phase.MATCHING;
   }
@@ -101,8 +115,12 @@ final class FolderSync implements Closeable {
     installer.setPaused(adoptionPhase != Adoption.Phase.DONE);
     installer.start();
     scanner.scanAll();
+    CompletableFuture<Void> resumed = merger.resumeMerge();
     if (adoptionPhase == Adoption.Phase.HASHING) {
       awaitHashing(0);
+    } else if (!resumed.isDone()) {
+      // Follows the log before the sealer, which waits for the same merge, can write to it.
+      context.getScheduler().observe(resumed.thenRun(this::followLog), _ -> {});
     } else {
       followLog();
     }
@@ -133,7 +151,9 @@ final class FolderSync implements Closeable {
             + installer.getBlocked().getCount();
     return new DeviceApi.FolderStatus(
         Math.max(changes.getQueuedCount(), index.getCount(Counter.UNPUBLISHED) - blockedCount),
-        installer.getBacklogCount() + context.log().getUnmergedRecordCount(),
+        installer.getBacklogCount()
+            + context.log().getUnmergedRecordCount()
+            + merger.getRemainingEntryCount(),
         index.getCount(Counter.CONFLICTS),
         blockedCount,
         index.getCount(Counter.FILES),
@@ -220,6 +240,7 @@ final class FolderSync implements Closeable {
   private void followLog() {
     context.log().subscribe(new LogListener());
     changes.start();
+    context.log().startMaintenance(new IndexSource());
     subscribed.complete(null);
     if (adoptionPhase == Adoption.Phase.DONE) {
       adopted.complete(null);
@@ -230,11 +251,18 @@ final class FolderSync implements Closeable {
       context
           .getScheduler()
           .observe(
-              context.log().awaitBarrier(),
+              HistoryMatcher.matchHistory(context, search, this::requestBulkInstall),
               _ -> {
                 installer.setPaused(false);
                 awaitIgnoreFile(MAX_IGNORE_FILE_POLL_COUNT);
               });
+    }
+  }
+
+  private void notifyMatching() {
+    if (!hasStartedMatching) {
+      hasStartedMatching = true;
+      schedulePartialInstall();
     }
   }
 
@@ -245,7 +273,7 @@ final class FolderSync implements Closeable {
         .schedule(
             PARTIAL_VIEW_DELAY,
             () -> {
-              if (context.log().getUnmergedRecordCount() == 0) {
+              if (context.log().getUnmergedRecordCount() == 0 && !index.isMergingCheckpoint()) {
                 installer.setPaused(false);
               } else if (adoptionPhase != Adoption.Phase.DONE) {
                 schedulePartialInstall();
@@ -303,6 +331,29 @@ final class FolderSync implements Closeable {
     context.syncIndex(Lane.INTERACTIVE, () -> adopted.complete(null));
   }
 
+  private void matchEntry(CheckpointEntry entry) {
+    if (adoptionPhase == Adoption.Phase.MATCHING) {
+      Adoption.matchEntry(index, entry, this::requestBulkInstall);
+      notifyMatching();
+    }
+  }
+
+  private void requestBulkInstall(String path) {
+    installer.request(path, Lane.BULK);
+  }
+
+  private final class IndexSource implements CheckpointSource {
+    @Override
+    public CheckpointSource.View openView() throws IOException {
+      return index.openView();
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitCommits() {
+      return changes.awaitCommits();
+    }
+  }
+
   private final class LogListener implements FolderLog.Listener {
     @Override
     public DotSet getKnowledge() {
@@ -312,20 +363,35 @@ final class FolderSync implements Closeable {
     @Override
     public void onSegment(CommittedSegment committed) {
       Segment segment = committed.segment();
+      if (merger.isApplying(segment.getDots())) {
+        return;
+      }
       boolean isUrgent =
           segment.records().size() <= MAX_INTERACTIVE_RECORD_COUNT
               && context.log().getUnmergedRecordCount() <= MAX_INTERACTIVE_BACKLOG;
       if (adoptionPhase == Adoption.Phase.MATCHING) {
-        Adoption.matchSegment(index, committed);
-        if (!hasMatchedSegment) {
-          hasMatchedSegment = true;
-          schedulePartialInstall();
-        }
+        Adoption.matchSegment(index, committed, _ -> {});
+        notifyMatching();
       }
       index.merge(
           committed, path -> installer.request(path, isUrgent ? Lane.INTERACTIVE : Lane.BULK));
       installer.linkRenames(segment);
       segment.records().forEach(record -> SaveTrace.MERGED.record(context, record.path()));
+    }
+
+    @Override
+    public CompletableFuture<Void> mergeCheckpoint(CheckpointReader checkpoint) {
+      return merger.mergeCheckpoint(checkpoint);
+    }
+
+    @Override
+    public ByteString loadBaseVector() {
+      return index.getBaseVector();
+    }
+
+    @Override
+    public void saveBaseVector(ByteString bytes) {
+      index.setBaseVector(bytes);
     }
 
     @Override

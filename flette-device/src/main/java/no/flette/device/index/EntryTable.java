@@ -16,10 +16,12 @@ final class EntryTable {
   private static final char NAME_SEPARATOR = '\0';
 
   private final KeyValueStore store;
+  private final PendingSets pendingSets;
   private final SequencedMap<String, Entry> cache = new LinkedHashMap<>();
   private final Map<String, Entry> dirty = new LinkedHashMap<>();
 
-  EntryTable(KeyValueStore store) {
+  EntryTable(KeyValueStore store, PendingSets pendingSets) {
+    this.pendingSets = pendingSets;
     this.store = store;
   }
 
@@ -61,7 +63,7 @@ final class EntryTable {
       if (entry.isEmpty()) {
         store.delete(getKey(entry.path()));
       } else {
-        store.put(getKey(entry.path()), RowCodec.encodeEntry(entry));
+        store.put(getKey(entry.path()), RowCodec.encodeEntry(entry, pendingSets));
       }
       addToCache(entry);
     }
@@ -92,11 +94,11 @@ final class EntryTable {
     }
   }
 
-  private static Entry decode(String path, byte[] value) {
-    return RowCodec.parseRow(() -> RowCodec.decodeEntry(path, value));
+  private Entry decode(String path, byte[] value) {
+    return RowCodec.parseRow(() -> RowCodec.decodeEntry(path, value, pendingSets));
   }
 
   private static byte[] getKey(String path) {
-    return Table.ENTRIES.getKey(PathKeys.getParent(path) + NAME_SEPARATOR + PathKeys.getName(path));
+    return Table.ENTRIES.getKey(PathKeys.getIndexKey(path));
   }
 }

@@ -1,21 +1,24 @@
 package no.flette.device.index;
 
+import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import no.flette.core.CommittedSegment;
-import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
 import no.flette.core.SegmentMerge;
 import no.flette.device.proto.MetadataProto;
+import no.flette.grid.client.CheckpointSource;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.DotSetProto;
 import no.flette.platform.Scheduler;
@@ -29,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * conflict list and the release of pending dots.
  */
 public final class FolderIndex implements Closeable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private static final List<Counter> COUNTERS = List.of(Counter.values());
 
@@ -37,15 +40,20 @@ public final class FolderIndex implements Closeable {
   private final EntryTable entries;
   private final Transactions transactions;
   private final Journal journal;
+  private final PendingSets pendingSets;
+  private final StagedCheckpoint stagedCheckpoint;
   private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
   private DotSet knowledge;
+  private @Nullable IndexView view;
+  private CompletableFuture<Void> checkpointMerged = new CompletableFuture<>();
   private List<String> rootMarkers = List.of();
   private boolean isAdopting = true;
   private Consumer<CommittedSegment> segmentObserver = _ -> {};
 
   public FolderIndex(Scheduler scheduler, KeyValueStore store) throws IOException {
     this.store = store;
-    this.entries = new EntryTable(store);
+    this.pendingSets = new PendingSets(store);
+    this.entries = new EntryTable(store, pendingSets);
     this.transactions = new Transactions(scheduler, store, this::flush, entries::clearCache);
     this.journal = new Journal(store, transactions);
     byte[] metadataBytes = store.get(Table.METADATA.getStartKey());
@@ -68,6 +76,7 @@ public final class FolderIndex implements Closeable {
       intervals.addAll(WireTypes.fromProto(DotSetProto.parseFrom(row.value())).listIntervals());
     }
     knowledge = DotSet.ofIntervals(intervals);
+    stagedCheckpoint = new StagedCheckpoint(store, transactions);
   }
 
   /** Reports each later segment, local or remote, before it is merged. */
@@ -81,6 +90,20 @@ public final class FolderIndex implements Closeable {
 
   public Journal getJournal() {
     return journal;
+  }
+
+  public StagedCheckpoint getStagedCheckpoint() {
+    return stagedCheckpoint;
+  }
+
+  public ByteString getBaseVector() {
+    byte[] bytes = store.get(Table.BASE_VECTOR.getStartKey());
+    return bytes == null ? ByteString.EMPTY : ByteString.copyFrom(bytes);
+  }
+
+  public void setBaseVector(ByteString bytes) {
+    store.put(Table.BASE_VECTOR.getStartKey(), bytes.toByteArray());
+    transactions.markDirty();
   }
 
   public DotSet getKnowledge() {
@@ -152,12 +175,43 @@ public final class FolderIndex implements Closeable {
       put(entry, entry.withState(merge.apply(index, entry.state())), onChange);
       onChange.accept(entry.path());
     }
-    knowledge = merge.getKnowledge();
-    long replicaId = committed.segment().firstDot().replicaId();
-    store.put(
-        Table.KNOWLEDGE.getKey(replicaId),
-        WireTypes.toProto(knowledge.restrictTo(replicaId)).toByteArray());
-    releasePending(committed.segment().firstDot(), committed.segment().getDot(records.size()));
+    advanceKnowledge(merge.getKnowledge(), committed.segment().getDots());
+  }
+
+  /** Stores the result of merging the staged checkpoint at {@code path}. */
+  public void setState(String path, PathState state, Consumer<String> onChange) {
+    Entry entry = getEntry(path);
+    put(entry, entry.withState(state), onChange);
+    onChange.accept(path);
+  }
+
+  /** Adds the staged checkpoint's vector to the knowledge, after every path was merged. */
+  public void finishCheckpointMerge() {
+    DotSet arrived = Objects.requireNonNull(stagedCheckpoint.getVector()).minus(knowledge);
+    stagedCheckpoint.endMerge();
+    advanceKnowledge(knowledge.union(arrived), arrived);
+    CompletableFuture<Void> finished = checkpointMerged;
+    checkpointMerged = new CompletableFuture<>();
+    finished.complete(null);
+  }
+
+  /** Returns whether some paths have states that the knowledge does not describe yet. */
+  public boolean isMergingCheckpoint() {
+    return stagedCheckpoint.getVector() != null;
+  }
+
+  /** Completes at the next {@link #finishCheckpointMerge}. */
+  public CompletableFuture<Void> awaitCheckpointMerge() {
+    return checkpointMerged;
+  }
+
+  /** Implements {@link CheckpointSource#openView}. */
+  public CheckpointSource.View openView() throws IOException {
+    if (isMergingCheckpoint()) {
+      throw new IOException("a checkpoint is being merged");
+    }
+    view = new IndexView(entries, knowledge);
+    return view;
   }
 
   /** Records what the working copy holds at {@code path}. */
@@ -218,6 +272,7 @@ public final class FolderIndex implements Closeable {
     Stream.of(Table.values())
         .filter(table -> table != Table.OUTBOX)
         .forEach(table -> table.clear(store));
+    stagedCheckpoint.endMerge();
     counts.clear();
     knowledge = DotSet.EMPTY;
     isAdopting = true;
@@ -232,6 +287,9 @@ public final class FolderIndex implements Closeable {
 
   private void put(Entry before, Entry after, Consumer<String> onAncestorChange) {
     String path = after.path();
+    if (view != null && !after.state().equals(before.state())) {
+      view.keepPreImage(before);
+    }
     entries.put(after);
     transactions.markDirty();
     for (Counter counter : COUNTERS) {
@@ -244,8 +302,7 @@ public final class FolderIndex implements Closeable {
       setKey(Table.CONFLICTS.getKey(path), after.isConflict());
     }
     if (!after.state().pending().equals(before.state().pending())) {
-      setPendingKey(before, false);
-      setPendingKey(after, true);
+      pendingSets.movePath(path, before.state().pending(), after.state().pending(), knowledge);
     }
     String parentPath = PathKeys.getParent(path);
     if (after.exists() != before.exists() && !parentPath.isEmpty()) {
@@ -258,30 +315,18 @@ public final class FolderIndex implements Closeable {
     }
   }
 
-  /** Lists an entry under one of its pending dots; that dot's arrival revisits the entry. */
-  private void setPendingKey(Entry entry, boolean isPresent) {
-    if (!entry.state().pending().isEmpty()) {
-      DotSet.Interval interval = entry.state().pending().listIntervals().getFirst();
-      setKey(
-          Table.PENDING.getKey(new Dot(interval.replicaId(), interval.last()), entry.path()),
-          isPresent);
+  private void advanceKnowledge(DotSet advanced, DotSet arrived) {
+    knowledge = advanced;
+    for (DotSet.Interval interval : arrived.listIntervals()) {
+      store.put(
+          Table.KNOWLEDGE.getKey(interval.replicaId()),
+          WireTypes.toProto(knowledge.restrictTo(interval.replicaId())).toByteArray());
     }
-  }
-
-  private void releasePending(Dot firstDot, Dot endDot) {
-    if (getCount(Counter.PENDING) == 0) {
-      return;
-    }
-    for (KeyValueStore.Row row :
-        store.scan(
-            Table.PENDING.getKey(firstDot, ""),
-            Table.PENDING.getKey(endDot, ""),
-            Integer.MAX_VALUE)) {
-      Entry entry = getEntry(Table.readText(row.key(), Table.DOT_KEY_BYTES));
-      put(
-          entry,
-          entry.withState(new PathState(entry.getLive(), entry.state().pending().minus(knowledge))),
-          _ -> {});
+    if (getCount(Counter.PENDING) > 0) {
+      for (String path : pendingSets.listReleasedPaths(arrived, knowledge)) {
+        Entry entry = getEntry(path);
+        put(entry, entry.withState(new PathState(entry.getLive(), DotSet.EMPTY)), _ -> {});
+      }
     }
   }
 

@@ -42,7 +42,7 @@ final class RowCodec {
     }
   }
 
-  static byte[] encodeEntry(Entry entry) {
+  static byte[] encodeEntry(Entry entry, PendingSets pendingSets) {
     EntryProto.Builder proto =
         EntryProto.newBuilder()
             .setChildCount(entry.childCount())
@@ -51,7 +51,7 @@ final class RowCodec {
       proto.addLive(VersionCodec.toProto(version));
     }
     if (!entry.state().pending().isEmpty()) {
-      proto.setPending(WireTypes.toProto(entry.state().pending()));
+      proto.setPendingSetId(WireTypes.toProto(pendingSets.computeId(entry.state().pending())));
     }
     if (entry.local() != null) {
       proto.setLocal(encodeLocal(entry.local(), entry.getLive()));
@@ -59,15 +59,19 @@ final class RowCodec {
     return proto.build().toByteArray();
   }
 
-  static Entry decodeEntry(String path, byte[] bytes) throws IOException {
+  static Entry decodeEntry(String path, byte[] bytes, PendingSets pendingSets) throws IOException {
     EntryProto proto = EntryProto.parseFrom(bytes);
     List<Version> live = new ArrayList<>(proto.getLiveCount());
     for (VersionProto version : proto.getLiveList()) {
       live.add(VersionCodec.fromProto(version));
     }
+    DotSet pending =
+        proto.getPendingSetId().isEmpty()
+            ? DotSet.EMPTY
+            : pendingSets.getDots(WireTypes.toHash(proto.getPendingSetId()));
     return new Entry(
         path,
-        new PathState(List.copyOf(live), WireTypes.fromProto(proto.getPending())),
+        new PathState(List.copyOf(live), pending),
         proto.getChildCount(),
         proto.hasLocal() ? decodeLocal(proto.getLocal(), live) : null,
         List.copyOf(proto.getCopyPathsList()));

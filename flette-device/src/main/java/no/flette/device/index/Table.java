@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import no.flette.core.Dot;
+import no.flette.core.Hash;
 import no.flette.platform.store.KeyValueStore;
 
 /** The key spaces of the index. Each key starts with its table's prefix byte. */
@@ -11,7 +12,12 @@ enum Table {
   METADATA('m'),
   ENTRIES('e'),
   KNOWLEDGE('k'),
-  PENDING('p'),
+  PENDING_SETS('p'),
+  PENDING_PATHS('q'),
+  AWAITED_DOTS('a'),
+  PAGES('g'),
+  MERGE('r'),
+  BASE_VECTOR('b'),
   CONFLICTS('c'),
   INTENTS('i'),
   OUTBOX('o'),
@@ -43,7 +49,7 @@ enum Table {
 
   byte[] getKey(Dot dot, String text) {
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-    return ByteBuffer.allocate(DOT_KEY_BYTES + bytes.length)
+    return ByteBuffer.allocate(1 + 2 * Long.BYTES + bytes.length)
         .put(prefix)
         .putLong(dot.replicaId())
         .putLong(dot.counter())
@@ -51,8 +57,14 @@ enum Table {
         .array();
   }
 
-  /** The length of a key with a dot and no text. */
-  static final int DOT_KEY_BYTES = 1 + 2 * Long.BYTES;
+  byte[] getKey(Hash id, String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.allocate(1 + Hash.BYTES + bytes.length)
+        .put(prefix)
+        .put(id.toBytes())
+        .put(bytes)
+        .array();
+  }
 
   static long readNumber(byte[] key) {
     return ByteBuffer.wrap(key).getLong(1);

@@ -1,12 +1,15 @@
 package no.flette.device.publish;
 
 import java.util.List;
+import java.util.function.Consumer;
+import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
+import no.flette.device.index.Counter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import org.jspecify.annotations.Nullable;
@@ -30,23 +33,37 @@ public final class Adoption {
 
   /**
    * Gives each unexplained local file that has the content of a version that version as its base.
+   *
+   * @param onMatch receives the version's path if a file matched
    */
-  public static void matchSegment(FolderIndex index, CommittedSegment committed) {
+  public static void matchSegment(
+      FolderIndex index, CommittedSegment committed, Consumer<String> onMatch) {
     SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
     List<LogRecord> records = committed.segment().records();
     for (int position = 0; position < records.size(); position++) {
       Version version = merge.getVersion(position);
       if (version != null) {
-        matchVersion(index, records.get(position).path(), version);
+        matchVersion(index, records.get(position).path(), version, onMatch);
       }
     }
   }
 
-  private static void matchVersion(FolderIndex index, String path, Version version) {
+  /** Does the same for the live versions of a checkpoint's entry. */
+  public static void matchEntry(
+      FolderIndex index, CheckpointEntry entry, Consumer<String> onMatch) {
+    entry.state().live().forEach(version -> matchVersion(index, entry.path(), version, onMatch));
+  }
+
+  private static void matchVersion(
+      FolderIndex index, String path, Version version, Consumer<String> onMatch) {
+    long unpublishedCount = index.getCount(Counter.UNPUBLISHED);
     match(index, path, null, version);
     if (!(version.item() instanceof Item.Directory)) {
       matchCopy(index, new LocalFile.Copy(path, false), version);
       matchCopy(index, new LocalFile.Copy(path, true), version);
+    }
+    if (index.getCount(Counter.UNPUBLISHED) < unpublishedCount) {
+      onMatch.accept(path);
     }
   }
 

@@ -166,6 +166,11 @@ public final class ChangeQueue {
         context.localWork().awaitOpenTickets(), _ -> sealer.awaitCommits());
   }
 
+  /** Completes when every segment sealed so far is acknowledged. */
+  public CompletableFuture<Void> awaitCommits() {
+    return sealer.awaitCommits();
+  }
+
   public boolean isFull() {
     return changesByPath.size() - parkedCount >= MAX_CHANGE_COUNT;
   }

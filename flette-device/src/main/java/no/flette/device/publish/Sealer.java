@@ -98,6 +98,10 @@ final class Sealer {
     if (!isBusy) {
       return;
     }
+    if (index.isMergingCheckpoint()) {
+      context.getScheduler().observe(index.awaitCheckpointMerge(), _ -> sealNext());
+      return;
+    }
     boolean isBulk =
         interactive.isEmpty()
             || (!bulk.isEmpty() && context.hasElapsed(lastBulkNanos, MAX_BULK_WAIT));

@@ -9,13 +9,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.grid.client.FeedSet.Feed;
-import no.flette.grid.proto.Barrier;
-import no.flette.grid.proto.Request;
 import no.flette.platform.Scheduler;
 
 /**
- * Establishes that the feeds have announced every acknowledged commit. Such a commit is on 10 of N
- * servers, so any N-9 feeds include one of them.
+ * Establishes that the feeds have announced every acknowledged commit, or a checkpoint that covers
+ * it. Such a commit is on 10 of N servers, so any N-9 feeds include one of them.
  */
 final class Barriers {
   private static final int MAX_WAITING_COUNT = 256;
@@ -30,13 +28,13 @@ final class Barriers {
       answeredServers.removeIf(GridServer::isClosed);
       if (answeredServers.size() >= Math.max(1, pool.getServerCount() - (HOLDER_COUNT - 1))) {
         rounds.remove(this);
-        inbox.completeWhenMerged(result);
+        inbox.completeWhenMerged(catalog.getCoveredDots(), result);
         return;
       }
       for (Feed feed : feeds.listSubscribedFeeds()) {
         if (!answeredServers.contains(feed.getServer()) && askedFeeds.add(feed)) {
           scheduler.observe(
-              feed.send(Request.newBuilder().setBarrier(Barrier.getDefaultInstance())),
+              feed.awaitBarrier(),
               _ -> {
                 answeredServers.add(feed.getServer());
                 if (rounds.contains(this)) {
@@ -56,10 +54,12 @@ final class Barriers {
   private final Scheduler scheduler;
   private final FeedSet feeds;
   private final SegmentInbox inbox;
+  private final CheckpointCatalog catalog;
   private final RetryTimer retryTimer;
   private final List<Round> rounds = new ArrayList<>();
 
-  Barriers(ServerPool pool, FeedSet feeds, SegmentInbox inbox) {
+  Barriers(ServerPool pool, FeedSet feeds, SegmentInbox inbox, CheckpointCatalog catalog) {
+    this.catalog = catalog;
     this.pool = pool;
     this.scheduler = pool.getEnvironment().scheduler();
     this.feeds = feeds;

@@ -118,7 +118,8 @@ final class CausalDelivery {
     scheduleDelivery();
   }
 
-  private void wakeItems(DotSet dots) {
+  /** Examines the items that wait for some of {@code dots}. */
+  void wakeItems(DotSet dots) {
     List<Item> woken = new ArrayList<>();
     for (DotSet.Interval interval : dots.listIntervals()) {
       Dot first = new Dot(interval.replicaId(), interval.first());

@@ -1,10 +1,16 @@
 package no.flette.grid.client;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.DotSet;
+import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.Barrier;
+import no.flette.grid.proto.CheckpointStatus;
 import no.flette.grid.proto.FeedBatch;
 import no.flette.grid.proto.FeedCredit;
 import no.flette.grid.proto.Notification;
@@ -23,11 +29,18 @@ final class FeedSet {
   /** A feed with more announcements than this in the inbox gets no credit. */
   private static final int MAX_UNSETTLED_COUNT = 512;
 
+  private static final Duration HEADER_RETRY_DELAY = Duration.ofSeconds(2);
+
   /** The subscription on one connection. */
   final class Feed {
     private final GridServer server;
     private final RpcChannel channel;
-    private final RetryTimer retryTimer = new RetryTimer(scheduler, this::subscribe);
+    private final RetryTimer retryTimer = new RetryTimer(scheduler, this::open);
+
+    /** Completes when the checkpoints announced so far are in the catalog. */
+    private CompletableFuture<Void> announcements = CompletableFuture.completedFuture(null);
+
+    private long announcementCount;
     private boolean isSubscribed;
     private int usedCredit;
     private int unsettledCount;
@@ -46,21 +59,85 @@ final class FeedSet {
       return channel.sendRequest(request.setFolderId(folderId).build());
     }
 
-    private void subscribe() {
+    /** Completes when the feed has announced all that the server held at this call. */
+    CompletableFuture<Void> awaitBarrier() {
+      return send(Request.newBuilder().setBarrier(Barrier.getDefaultInstance()))
+          .thenCompose(_ -> awaitAnnouncements());
+    }
+
+    /** A checkpoint that is dropped while its header is requested is followed by a newer one. */
+    private CompletableFuture<Void> awaitAnnouncements() {
+      long awaitedCount = announcementCount;
+      return announcements.thenCompose(
+          _ -> announcementCount == awaitedCount ? announcements : awaitAnnouncements());
+    }
+
+    private void open() {
       if (!channel.isOpen() || !equals(feeds.get(server.getNumber()))) {
         return;
       }
-      Subscribe.Builder subscribe =
-          Subscribe.newBuilder()
-              .setKnown(WireTypes.toProto(inbox.getKnowledge()))
-              .setCredit(CREDIT_BATCH_COUNT);
       scheduler.observe(
-          send(Request.newBuilder().setSubscribe(subscribe)),
+          CheckpointCatalog.listCheckpoints(this::send)
+              .thenCompose(this::prepareSubscription)
+              .thenCompose(this::subscribe),
           _ -> {
             isSubscribed = true;
+            follower.requestMissingDots();
             onSubscribed.run();
           },
           _ -> retryTimer.schedule());
+    }
+
+    /** Returns the server's newest checkpoint, once it is merged if it is worth merging. */
+    private CompletableFuture<Optional<ParsedCheckpoint>> prepareSubscription(
+        List<CheckpointStatus> statuses) {
+      List<CheckpointStatus> newest =
+          statuses.stream().filter(status -> !status.getIsSuperseded()).toList();
+      if (newest.isEmpty()) {
+        return CompletableFuture.completedFuture(Optional.empty());
+      }
+      return catalog
+          .loadCheckpoint(newest.getLast(), this::send)
+          .thenCompose(checkpoint ->
+              follower
+                  .prepareSubscription(checkpoint.orElse(null), newest.getLast().getIsBase())
+                  .thenApply(_ -> checkpoint));
+    }
+
+    /** The follower obtains what {@code checkpoint} covers, so the feed need not announce that. */
+    private CompletableFuture<Response> subscribe(Optional<ParsedCheckpoint> checkpoint) {
+      DotSet covered = checkpoint.map(ParsedCheckpoint::vector).orElse(DotSet.EMPTY);
+      Subscribe.Builder subscribe =
+          Subscribe.newBuilder()
+              .setKnown(WireTypes.toProto(inbox.getKnowledge().minus(covered)))
+              .setCredit(CREDIT_BATCH_COUNT);
+      checkpoint.ifPresent(
+          known -> subscribe.setKnownCheckpointId(WireTypes.toProto(known.getId())));
+      return send(Request.newBuilder().setSubscribe(subscribe));
+    }
+
+    private void acceptCheckpoint(CheckpointStatus status) {
+      CompletableFuture<Void> loaded = new CompletableFuture<>();
+      announcementCount++;
+      announcements = CompletableFuture.allOf(announcements, loaded);
+      loadCheckpoint(status, loaded);
+    }
+
+    /** Retries, because a checkpoint can arrive before the statement that grants its writer. */
+    private void loadCheckpoint(CheckpointStatus status, CompletableFuture<Void> loaded) {
+      scheduler.observe(
+          catalog.loadCheckpoint(status, this::send),
+          _ -> {
+            follower.requestMissingDots();
+            loaded.complete(null);
+          },
+          error -> {
+            if (channel.isOpen()) {
+              scheduler.schedule(HEADER_RETRY_DELAY, () -> loadCheckpoint(status, loaded));
+            } else {
+              loaded.completeExceptionally(error);
+            }
+          });
     }
 
     private void acceptBatch(FeedBatch batch) {
@@ -93,16 +170,25 @@ final class FeedSet {
   private final FolderPermissions permissions;
   private final long folderId;
   private final SegmentInbox inbox;
+  private final CheckpointCatalog catalog;
+  private final CheckpointFollower follower;
   private final Runnable onSubscribed;
   private final NavigableMap<Integer, Feed> feeds = new TreeMap<>();
 
   FeedSet(
-      ServerPool pool, FolderPermissions permissions, SegmentInbox inbox, Runnable onSubscribed) {
+      ServerPool pool,
+      FolderPermissions permissions,
+      SegmentInbox inbox,
+      CheckpointCatalog catalog,
+      CheckpointFollower follower,
+      Runnable onSubscribed) {
     this.pool = pool;
     this.scheduler = pool.getEnvironment().scheduler();
     this.permissions = permissions;
     this.folderId = permissions.getFolderId().value();
     this.inbox = inbox;
+    this.catalog = catalog;
+    this.follower = follower;
     this.onSubscribed = onSubscribed;
   }
 
@@ -117,7 +203,7 @@ final class FeedSet {
       if (!feeds.containsKey(server.getNumber())) {
         Feed feed = new Feed(server, server.findChannel(Lane.INTERACTIVE).orElseThrow());
         feeds.put(server.getNumber(), feed);
-        feed.subscribe();
+        feed.open();
       }
     }
   }
@@ -130,8 +216,13 @@ final class FeedSet {
 
   void acceptNotification(GridServer server, Notification notification) {
     Feed feed = feeds.get(server.getNumber());
-    if (feed != null && notification.getFolderId() == folderId && notification.hasFeedBatch()) {
+    if (feed == null || notification.getFolderId() != folderId) {
+      return;
+    }
+    if (notification.hasFeedBatch()) {
       feed.acceptBatch(notification.getFeedBatch());
+    } else if (notification.hasCheckpoint()) {
+      feed.acceptCheckpoint(notification.getCheckpoint());
     }
   }
 }

@@ -23,6 +23,19 @@ public interface FolderLog {
      */
     void onSegment(CommittedSegment segment);
 
+    /**
+     * Merges a checkpoint that the knowledge does not cover, one at a time. A failure leaves the
+     * state unchanged. Segments still arrive meanwhile; the listener may drop those that the
+     * checkpoint covers once it can no longer fail.
+     */
+    CompletableFuture<Void> mergeCheckpoint(CheckpointReader checkpoint);
+
+    /** Returns the bytes of the last {@link #saveBaseVector}, or none. */
+    ByteString loadBaseVector();
+
+    /** Keeps {@code bytes} for the next run. Losing them costs one more base vector. */
+    void saveBaseVector(ByteString bytes);
+
     /** Reports that the set of reachable servers, or the device's access, changed. */
     void onConnectivityChange();
   }
@@ -36,6 +49,21 @@ public interface FolderLog {
 
   /** Starts following the feeds. Called once. */
   void subscribe(Listener listener);
+
+  /**
+   * Starts taking turns at writing checkpoints, and aborting the segments that earlier runs left
+   * prepared. Called once, after {@link #subscribe} and after the stored commits were resent.
+   */
+  void startMaintenance(CheckpointSource source);
+
+  /** Returns whether a server has reported a checkpoint. Conclusive after a barrier. */
+  boolean hasCheckpoint();
+
+  /**
+   * Returns the checkpoints under which reachable servers have dropped segments, oldest first. With
+   * the retained log they have every restorable version. Fails if no server answers.
+   */
+  CompletableFuture<List<CheckpointReader>> listBaseCheckpoints();
 
   /**
    * Returns why nothing can be written now, such as too few reachable servers, if there is a

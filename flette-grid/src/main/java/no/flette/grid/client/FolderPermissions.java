@@ -66,7 +66,7 @@ final class FolderPermissions {
         .orElse("this device is not enrolled in the grid");
   }
 
-  private Optional<DeviceInfo> findDevice() {
+  Optional<DeviceInfo> findDevice() {
     return store.get().findDevice(identity.getFingerprint());
   }
 

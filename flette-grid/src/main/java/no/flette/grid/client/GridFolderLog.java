@@ -5,10 +5,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import no.flette.core.DotSet;
 import no.flette.core.LogRecord;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.trust.Identity;
+import no.flette.platform.Environment;
+import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the parts of one folder's writer and reader. */
@@ -18,14 +22,18 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
       SegmentInbox inbox,
       FeedSet feeds,
       Barriers barriers,
-      GapRepair gapRepair) {}
+      GapRepair gapRepair,
+      CheckpointFollower follower) {}
 
   private final ServerPool pool;
   private final FolderPermissions permissions;
   private final ShareTransfer transfer;
   private final SegmentWriter writer;
   private final CommitPublisher publisher;
+  private final Identity identity;
+  private final CheckpointCatalog catalog;
   private @Nullable Reader reader;
+  private @Nullable CheckpointWriter checkpointWriter;
 
   GridFolderLog(
       ServerPool pool, Identity identity, FolderPermissions permissions, ShareTransfer transfer) {
@@ -33,6 +41,9 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
     this.permissions = permissions;
     this.transfer = transfer;
     this.writer = new SegmentWriter(pool, identity, permissions, transfer);
+    this.identity = identity;
+    this.catalog =
+        new CheckpointCatalog(pool.getEnvironment(), permissions, this::notifyCheckpointWriter);
     this.publisher = new CommitPublisher(pool, transfer);
   }
 
@@ -42,6 +53,8 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
       throw new IllegalStateException(
           "folder " + permissions.getFolderId() + " already has a subscriber");
     }
+    transfer.getBaseVectors().attachStorage(listener);
+    Consumer<DotSet> onGap = dots -> getReader().gapRepair().addMissingDots(dots);
     SegmentInbox inbox =
         new SegmentInbox(
             pool.getEnvironment(),
@@ -49,19 +62,69 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             transfer,
             listener,
             writer::observeCommit,
-            dots -> getReader().gapRepair().addMissingDots(dots));
+            this::notifyCheckpointWriter,
+            onGap);
+    CheckpointFollower follower =
+        new CheckpointFollower(
+            pool.getEnvironment().scheduler(),
+            permissions.getFolderId(),
+            transfer,
+            catalog,
+            listener,
+            inbox,
+            onGap);
     FeedSet feeds =
         new FeedSet(
             pool,
             permissions,
             inbox,
+            catalog,
+            follower,
             () -> {
               getReader().barriers().advanceAll();
               getReader().gapRepair().expediteRetry();
             });
     GapRepair gapRepair = new GapRepair(pool.getEnvironment().scheduler(), feeds, inbox);
-    reader = new Reader(listener, inbox, feeds, new Barriers(pool, feeds, inbox), gapRepair);
+    reader =
+        new Reader(
+            listener, inbox, feeds, new Barriers(pool, feeds, inbox, catalog), gapRepair, follower);
     feeds.reconcile();
+  }
+
+  @Override
+  public void startMaintenance(CheckpointSource source) {
+    Environment environment = pool.getEnvironment();
+    Supplier<DotSet> knowledge = getReader().listener()::getKnowledge;
+    checkpointWriter =
+        new CheckpointWriter(
+            environment,
+            permissions,
+            catalog,
+            knowledge,
+            this::awaitBarrier,
+            () ->
+                new CheckpointUpload(environment, identity, permissions, transfer, source).start());
+    checkpointWriter.notifyChange();
+    new AbandonedSegments(
+            pool,
+            permissions,
+            () -> source.awaitCommits().thenCompose(_ -> awaitBarrier()),
+            dot -> knowledge.get().contains(dot) || writer.isCurrentReplica(dot.replicaId()))
+        .start();
+  }
+
+  @Override
+  public boolean hasCheckpoint() {
+    return !catalog.listNewest().isEmpty();
+  }
+
+  @Override
+  public CompletableFuture<List<CheckpointReader>> listBaseCheckpoints() {
+    Scheduler scheduler = pool.getEnvironment().scheduler();
+    return BaseCheckpoints.listBases(
+            reader == null ? List.of() : reader.feeds().listSubscribedFeeds(), catalog)
+        .thenApply(bases ->
+            bases.stream().map(base -> new CheckpointReader(scheduler, transfer, base)).toList());
   }
 
   @Override
@@ -77,6 +140,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
 
   @Override
   public CompletableFuture<Void> commit(ByteString commit) {
+    notifyCheckpointWriter();
     return publisher.publish(commit);
   }
 
@@ -98,6 +162,8 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
       current.feeds().reconcile();
       current.barriers().advanceAll();
       current.gapRepair().expediteRetry();
+      current.follower().expediteRetry();
+      notifyCheckpointWriter();
       current.listener().onConnectivityChange();
     }
   }
@@ -106,6 +172,12 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   public void onNotification(GridServer server, Notification notification) {
     if (reader != null) {
       reader.feeds().acceptNotification(server, notification);
+    }
+  }
+
+  private void notifyCheckpointWriter() {
+    if (checkpointWriter != null) {
+      checkpointWriter.notifyChange();
     }
   }
 

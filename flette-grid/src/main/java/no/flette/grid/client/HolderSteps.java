@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
@@ -16,6 +18,7 @@ import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.CheckRanges;
 import no.flette.grid.proto.Failure;
 import no.flette.grid.proto.Prepare;
+import no.flette.grid.proto.PutCheckpoint;
 import no.flette.grid.proto.PutCommit;
 import no.flette.grid.proto.PutShares;
 import no.flette.grid.proto.Replicate;
@@ -31,8 +34,14 @@ import no.flette.platform.Lane;
  * The request sequences that make one server a holder of a pack, a segment or a commit.
  *
  * @param sources the servers that probably hold the ranges that this server lacks
+ * @param onLost receives the ranges that this server lacks and cannot rebuild
  */
-record HolderSteps(Attempt attempt, FolderId folderId, Lane lane, ServerSet sources) {
+record HolderSteps(
+    Attempt attempt,
+    FolderId folderId,
+    Lane lane,
+    ServerSet sources,
+    Consumer<List<PackRange>> onLost) {
   private static final int MAX_REQUEST_BYTES = 8 << 20;
   private static final int MAX_REQUEST_RANGE_COUNT = 4096;
 
@@ -61,11 +70,17 @@ record HolderSteps(Attempt attempt, FolderId folderId, Lane lane, ServerSet sour
     List<Share> inlineShares = batches.isEmpty() ? List.of() : batches.removeLast();
     return putShareBatches(batches)
         .thenCompose(_ -> sendPrepare(header, inlineShares))
-        .thenCompose(missing ->
-            missing.isEmpty()
-                ? CompletableFuture.completedFuture(missing)
-                : replicateRanges(missing).thenCompose(_ -> sendPrepare(header, List.of())))
-        .thenCompose(this::requireNoMissingRanges);
+        .thenCompose(missing -> supplyRanges(missing, () -> sendPrepare(header, List.of())));
+  }
+
+  /** Stores a checkpoint, first replicating the pages that went to other servers. */
+  CompletableFuture<Void> putCheckpoint(Signed checkpoint, ByteString header) {
+    Request.Builder request =
+        Request.newBuilder()
+            .setPutCheckpoint(
+                PutCheckpoint.newBuilder().setCheckpoint(checkpoint).setHeader(header));
+    return requestMissingRanges(lane, request)
+        .thenCompose(missing -> supplyRanges(missing, () -> requestMissingRanges(lane, request)));
   }
 
   /** Stores the commit, first preparing its segment on a substitute or a wiped holder. */
@@ -80,6 +95,16 @@ record HolderSteps(Attempt attempt, FolderId folderId, Lane lane, ServerSet sour
               : CompletableFuture.failedFuture(failure);
         })
         .thenAccept(_ -> {});
+  }
+
+  /** If a request reported {@code missing} ranges, replicates them and repeats it. */
+  private CompletableFuture<Void> supplyRanges(
+      List<PackRange> missing, Supplier<CompletableFuture<List<PackRange>>> request) {
+    return missing.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : replicateRanges(missing)
+            .thenCompose(_ -> request.get())
+            .thenCompose(this::requireNoMissingRanges);
   }
 
   private static List<List<Share>> partitionShares(List<Share> shares) {
@@ -125,6 +150,7 @@ record HolderSteps(Attempt attempt, FolderId folderId, Lane lane, ServerSet sour
     if (missing.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
+    onLost.accept(missing);
     return CompletableFuture.failedFuture(
         new IOException(
             "%s lacks %d ranges and found fewer than 3 shares of them; the first is %s"

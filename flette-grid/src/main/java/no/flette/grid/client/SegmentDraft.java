@@ -1,5 +1,7 @@
 package no.flette.grid.client;
 
+import static no.flette.grid.format.ContextCodec.MAX_CONTEXT_BYTES;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -8,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import no.flette.core.ChunkRef;
+import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
@@ -16,6 +19,8 @@ import no.flette.core.PackRange;
 import no.flette.core.Segment;
 import no.flette.grid.coding.Pack;
 import no.flette.grid.coding.PackBuilder;
+import no.flette.grid.format.BaseVector;
+import no.flette.grid.format.ContextCodec;
 import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.ParsedHeader;
 import no.flette.grid.format.SegmentCodec;
@@ -34,20 +39,27 @@ record SegmentDraft(
     Hash segmentId,
     List<ChunkRef> body,
     List<Pack> inlinePacks,
-    ByteString pathFilter) {
+    ByteString pathFilter,
+    BaseVector baseVector) {
 
   /** A Prepare request must fit in one frame together with a full batch of shares. */
   private static final int MAX_HEADER_BYTES = 7 << 20;
 
   /** Encodes and encrypts {@code segment}. Runs on a worker. */
   static SegmentDraft encode(
-      Segment segment, List<Pack> deferredPacks, FolderKeys keys, RandomGenerator random)
+      Segment segment,
+      List<BaseVector> bases,
+      List<Pack> deferredPacks,
+      FolderKeys keys,
+      RandomGenerator random)
       throws IOException {
     PackBuilder builder = new PackBuilder(random, keys);
-    List<ChunkRef> body = builder.appendSplit(SegmentCodec.encode(segment));
+    BaseVector base = chooseBase(segment.context(), bases, builder);
+    List<ChunkRef> body = builder.appendSplit(SegmentCodec.encode(segment, base));
     Pack bodyPack = builder.build();
 
     List<PackRange> ranges = new ArrayList<>(List.of(bodyPack.getRange()));
+    ranges.addAll(base.listRanges());
     for (LogRecord record : segment.records()) {
       if (record.item() instanceof Item.File file) {
         ranges.addAll(file.content().listRanges());
@@ -83,6 +95,21 @@ record SegmentDraft(
         Hash.compute(header),
         body,
         inlinePacks,
-        CommitFilter.encodeFilter(segment, keys.getKey(body.getFirst().keyEpoch())));
+        CommitFilter.encodeFilter(segment, keys.getKey(body.getFirst().keyEpoch())),
+        base);
+  }
+
+  /** Returns the first of {@code bases} that makes the context small, or appends a new one. */
+  private static BaseVector chooseBase(
+      DotSet context, List<BaseVector> bases, PackBuilder builder) {
+    for (BaseVector base : bases) {
+      // An interval takes at least 2 bytes, which rules out most bases without encoding.
+      if (context.countIntervals() - base.dots().countIntervals() <= MAX_CONTEXT_BYTES / 2
+          && context.containsAll(base.dots())
+          && ContextCodec.encodeContext(context, base).getSerializedSize() <= MAX_CONTEXT_BYTES) {
+        return base;
+      }
+    }
+    return new BaseVector(builder.appendSplit(BaseVector.encodeDots(context)), context);
   }
 }

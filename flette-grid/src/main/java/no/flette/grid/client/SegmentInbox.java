@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
-import no.flette.core.Segment;
+import no.flette.grid.format.FactoredSegment;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.proto.Announcement;
 import no.flette.grid.proto.Commit;
@@ -62,6 +62,7 @@ final class SegmentInbox implements SegmentLoader.Listener {
   private final FolderPermissions permissions;
   private final FolderLog.Listener listener;
   private final Consumer<Commit> onCommit;
+  private final Runnable onMerged;
   private final Consumer<DotSet> onGap;
   private final SegmentLoader loader;
   private final CausalDelivery delivery;
@@ -76,6 +77,7 @@ final class SegmentInbox implements SegmentLoader.Listener {
    * Creates an empty inbox.
    *
    * @param onCommit receives every announced commit, unverified and even if it is merged already
+   * @param onMerged runs after the listener has merged a segment or a checkpoint
    * @param onGap receives dots whose commits should be requested again
    */
   SegmentInbox(
@@ -84,11 +86,13 @@ final class SegmentInbox implements SegmentLoader.Listener {
       ShareTransfer transfer,
       FolderLog.Listener listener,
       Consumer<Commit> onCommit,
+      Runnable onMerged,
       Consumer<DotSet> onGap) {
     this.scheduler = environment.scheduler();
     this.permissions = permissions;
     this.listener = listener;
     this.onCommit = onCommit;
+    this.onMerged = onMerged;
     this.onGap = onGap;
     this.loader = new SegmentLoader(scheduler, transfer, this);
     this.delivery = new CausalDelivery(environment, listener::getKnowledge, onGap);
@@ -117,9 +121,19 @@ final class SegmentInbox implements SegmentLoader.Listener {
         .sum();
   }
 
-  /** Completes {@code result} once every valid commit announced so far is merged. */
-  void completeWhenMerged(CompletableFuture<Void> result) {
-    MergeWaiter waiter = new MergeWaiter(result, failedDots);
+  /** Reports that the listener has merged a checkpoint with {@code vector}. */
+  void acceptCheckpoint(DotSet vector) {
+    failedDots = failedDots.minus(vector);
+    delivery.wakeItems(vector);
+    onMerged.run();
+    completeWaiters();
+  }
+
+  /**
+   * Completes {@code result} once {@code dots} and every valid commit announced so far are merged.
+   */
+  void completeWhenMerged(DotSet dots, CompletableFuture<Void> result) {
+    MergeWaiter waiter = new MergeWaiter(result, failedDots.union(dots).minus(getKnowledge()));
     entries.values().forEach(entry -> waiter.unsettled.add(entry.segment()));
     waiters.add(waiter);
     completeWaiters();
@@ -154,18 +168,21 @@ final class SegmentInbox implements SegmentLoader.Listener {
   }
 
   @Override
-  public void onLoaded(AnnouncedSegment announced, Segment segment) {
+  public void onLoaded(AnnouncedSegment announced, FactoredSegment segment) {
     SignedCommit commit = announced.getCommit();
-    DotSet dots = segment.getDots();
+    DotSet dots = commit.getDots();
     Runnable merge =
         () -> {
           if (!getKnowledge().containsAll(dots)) {
-            listener.onSegment(new CommittedSegment(segment, commit.device(), commit.holders()));
+            listener.onSegment(
+                new CommittedSegment(segment.toSegment(), commit.device(), commit.holders()));
+            onMerged.run();
           }
           failedDots = failedDots.minus(dots);
           settleEntry(announced);
         };
-    delivery.add(new CausalDelivery.Item(dots, segment.context(), announced.isUrgent(), merge));
+    DotSet missing = segment.findMissingContext(getKnowledge());
+    delivery.add(new CausalDelivery.Item(dots, missing, announced.isUrgent(), merge));
   }
 
   @Override

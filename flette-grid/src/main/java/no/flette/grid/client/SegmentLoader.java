@@ -2,7 +2,6 @@ package no.flette.grid.client;
 
 import static no.flette.grid.coding.ReedSolomon.FRAGMENT_COUNT;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -15,16 +14,18 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import no.flette.core.Segment;
+import no.flette.core.DotSet;
 import no.flette.grid.client.ShareDecoding.ReceivedShare;
 import no.flette.grid.coding.ChunkDecoder;
 import no.flette.grid.content.ChunkStore.ChunkRead;
+import no.flette.grid.format.FactoredSegment;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.SegmentCodec;
 import no.flette.grid.trust.FolderKeys;
 import no.flette.grid.trust.SignedCommit;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and decodes the bodies of verified commits. Urgent ones start at once, on the interactive
@@ -41,11 +42,13 @@ final class SegmentLoader {
 
   /** Receives each segment's result. */
   interface Listener {
-    void onLoaded(AnnouncedSegment announced, Segment segment);
+    void onLoaded(AnnouncedSegment announced, FactoredSegment segment);
 
     /** Reports a failure. A {@link FormatException} is permanent; any other is transient. */
     void onFailure(AnnouncedSegment announced, IOException error);
   }
+
+  private record Body(SegmentCodec.Parsed parsed, @Nullable FactoredSegment decoded) {}
 
   private final Scheduler scheduler;
   private final ShareTransfer transfer;
@@ -133,9 +136,10 @@ final class SegmentLoader {
     List<ReceivedShare> shares = segment.listInlineShares();
     ShareDecoding decoding = new ShareDecoding(commit.body().getFirst(), shares, 0);
     scheduler.observe(
-        scheduler.offload(
-            Lane.INTERACTIVE,
-            () -> decodeBody(commit, List.of(decoding.decode(new ChunkDecoder(keys))))),
+        scheduler
+            .offload(
+                Lane.INTERACTIVE, () -> parseBody(commit, decoding.decode(new ChunkDecoder(keys))))
+            .thenCompose(body -> completeBody(Lane.INTERACTIVE, commit, body)),
         decoded -> listener.onLoaded(segment, decoded),
         _ -> readBodies(Lane.INTERACTIVE, List.of(segment)));
   }
@@ -149,26 +153,41 @@ final class SegmentLoader {
     Iterator<CompletableFuture<byte[]>> chunks = transfer.readChunks(lane, reads).iterator();
     for (AnnouncedSegment segment : segments) {
       SignedCommit commit = segment.getCommit();
-      List<byte[]> body = new ArrayList<>();
-      CompletableFuture<Void> bodyRead = CompletableFuture.completedFuture(null);
-      for (int index = 0; index < commit.body().size(); index++) {
-        bodyRead = bodyRead.thenAcceptBoth(chunks.next(), (_, chunk) -> body.add(chunk));
-      }
       scheduler.observe(
-          bodyRead.thenCompose(_ -> scheduler.offload(lane, () -> decodeBody(commit, body))),
+          ShareTransfer.concatenateChunks(chunks, commit.body().size())
+              .thenCompose(
+                  bytes -> scheduler.offload(lane, () -> parseBody(commit, bytes.toByteArray())))
+              .thenCompose(body -> completeBody(lane, commit, body)),
           decoded -> listener.onLoaded(segment, decoded),
           error -> listener.onFailure(segment, error));
     }
   }
 
-  private static Segment decodeBody(SignedCommit commit, List<byte[]> chunks)
-      throws FormatException {
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
-    chunks.forEach(body::writeBytes);
-    Segment segment = SegmentCodec.decode(body.toByteArray());
-    if (!segment.getDots().equals(commit.getDots())) {
+  /** Also decodes a segment without a base vector, which saves a second step on a worker. */
+  private static Body parseBody(SignedCommit commit, byte[] bytes) throws FormatException {
+    SegmentCodec.Parsed parsed = SegmentCodec.parse(bytes);
+    return new Body(
+        parsed, parsed.baseChunks().isEmpty() ? decodeBody(commit, parsed, DotSet.EMPTY) : null);
+  }
+
+  private CompletableFuture<FactoredSegment> completeBody(
+      Lane lane, SignedCommit commit, Body body) {
+    return body.decoded() != null
+        ? CompletableFuture.completedFuture(body.decoded())
+        : transfer
+            .getBaseVectors()
+            .loadVector(lane, body.parsed().baseChunks(), commit.holders())
+            .thenCompose(base ->
+                scheduler.offload(lane, () -> decodeBody(commit, body.parsed(), base.dots())));
+  }
+
+  private static FactoredSegment decodeBody(
+      SignedCommit commit, SegmentCodec.Parsed parsed, DotSet base) throws FormatException {
+    FactoredSegment segment = SegmentCodec.decode(parsed, base);
+    DotSet dots = segment.additions().getDots();
+    if (!dots.equals(commit.getDots())) {
       throw new FormatException(
-          "the body has dots " + segment.getDots() + " but its commit has " + commit.getDots());
+          "the body has dots " + dots + " but its commit has " + commit.getDots());
     }
     return segment;
   }

@@ -9,8 +9,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
-import no.flette.core.Segment;
 import no.flette.grid.client.CommitListing.Match;
+import no.flette.grid.format.FactoredSegment;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.history.CommitFilter;
 import no.flette.grid.history.LogSearch;
@@ -77,13 +77,13 @@ final class SegmentSearch implements SegmentLoader.Listener {
   }
 
   @Override
-  public void onLoaded(AnnouncedSegment announced, Segment segment) {
+  public void onLoaded(AnnouncedSegment announced, FactoredSegment segment) {
     Match match = Objects.requireNonNull(loading.remove(announced));
     SignedCommit commit = announced.getCommit();
     if (!result.isDone()) {
       visitor.onSegment(
           new CommittedSegment(
-              segment, commit.device(), listing.getHolders(match, commit.holders())));
+              segment.toSegment(), commit.device(), listing.getHolders(match, commit.holders())));
     }
     loader.releaseSegment(announced);
     closeMatch(match);

@@ -19,6 +19,7 @@ import no.flette.grid.FolderId;
 import no.flette.grid.client.AttemptGroup.Attempt;
 import no.flette.grid.client.FolderLog.PreparedSegment;
 import no.flette.grid.coding.Pack;
+import no.flette.grid.format.BaseVector;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.Abort;
 import no.flette.grid.proto.Commit;
@@ -84,6 +85,10 @@ final class SegmentWriter {
     isPreparing = true;
     preparation.encodeSegment();
     return preparation.result;
+  }
+
+  boolean isCurrentReplica(long replicaId) {
+    return currentHead != null && currentHead.getNextDot().replicaId() == replicaId;
   }
 
   /** Abandons the replica if a feed shows that another process writes to it. */
@@ -159,10 +164,11 @@ final class SegmentWriter {
     }
 
     void encodeSegment() {
+      List<BaseVector> bases = transfer.getBaseVectors().listCandidates();
       scheduler.observe(
           scheduler.offload(
               Lane.INTERACTIVE,
-              () -> SegmentDraft.encode(segment, deferredPacks, keys, environment.random())),
+              () -> SegmentDraft.encode(segment, bases, deferredPacks, keys, environment.random())),
           this::prepareOnServers,
           this::discardSegment);
     }
@@ -220,6 +226,7 @@ final class SegmentWriter {
 
     private void completeSegment(SignedCommit commit, SegmentDraft draft) {
       isPreparing = false;
+      transfer.getBaseVectors().addVector(draft.baseVector());
       result.complete(
           new PreparedSegment(
               new CommittedSegment(segment, commit.device(), commit.holders()),

@@ -8,10 +8,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import no.flette.core.ChunkRef;
 import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
@@ -40,6 +42,7 @@ final class ShareTransfer implements ChunkStore {
   private final Environment environment;
   private final FolderPermissions permissions;
   private final FolderId folderId;
+  private final BaseVectors baseVectors;
   private int group;
   private long groupEndNanos = Long.MIN_VALUE;
   private long groupShareBytes;
@@ -49,6 +52,7 @@ final class ShareTransfer implements ChunkStore {
     this.environment = pool.getEnvironment();
     this.permissions = permissions;
     this.folderId = permissions.getFolderId();
+    this.baseVectors = new BaseVectors(environment.scheduler(), this);
   }
 
   @Override
@@ -115,6 +119,30 @@ final class ShareTransfer implements ChunkStore {
     return targets.stream().map(Target::getPlaintext).toList();
   }
 
+  /** Returns the concatenated plaintext of {@code chunks}. */
+  CompletableFuture<ByteString> readConcatenation(
+      Lane lane, List<ChunkRef> chunks, ServerSet holders) {
+    List<ChunkRead> reads = chunks.stream().map(chunk -> new ChunkRead(chunk, holders)).toList();
+    return concatenateChunks(readChunks(lane, reads).iterator(), chunks.size());
+  }
+
+  /** Returns the concatenation of the next {@code count} of {@code reads}. */
+  static CompletableFuture<ByteString> concatenateChunks(
+      Iterator<CompletableFuture<byte[]>> reads, int count) {
+    CompletableFuture<ByteString> result = CompletableFuture.completedFuture(ByteString.EMPTY);
+    for (int index = 0; index < count; index++) {
+      result =
+          result.thenCombine(
+              reads.next(),
+              (prefix, chunk) -> prefix.concat(UnsafeByteOperations.unsafeWrap(chunk)));
+    }
+    return result;
+  }
+
+  BaseVectors getBaseVectors() {
+    return baseVectors;
+  }
+
   /** Runs {@code action} until it has succeeded on 10 servers, preferring {@code placement}. */
   CompletableFuture<ServerSet> writeQuorum(
       Lane lane, ServerSet placement, QuorumWrite.Action action) {
@@ -122,7 +150,7 @@ final class ShareTransfer implements ChunkStore {
   }
 
   HolderSteps createSteps(Attempt attempt, Lane lane, ServerSet sources) {
-    return new HolderSteps(attempt, folderId, lane, sources);
+    return new HolderSteps(attempt, folderId, lane, sources, baseVectors::removeLostVectors);
   }
 
   /**

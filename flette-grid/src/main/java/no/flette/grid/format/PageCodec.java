@@ -49,6 +49,23 @@ public final class PageCodec {
 
   private PageCodec() {}
 
+  /** Returns the approximate encoded size of {@code entry}, without encoding it. */
+  public static long estimateBytes(CheckpointEntry entry) {
+    long byteCount = entry.path().length() + 11L * entry.state().pending().countIntervals();
+    for (Version version : entry.state().live()) {
+      byteCount +=
+          60
+              + switch (version.item()) {
+                case Item.File file ->
+                    65L * file.content().chunks().size()
+                        + 27L * file.content().manifestRanges().size();
+                case Item.Symlink symlink -> symlink.target().length();
+                case Item.Directory _ -> 0;
+              };
+    }
+    return byteCount;
+  }
+
   /**
    * Encodes {@code entries}, which are in index order.
    *

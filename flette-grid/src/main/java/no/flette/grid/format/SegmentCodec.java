@@ -7,7 +7,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import no.flette.core.ChunkRef;
 import no.flette.core.Dot;
+import no.flette.core.DotSet;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
@@ -23,18 +25,25 @@ public final class SegmentCodec {
 
   private SegmentCodec() {}
 
+  /** A segment whose frame is verified and whose base vector is not read yet. */
+  public record Parsed(SegmentProto proto, List<ChunkRef> baseChunks) {}
+
+  /** Encodes {@code segment} with its whole context. */
+  public static byte[] encode(Segment segment) {
+    return encode(segment, BaseVector.NONE);
+  }
+
   /**
    * Returns the encoding of {@code segment}, verified by decoding it: a committed segment is
    * immutable, so one that readers reject would be a permanent gap in the log.
    *
    * @throws IllegalArgumentException if {@link #decode} would not return an equal segment
    */
-  public static byte[] encode(Segment segment) {
+  public static byte[] encode(Segment segment, BaseVector base) {
     SegmentProto.Builder proto =
-        SegmentProto.newBuilder()
+        ContextCodec.encodeContext(segment.context(), base).toBuilder()
             .setReplicaId(segment.firstDot().replicaId())
-            .setFirstCounter(segment.firstDot().counter())
-            .setContext(WireTypes.toProto(segment.context()));
+            .setFirstCounter(segment.firstDot().counter());
     long previousMillis = 0;
     for (LogRecord record : segment.records()) {
       proto.addRecords(encodeRecord(record, previousMillis));
@@ -42,7 +51,7 @@ public final class SegmentCodec {
     }
     byte[] bytes = ENVELOPE.wrap(proto.build());
     try {
-      if (!decode(bytes).equals(segment)) {
+      if (!decode(parse(bytes), base.dots()).toSegment().equals(segment)) {
         throw new FormatException("a path or symlink target is not valid Unicode");
       }
     } catch (FormatException e) {
@@ -52,8 +61,16 @@ public final class SegmentCodec {
     return bytes;
   }
 
-  public static Segment decode(byte[] bytes) throws FormatException {
+  public static Parsed parse(byte[] bytes) throws FormatException {
     SegmentProto proto = ENVELOPE.unwrap(bytes, SegmentProto.parser());
+    checkRange(
+        "base vector chunk count", proto.getBaseVectorCount(), 0, BaseVector.MAX_CHUNK_COUNT);
+    return new Parsed(proto, WireTypes.fromChunkProtos(proto.getBaseVectorList()));
+  }
+
+  /** Decodes a segment whose base vector has the dots {@code base}. */
+  public static FactoredSegment decode(Parsed parsed, DotSet base) throws FormatException {
+    SegmentProto proto = parsed.proto();
     int recordCount = proto.getRecordsCount();
     checkRange("segment record count", recordCount, 1, Segment.MAX_RECORD_COUNT);
     Dot firstDot = WireTypes.toDot(proto.getReplicaId(), proto.getFirstCounter());
@@ -73,7 +90,9 @@ public final class SegmentCodec {
       records.add(record);
       previousMillis = record.timeMillis();
     }
-    return new Segment(firstDot, WireTypes.fromProto(proto.getContext()), List.copyOf(records));
+    return new FactoredSegment(
+        base,
+        new Segment(firstDot, ContextCodec.decodeAdditions(proto, base), List.copyOf(records)));
   }
 
   private static RecordProto encodeRecord(LogRecord record, long previousMillis) {

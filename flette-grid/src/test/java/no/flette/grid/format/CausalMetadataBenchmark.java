@@ -134,7 +134,7 @@ final class CausalMetadataBenchmark {
       long startNanos = System.nanoTime();
       encoded = SegmentCodec.encode(segment);
       long encodedNanos = System.nanoTime();
-      Segment decoded = SegmentCodec.decode(encoded);
+      Segment decoded = Samples.decodeSegment(encoded);
       long decodedNanos = System.nanoTime();
       SegmentMerge merge = createMerge(decoded);
       long createdNanos = System.nanoTime();

@@ -68,4 +68,9 @@ final class Samples {
                 i -> createRecord("import/d" + i / 25 + "/f" + i + ".dwg", createSmallFile(i)))
             .toList());
   }
+
+  /** Decodes a segment that has no base vector. */
+  static Segment decodeSegment(byte[] bytes) throws FormatException {
+    return SegmentCodec.decode(SegmentCodec.parse(bytes), DotSet.EMPTY).toSegment();
+  }
 }

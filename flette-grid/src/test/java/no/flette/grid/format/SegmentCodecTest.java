@@ -29,14 +29,14 @@ class SegmentCodecTest {
 
   @Test
   void roundTripsAllFields() throws FormatException {
-    assertThat(SegmentCodec.decode(ENCODED)).isEqualTo(SEGMENT);
+    assertThat(Samples.decodeSegment(ENCODED)).isEqualTo(SEGMENT);
   }
 
   @Test
   void roundTripsLargestRecordCount() throws FormatException {
     Segment segment =
         Samples.createImportSegment(new Dot(1, 1), DotSet.EMPTY, Segment.MAX_RECORD_COUNT);
-    assertThat(SegmentCodec.decode(SegmentCodec.encode(segment))).isEqualTo(segment);
+    assertThat(Samples.decodeSegment(SegmentCodec.encode(segment))).isEqualTo(segment);
   }
 
   /** Servers retain segments, so this fixture must stay readable. */
@@ -64,14 +64,14 @@ class SegmentCodecTest {
                 011a010132100a0805000000000000001201061a01037dcfc385
                 """
                     .replace("\n", ""));
-    assertThat(SegmentCodec.decode(fixture)).isEqualTo(SEGMENT);
+    assertThat(Samples.decodeSegment(fixture)).isEqualTo(SEGMENT);
   }
 
   @Test
   void rejectsEveryTruncation() {
     for (int length = 0; length < ENCODED.length; length++) {
       byte[] truncated = Arrays.copyOf(ENCODED, length);
-      assertRejected(() -> SegmentCodec.decode(truncated), "segment");
+      assertRejected(() -> Samples.decodeSegment(truncated), "segment");
     }
   }
 
@@ -80,7 +80,7 @@ class SegmentCodecTest {
     for (int bit = 0; bit < ENCODED.length * Byte.SIZE; bit++) {
       byte[] corrupt = ENCODED.clone();
       corrupt[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
-      assertRejected(() -> SegmentCodec.decode(corrupt), "checksum");
+      assertRejected(() -> Samples.decodeSegment(corrupt), "checksum");
     }
   }
 
@@ -97,7 +97,7 @@ class SegmentCodecTest {
       }
       Segment decoded;
       try {
-        decoded = SegmentCodec.decode(updateChecksum(mutated));
+        decoded = Samples.decodeSegment(updateChecksum(mutated));
       } catch (FormatException _) {
         rejectedCount++;
         continue;
@@ -111,7 +111,7 @@ class SegmentCodecTest {
   void rejectsUnknownVersion() {
     byte[] bytes = ENCODED.clone();
     bytes[0] = 2;
-    assertRejected(() -> SegmentCodec.decode(updateChecksum(bytes)), "version is 2; expected 1");
+    assertRejected(() -> Samples.decodeSegment(updateChecksum(bytes)), "version is 2; expected 1");
   }
 
   @ParameterizedTest(name = "{index}")
@@ -134,7 +134,7 @@ class SegmentCodecTest {
     assertRejected(() -> decodeDeletes(0, List.of("a")), "counter");
     assertRejected(() -> decodeDeletes(WireTypes.MAX_COUNTER, List.of("a", "b")), "last counter");
     assertRejected(
-        () -> SegmentCodec.decode(new byte[SegmentCodec.MAX_ENCODED_BYTES + 1]), "size in bytes");
+        () -> Samples.decodeSegment(new byte[SegmentCodec.MAX_ENCODED_BYTES + 1]), "size in bytes");
   }
 
   @ParameterizedTest(name = "{index}")
@@ -149,7 +149,7 @@ class SegmentCodecTest {
       throws FormatException {
     SegmentProto.Builder proto = SegmentProto.newBuilder().setFirstCounter(firstCounter);
     paths.forEach(path -> proto.addRecords(RecordProto.newBuilder().setPath(path)));
-    return SegmentCodec.decode(new Envelope("segment", 1, Integer.MAX_VALUE).wrap(proto.build()));
+    return Samples.decodeSegment(new Envelope("segment", 1, Integer.MAX_VALUE).wrap(proto.build()));
   }
 
   private static byte[] updateChecksum(byte[] bytes) {

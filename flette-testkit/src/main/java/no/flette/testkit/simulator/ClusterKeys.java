@@ -3,7 +3,6 @@ package no.flette.testkit.simulator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -21,7 +20,9 @@ final class ClusterKeys {
 
   private static final int SERVER_PORT = 7000;
   private static final Map<String, Identity> IDENTITIES = new ConcurrentHashMap<>();
-  private static final Map<List<Integer>, Membership> MEMBERSHIPS = new ConcurrentHashMap<>();
+  private static final Map<Shape, Membership> MEMBERSHIPS = new ConcurrentHashMap<>();
+
+  private record Shape(int serverCount, int deviceCount, Duration retention) {}
 
   private ClusterKeys() {}
 
@@ -39,12 +40,13 @@ final class ClusterKeys {
   }
 
   /** Returns a membership with one folder that every device can write. */
-  static Membership getMembership(int serverCount, int deviceCount) {
+  static Membership getMembership(int serverCount, int deviceCount, Duration retention) {
     return MEMBERSHIPS.computeIfAbsent(
-        List.of(serverCount, deviceCount), _ -> createMembership(serverCount, deviceCount));
+        new Shape(serverCount, deviceCount, retention),
+        _ -> createMembership(serverCount, deviceCount, retention));
   }
 
-  private static Membership createMembership(int serverCount, int deviceCount) {
+  private static Membership createMembership(int serverCount, int deviceCount, Duration retention) {
     try {
       MembershipEdit edit = ADMINISTRATOR.startEdit(ADMINISTRATOR.createMembership());
       for (int number = 0; number < serverCount; number++) {
@@ -52,7 +54,7 @@ final class ClusterKeys {
         edit.addServer(number, new Address(name, SERVER_PORT), getIdentity(name).getFingerprint());
       }
       FolderId folder =
-          edit.createFolder(SimulatedCluster.FOLDER, Duration.ofDays(30), new SplittableRandom(0));
+          edit.createFolder(SimulatedCluster.FOLDER, retention, new SplittableRandom(0));
       for (int index = 0; index < deviceCount; index++) {
         String name = getDeviceName(index);
         edit.addDevice(name, getIdentity(name).getPublicIdentity());

@@ -32,7 +32,9 @@ final class RunContext {
   RunContext(long seed) {
     scenario = Scenario.generate(new SplittableRandom(~seed));
     // The extra device stays stopped until the durability audit.
-    cluster = new SimulatedCluster(seed, scenario.serverCount(), scenario.profiles().size() + 1);
+    cluster =
+        new SimulatedCluster(
+            seed, scenario.serverCount(), scenario.profiles().size() + 1, scenario.retention());
     world = cluster.getWorld();
     random = world.forkRandom();
     contents = new ContentRegistry(world.forkRandom());

@@ -13,6 +13,7 @@ import no.flette.simulation.FileSystemProfile;
  * @param profiles one per device that has a user from the start
  * @param duration of the phase with faults
  * @param paths the files that users create
+ * @param retention a short one makes checkpoints and truncation race with everything else
  */
 record Scenario(
     int serverCount,
@@ -23,7 +24,8 @@ record Scenario(
     List<String> paths,
     boolean hasLargeFiles,
     boolean hasFastRepair,
-    boolean hasAudit) {
+    boolean hasAudit,
+    Duration retention) {
   private static final List<String> ALL_PATHS =
       List.of("a.dwg", "b.txt", "p", "p/x.txt", "d/a.dwg", "d/e/c.txt", "d/e", "Mål 1/plan ø.dwg");
   private static final int[] SERVER_COUNTS = {10, 10, 11, 11, 11, 12, 12, 12, 13, 13, 14, 17, 20};
@@ -54,6 +56,9 @@ record Scenario(
         paths,
         random.nextInt(25) == 0,
         random.nextInt(4) == 0,
-        random.nextInt(5) < 2);
+        random.nextInt(5) < 2,
+        random.nextBoolean()
+            ? SimulatedCluster.DEFAULT_RETENTION
+            : Duration.ofSeconds(1L << random.nextInt(1, 6)));
   }
 }

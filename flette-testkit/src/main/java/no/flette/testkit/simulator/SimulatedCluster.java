@@ -30,6 +30,8 @@ public final class SimulatedCluster {
   /** The name of the shared folder. */
   public static final String FOLDER = "a";
 
+  public static final Duration DEFAULT_RETENTION = Duration.ofDays(30);
+
   private static final Duration READY_TIMEOUT = Duration.ofSeconds(60);
 
   private record Signature(ByteString publicKey, Hash digest, ByteString signature) {}
@@ -42,8 +44,13 @@ public final class SimulatedCluster {
 
   /** Creates servers {@code s000}... and devices {@code d000}..., and starts none of them. */
   public SimulatedCluster(long seed, int serverCount, int deviceCount) {
+    this(seed, serverCount, deviceCount, DEFAULT_RETENTION);
+  }
+
+  /** The same with the given retention of the folder. */
+  public SimulatedCluster(long seed, int serverCount, int deviceCount, Duration retention) {
     world = new SimulatedWorld(seed);
-    initialMembership = ClusterKeys.getMembership(serverCount, deviceCount);
+    initialMembership = ClusterKeys.getMembership(serverCount, deviceCount, retention);
     for (int number = 0; number < serverCount; number++) {
       servers.add(new SimulatedServer(this, ClusterKeys.getServerName(number)));
     }

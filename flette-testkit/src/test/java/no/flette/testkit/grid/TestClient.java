@@ -2,11 +2,13 @@ package no.flette.testkit.grid;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
@@ -15,6 +17,7 @@ import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.core.Version;
 import no.flette.grid.FolderId;
+import no.flette.grid.client.CheckpointReader;
 import no.flette.grid.client.FolderContent;
 import no.flette.grid.client.FolderLog;
 import no.flette.grid.client.FolderLog.PreparedSegment;
@@ -96,6 +99,21 @@ final class TestClient implements FolderLog.Listener {
     knowledge = knowledge.union(dots);
     delivered.add(committed);
   }
+
+  @Override
+  public CompletableFuture<Void> mergeCheckpoint(CheckpointReader checkpoint) {
+    return checkpoint
+        .readPages(0, "", _ -> {})
+        .thenRun(() -> knowledge = knowledge.union(checkpoint.getVector()));
+  }
+
+  @Override
+  public ByteString loadBaseVector() {
+    return ByteString.EMPTY;
+  }
+
+  @Override
+  public void saveBaseVector(ByteString bytes) {}
 
   @Override
   public void onConnectivityChange() {}

@@ -31,7 +31,12 @@ abstract class BaseScenarioTest {
   /** Replaces the cluster with one in which {@code beta} has the given file system. */
   final void startCluster(long seed, int serverCount, FileSystemProfile betaProfile)
       throws IOException {
-    cluster = new SimulatedCluster(seed, serverCount, 3);
+    startCluster(new SimulatedCluster(seed, serverCount, 3), betaProfile);
+  }
+
+  final void startCluster(SimulatedCluster stopped, FileSystemProfile betaProfile)
+      throws IOException {
+    cluster = stopped;
     alpha = cluster.getDevice(0);
     beta = cluster.getDevice(1);
     gamma = cluster.getDevice(2);

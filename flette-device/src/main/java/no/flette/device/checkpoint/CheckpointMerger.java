@@ -1,0 +1,196 @@
+package no.flette.device.checkpoint;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import no.flette.core.Causality;
+import no.flette.core.CheckpointEntry;
+import no.flette.core.DotSet;
+import no.flette.core.Hash;
+import no.flette.core.PathKeys;
+import no.flette.core.PathState;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.StagedCheckpoint;
+import no.flette.device.work.FolderContext;
+import no.flette.grid.client.CheckpointReader;
+import no.flette.grid.client.FolderLog;
+import no.flette.grid.format.PageCodec;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges checkpoints into the index, in two phases. The download stages and verifies every page and
+ * changes no entry. The application then joins the pages with the index in slices, behind a stored
+ * cursor, and adds the vector to the knowledge last. After a crash it continues at the cursor.
+ *
+ * <p>During the application the paths before the cursor are ahead of the knowledge. Nothing may be
+ * sealed then, and a segment may be merged only if the checkpoint does not cover it.
+ */
+public final class CheckpointMerger {
+  private static final int SLICE_ENTRY_COUNT = 256;
+
+  private final Scheduler scheduler;
+  private final FolderIndex index;
+  private final StagedCheckpoint staged;
+  private final Consumer<CheckpointEntry> onEntry;
+  private final Consumer<String> onChange;
+
+  // The progress of the latest download, which a retry of the same checkpoint continues.
+  private @Nullable Hash stagedId;
+  private int stagedPageCount;
+  private String lastStagedPath = "";
+  private long remainingEntryCount;
+
+  /**
+   * Creates an idle merger.
+   *
+   * @param onEntry receives each entry of a checkpoint before it is merged
+   * @param onChange receives each path whose projection may have changed, parents first
+   */
+  public CheckpointMerger(
+      FolderContext context, Consumer<CheckpointEntry> onEntry, Consumer<String> onChange) {
+    this.scheduler = context.getScheduler();
+    this.index = context.index();
+    this.staged = index.getStagedCheckpoint();
+    this.onEntry = onEntry;
+    this.onChange = onChange;
+  }
+
+  /** Finishes the merge of an earlier run, or discards its incomplete download. */
+  public CompletableFuture<Void> resumeMerge() {
+    if (staged.getVector() != null) {
+      return new Application().start();
+    }
+    staged.removePages();
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** Implements {@link FolderLog.Listener#mergeCheckpoint}. */
+  public CompletableFuture<Void> mergeCheckpoint(CheckpointReader reader) {
+    if (!reader.getCheckpoint().id().equals(stagedId)) {
+      staged.removePages();
+      stagedId = reader.getCheckpoint().id();
+      stagedPageCount = 0;
+      lastStagedPath = "";
+    }
+    remainingEntryCount = reader.getCheckpoint().entryCount();
+    return reader
+        .readPages(stagedPageCount, lastStagedPath, this::stagePage)
+        .thenCompose(_ -> {
+          stagedId = null;
+          staged.startMerge(reader.getVector(), reader.getPageCount());
+          return new Application().start();
+        })
+        .whenComplete((_, _) -> remainingEntryCount = 0);
+  }
+
+  /** Returns whether the checkpoint that is being applied has {@code dots}. */
+  public boolean isApplying(DotSet dots) {
+    DotSet vector = staged.getVector();
+    return vector != null && vector.containsAll(dots);
+  }
+
+  public long getRemainingEntryCount() {
+    return Math.max(0, remainingEntryCount);
+  }
+
+  private void stagePage(CheckpointReader.Page page) {
+    staged.putPage(stagedPageCount++, page.bytes().toByteArray());
+    lastStagedPath = page.entries().getLast().path();
+  }
+
+  /** The join of the staged pages with the index. */
+  private final class Application {
+    private final DotSet vector = Objects.requireNonNull(staged.getVector());
+    private final CompletableFuture<Void> result = new CompletableFuture<>();
+    private StagedCheckpoint.Cursor cursor = staged.getCursor();
+
+    /** The entries of the cursor's page that follow the cursor. */
+    private List<CheckpointEntry> entries = List.of();
+
+    CompletableFuture<Void> start() {
+      scheduler.execute(this::loadPage);
+      return result;
+    }
+
+    private boolean hasPage() {
+      return cursor.pageIndex() < cursor.pageCount();
+    }
+
+    private void loadPage() {
+      if (!hasPage()) {
+        applySlice();
+        return;
+      }
+      byte[] bytes = staged.getPage(cursor.pageIndex());
+      String mergedPath = cursor.path();
+      scheduler.observe(
+          scheduler.offload(
+              Lane.BULK,
+              () ->
+                  PageCodec.decodeEntries(bytes, vector).stream()
+                      .dropWhile(
+                          entry -> PathKeys.compareInIndexOrder(entry.path(), mergedPath) <= 0)
+                      .toList()),
+          decoded -> {
+            entries = decoded;
+            applySlice();
+          });
+    }
+
+    /** Stops where either input ends, unless that is the end of the index or of the last page. */
+    private void applySlice() {
+      List<Entry> rows = index.listEntriesAfter(cursor.path(), SLICE_ENTRY_COUNT);
+      boolean hasAllRows = rows.size() < SLICE_ENTRY_COUNT;
+      int entryLimit = Math.min(entries.size(), SLICE_ENTRY_COUNT);
+      int rowIndex = 0;
+      int entryIndex = 0;
+      String path = cursor.path();
+      while ((rowIndex < rows.size() || (hasAllRows && hasPage()))
+          && (entryIndex < entryLimit || !hasPage())) {
+        int order =
+            rowIndex == rows.size()
+                ? 1
+                : !hasPage()
+                    ? -1
+                    : PathKeys.compareInIndexOrder(
+                        rows.get(rowIndex).path(), entries.get(entryIndex).path());
+        path = order <= 0 ? rows.get(rowIndex).path() : entries.get(entryIndex).path();
+        PathState local = order <= 0 ? rows.get(rowIndex++).state() : PathState.EMPTY;
+        mergePath(path, local, order >= 0 ? entries.get(entryIndex++) : null);
+      }
+      entries = entries.subList(entryIndex, entries.size());
+      remainingEntryCount -= entryIndex;
+      if (!hasPage() && hasAllRows) {
+        index.finishCheckpointMerge();
+        result.complete(null);
+      } else {
+        advanceCursor(path);
+      }
+    }
+
+    private void advanceCursor(String path) {
+      int pageIndex = cursor.pageIndex();
+      if (hasPage() && entries.isEmpty()) {
+        staged.removePage(pageIndex++);
+      }
+      cursor = new StagedCheckpoint.Cursor(pageIndex, cursor.pageCount(), path);
+      staged.setCursor(cursor);
+      scheduler.execute(entries.isEmpty() ? this::loadPage : this::applySlice);
+    }
+
+    private void mergePath(String path, PathState local, @Nullable CheckpointEntry entry) {
+      if (entry != null) {
+        onEntry.accept(entry);
+      }
+      PathState remote = entry == null ? PathState.EMPTY : entry.state();
+      PathState merged = Causality.mergeStates(local, index.getKnowledge(), remote, vector);
+      if (!merged.equals(local)) {
+        index.setState(path, merged, onChange);
+      }
+    }
+  }
+}

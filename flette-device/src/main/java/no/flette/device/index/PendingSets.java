@@ -1,0 +1,147 @@
+package no.flette.device.index;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.Hash;
+import no.flette.device.proto.PendingSetProto;
+import no.flette.grid.format.WireTypes;
+import no.flette.platform.store.KeyValueStore;
+
+/**
+ * Stores each distinct set of pending dots once, under its hash. All rows of a segment that arrived
+ * early share its missing context, and are not touched again until all of that has arrived. Until
+ * then a set keeps its arrived dots, which have no effect.
+ */
+final class PendingSets {
+  private static final int MAX_CACHED_COUNT = 16;
+
+  private final KeyValueStore store;
+  private final SequencedMap<Hash, DotSet> cache = new LinkedHashMap<>();
+
+  PendingSets(KeyValueStore store) {
+    this.store = store;
+  }
+
+  Hash computeId(DotSet dots) {
+    for (Map.Entry<Hash, DotSet> cached : cache.reversed().entrySet()) {
+      if (cached.getValue().equals(dots)) {
+        return cached.getKey();
+      }
+    }
+    Hash id = Hash.compute(WireTypes.toProto(dots).toByteArray());
+    addToCache(id, dots);
+    return id;
+  }
+
+  DotSet getDots(Hash id) {
+    DotSet dots = cache.get(id);
+    if (dots == null) {
+      dots = RowCodec.parseRow(() -> WireTypes.fromProto(readSet(id).getDots()));
+      addToCache(id, dots);
+    }
+    return dots;
+  }
+
+  /**
+   * Records that the pending dots of {@code path} change.
+   *
+   * @param after empty, or has a dot that {@code knowledge} lacks
+   */
+  void movePath(String path, DotSet before, DotSet after, DotSet knowledge) {
+    if (!before.isEmpty()) {
+      Hash id = computeId(before);
+      store.delete(Table.PENDING_PATHS.getKey(id, path));
+      if (listPaths(id, 1).isEmpty()) {
+        store.delete(getAwaitKey(id, readSet(id)));
+        store.delete(Table.PENDING_SETS.getKey(id, ""));
+      }
+    }
+    if (!after.isEmpty()) {
+      Hash id = computeId(after);
+      if (listPaths(id, 1).isEmpty()) {
+        writeSet(id, after, after.minus(knowledge));
+      }
+      store.put(Table.PENDING_PATHS.getKey(id, path), new byte[0]);
+    }
+  }
+
+  /**
+   * Returns the paths all of whose pending dots are in {@code knowledge}.
+   *
+   * @param arrived the dots that were just added to {@code knowledge}
+   */
+  List<String> listReleasedPaths(DotSet arrived, DotSet knowledge) {
+    List<String> paths = new ArrayList<>();
+    for (DotSet.Interval interval : arrived.listIntervals()) {
+      for (KeyValueStore.Row row :
+          store.scan(
+              Table.AWAITED_DOTS.getKey(new Dot(interval.replicaId(), interval.first()), ""),
+              Table.AWAITED_DOTS.getKey(new Dot(interval.replicaId(), interval.last() + 1), ""),
+              Integer.MAX_VALUE)) {
+        Hash id = Hash.read(ByteBuffer.wrap(row.value()));
+        DotSet dots = getDots(id);
+        DotSet missing = dots.minus(knowledge);
+        if (missing.isEmpty()) {
+          paths.addAll(listPaths(id, Integer.MAX_VALUE));
+        } else {
+          store.delete(row.key());
+          writeSet(id, dots, missing);
+        }
+      }
+    }
+    return paths;
+  }
+
+  /** Lists the set under one missing dot, whose arrival revisits it. */
+  private void writeSet(Hash id, DotSet dots, DotSet missing) {
+    DotSet.Interval awaited = missing.getInterval(0);
+    PendingSetProto set =
+        PendingSetProto.newBuilder()
+            .setDots(WireTypes.toProto(dots))
+            .setAwaitedReplicaId(awaited.replicaId())
+            .setAwaitedCounter(awaited.last())
+            .build();
+    store.put(Table.PENDING_SETS.getKey(id, ""), set.toByteArray());
+    store.put(getAwaitKey(id, set), id.toBytes());
+  }
+
+  private PendingSetProto readSet(Hash id) {
+    byte[] bytes = store.get(Table.PENDING_SETS.getKey(id, ""));
+    return RowCodec.parseRow(() -> {
+      if (bytes == null) {
+        throw new IOException("the pending set " + id + " is missing");
+      }
+      return PendingSetProto.parseFrom(bytes);
+    });
+  }
+
+  private List<String> listPaths(Hash id, int limit) {
+    byte[] prefix = Table.PENDING_PATHS.getKey(id, "");
+    byte[] end = Arrays.copyOf(prefix, prefix.length + 1);
+    // No UTF-8 text has this byte.
+    end[prefix.length] = (byte) 0xff;
+    return store.scan(prefix, end, limit).stream()
+        .map(row -> Table.readText(row.key(), prefix.length))
+        .toList();
+  }
+
+  private static byte[] getAwaitKey(Hash id, PendingSetProto set) {
+    return Table.AWAITED_DOTS.getKey(
+        new Dot(set.getAwaitedReplicaId(), set.getAwaitedCounter()), id.toString());
+  }
+
+  private void addToCache(Hash id, DotSet dots) {
+    cache.putLast(id, dots);
+    if (cache.size() > MAX_CACHED_COUNT) {
+      cache.pollFirstEntry();
+    }
+  }
+}

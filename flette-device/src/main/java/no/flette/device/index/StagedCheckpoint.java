@@ -1,0 +1,91 @@
+package no.flette.device.index;
+
+import java.io.IOException;
+import java.util.Objects;
+import no.flette.core.DotSet;
+import no.flette.device.proto.MergeCursorProto;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.DotSetProto;
+import no.flette.platform.store.KeyValueStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pages of the checkpoint that is being merged, and the position of the merge. They are rows of
+ * the index, so they change in the same transactions as the entries.
+ */
+public final class StagedCheckpoint {
+  /** Every path up to {@code path} is merged, and the next entry is in page {@code pageIndex}. */
+  public record Cursor(int pageIndex, int pageCount, String path) {}
+
+  private static final byte[] VECTOR_KEY = Table.MERGE.getKey("vector");
+  private static final byte[] CURSOR_KEY = Table.MERGE.getKey("cursor");
+
+  private final KeyValueStore store;
+  private final Transactions transactions;
+  private @Nullable DotSet vector;
+
+  StagedCheckpoint(KeyValueStore store, Transactions transactions) throws IOException {
+    this.store = store;
+    this.transactions = transactions;
+    byte[] bytes = store.get(VECTOR_KEY);
+    this.vector = bytes == null ? null : WireTypes.fromProto(DotSetProto.parseFrom(bytes));
+  }
+
+  /** Returns the vector of the merge that has started and not finished, if there is one. */
+  public @Nullable DotSet getVector() {
+    return vector;
+  }
+
+  public void putPage(int pageIndex, byte[] bytes) {
+    store.put(Table.PAGES.getKey(pageIndex), bytes);
+    transactions.markDirty();
+  }
+
+  public byte[] getPage(int pageIndex) {
+    return Objects.requireNonNull(store.get(Table.PAGES.getKey(pageIndex)), "staged page");
+  }
+
+  public void removePage(int pageIndex) {
+    store.delete(Table.PAGES.getKey(pageIndex));
+    transactions.markDirty();
+  }
+
+  /** Removes the pages of an unfinished download, one at a time to bound memory. */
+  public void removePages() {
+    for (int pageIndex = 0; store.get(Table.PAGES.getKey(pageIndex)) != null; pageIndex++) {
+      removePage(pageIndex);
+    }
+  }
+
+  /** Starts the merge. All pages must be staged, so that it can always be finished. */
+  public void startMerge(DotSet mergedVector, int pageCount) {
+    vector = mergedVector;
+    store.put(VECTOR_KEY, WireTypes.toProto(mergedVector).toByteArray());
+    setCursor(new Cursor(0, pageCount, ""));
+  }
+
+  public Cursor getCursor() {
+    MergeCursorProto proto =
+        RowCodec.parseRow(() ->
+            MergeCursorProto.parseFrom(Objects.requireNonNull(store.get(CURSOR_KEY), "cursor")));
+    return new Cursor(proto.getPageIndex(), proto.getPageCount(), proto.getPath());
+  }
+
+  public void setCursor(Cursor cursor) {
+    store.put(
+        CURSOR_KEY,
+        MergeCursorProto.newBuilder()
+            .setPageIndex(cursor.pageIndex())
+            .setPageCount(cursor.pageCount())
+            .setPath(cursor.path())
+            .build()
+            .toByteArray());
+    transactions.markDirty();
+  }
+
+  void endMerge() {
+    vector = null;
+    Table.MERGE.clear(store);
+    transactions.markDirty();
+  }
+}

@@ -1,0 +1,126 @@
+package no.flette.device.publish;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import no.flette.core.CommittedSegment;
+import no.flette.core.DotSet;
+import no.flette.device.index.Counter;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.work.Backoff;
+import no.flette.device.work.FolderContext;
+import no.flette.grid.client.CheckpointReader;
+import no.flette.grid.history.LogSearch;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Matches the files that an adoption has not explained against the replaced versions that a
+ * checkpoint let it skip: those of the retained log and of the base checkpoints. Merges nothing.
+ */
+public final class HistoryMatcher {
+  /** After this many incomplete searches the files are published, which overwrites nothing. */
+  private static final int MAX_ATTEMPT_COUNT = 16;
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final LogSearch search;
+  private final Consumer<String> onMatch;
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
+
+  private HistoryMatcher(FolderContext context, LogSearch search, Consumer<String> onMatch) {
+    this.context = context;
+    this.index = context.index();
+    this.search = search;
+    this.onMatch = onMatch;
+  }
+
+  /**
+   * Completes after a barrier, once every retained version was compared.
+   *
+   * @param onMatch receives each path whose working copy got a base
+   */
+  public static CompletableFuture<Void> matchHistory(
+      FolderContext context, LogSearch search, Consumer<String> onMatch) {
+    HistoryMatcher matcher = new HistoryMatcher(context, search, onMatch);
+    matcher.startAttempt(0);
+    return matcher.result;
+  }
+
+  private void startAttempt(int failureCount) {
+    context
+        .getScheduler()
+        .observe(
+            context
+                .log()
+                .awaitBarrier()
+                .thenCompose(_ -> matchLog())
+                .thenCompose(_ -> matchBases()),
+            result::complete,
+            error -> {
+              if (failureCount + 1 < MAX_ATTEMPT_COUNT) {
+                context
+                    .getScheduler()
+                    .schedule(Backoff.getDelay(failureCount), () -> startAttempt(failureCount + 1));
+              } else {
+                LoggerFactory.getLogger(HistoryMatcher.class)
+                    .warn(
+                        "folder {}: existing files were compared with only a part of the history: {}",
+                        context.folderName(),
+                        error.getMessage());
+                result.complete(null);
+              }
+            });
+  }
+
+  private boolean isNeeded() {
+    return context.log().hasCheckpoint() && index.getCount(Counter.UNPUBLISHED) > 0;
+  }
+
+  private CompletableFuture<Void> matchLog() {
+    if (!isNeeded()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    LogSearch.Visitor visitor =
+        new LogSearch.Visitor() {
+          @Override
+          public boolean needsSegment(DotSet dots) {
+            return isNeeded();
+          }
+
+          @Override
+          public void onSegment(CommittedSegment segment) {
+            // A base must be merged. Newer segments are matched when the feeds deliver them.
+            if (index.getKnowledge().containsAll(segment.segment().getDots())) {
+              Adoption.matchSegment(index, segment, onMatch);
+            }
+          }
+        };
+    return search
+        .searchSegments("", visitor)
+        .thenCompose(problems ->
+            problems.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(new IOException(String.join("; ", problems))));
+  }
+
+  /** Follows the log search, so that a segment that is dropped meanwhile is under one of these. */
+  private CompletableFuture<Void> matchBases() {
+    if (!isNeeded()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return context
+        .log()
+        .listBaseCheckpoints()
+        .thenCompose(bases -> {
+          CompletableFuture<Void> matched = CompletableFuture.completedFuture(null);
+          for (CheckpointReader base : bases) {
+            matched = matched.thenCompose(_ -> base.readPages(0, "", this::matchPage));
+          }
+          return matched;
+        });
+  }
+
+  private void matchPage(CheckpointReader.Page page) {
+    page.entries().forEach(entry -> Adoption.matchEntry(index, entry, onMatch));
+  }
+}

@@ -1,0 +1,80 @@
+package no.flette.grid.client;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.Hash;
+import no.flette.grid.client.FeedSet.Feed;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.grid.proto.CheckpointStatus;
+import no.flette.grid.trust.Checkpoints;
+import no.flette.grid.trust.SignedCheckpoint;
+import no.flette.platform.Futures;
+
+/** Finds the checkpoints at which the servers' retained logs start. */
+final class BaseCheckpoints {
+  private record Report(SignedCheckpoint checkpoint, long ageMillis, Feed feed) {}
+
+  private BaseCheckpoints() {}
+
+  /**
+   * Returns the distinct bases of the servers that answer, oldest first. Fails if there is no feed,
+   * or if a reported base is not available.
+   */
+  static CompletableFuture<List<ParsedCheckpoint>> listBases(
+      List<Feed> feeds, CheckpointCatalog catalog) {
+    List<Report> reports = new ArrayList<>();
+    List<Feed> answered = new ArrayList<>();
+    CompletableFuture<?>[] queries =
+        feeds.stream()
+            .map(feed ->
+                CheckpointCatalog.listCheckpoints(feed::send)
+                    .thenAccept(statuses -> {
+                      addReports(statuses, feed, reports);
+                      answered.add(feed);
+                    })
+                    .exceptionally(error -> {
+                      var _ = Futures.requireIoException(error);
+                      return null;
+                    }))
+            .toArray(CompletableFuture<?>[]::new);
+    return CompletableFuture.allOf(queries)
+        .thenCompose(_ ->
+            answered.isEmpty()
+                ? CompletableFuture.failedFuture(
+                    new IOException("no server has listed its checkpoints"))
+                : fetchHeaders(reports, catalog));
+  }
+
+  private static void addReports(List<CheckpointStatus> statuses, Feed feed, List<Report> reports) {
+    try {
+      for (CheckpointStatus status : statuses) {
+        if (status.getIsBase()) {
+          reports.add(
+              new Report(Checkpoints.parse(status.getCheckpoint()), status.getAgeMillis(), feed));
+        }
+      }
+    } catch (FormatException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static CompletableFuture<List<ParsedCheckpoint>> fetchHeaders(
+      List<Report> reports, CheckpointCatalog catalog) {
+    reports.sort(Comparator.comparingLong(Report::ageMillis).reversed());
+    Map<Hash, CompletableFuture<ParsedCheckpoint>> headers = new LinkedHashMap<>();
+    for (Report report : reports) {
+      headers.computeIfAbsent(
+          report.checkpoint().id(),
+          _ -> catalog.fetchHeader(report.checkpoint(), report.feed()::send));
+    }
+    return CompletableFuture.allOf(headers.values().toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> headers.values().stream().map(CompletableFuture::resultNow).toList());
+  }
+}
