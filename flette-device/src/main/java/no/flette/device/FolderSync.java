@@ -463,6 +463,11 @@ final class FolderSync implements Closeable {
     }
 
     @Override
+    public void onDirectoryInstalled(String path) {
+      scanner.addInstalledTree(path);
+    }
+
+    @Override
     public void rescue(String path, String displacedPath, Snapshot snapshot, DotSet base) {
       spool.addRescued(path, displacedPath, snapshot, base);
       changes.add(path);

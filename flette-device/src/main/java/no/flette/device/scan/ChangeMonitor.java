@@ -156,7 +156,8 @@ public final class ChangeMonitor implements Closeable {
       return;
     }
     SaveTrace.EVENT.record(context, path);
-    Lane lane = scanner.classify(path);
+    // An event during a swap is almost always the echo of that swap.
+    Lane lane = context.swapLocks().isLocked(path) ? Lane.BULK : scanner.classify(path);
     Ticket ticket = context.localWork().openTicket();
     if (!name.equals(PathKeys.getName(diskPath))) {
       scanner.scanDirectory(PathKeys.getParent(path), lane, ticket.fork());

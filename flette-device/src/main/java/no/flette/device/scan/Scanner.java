@@ -93,6 +93,11 @@ public final class Scanner {
     return detector;
   }
 
+  /** Notes a directory that the installer created, whose events are echoes for a while. */
+  public void addInstalledTree(String path) {
+    classifier.addTree(path, context.getMonotonicNanos());
+  }
+
   Lane classify(String path) {
     return classifier.classify(path, context.getMonotonicNanos());
   }
