@@ -100,7 +100,7 @@ exec_flette() {
 
   # These commands only send a request, and end before C2 would pay off.
   case ${1:-} in
-    status | ui | wait | pause | resume | resolve | history | restore) JAVA_OPTIONS+=(-XX:TieredStopAtLevel=1) ;;
+    status | ui | health | metrics | wait | pause | resume | resolve | history | restore) JAVA_OPTIONS+=(-XX:TieredStopAtLevel=1) ;;
   esac
 
   exec_java no.flette.cli.Main "$@"

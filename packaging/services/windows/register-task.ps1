@@ -6,11 +6,11 @@ $ErrorActionPreference = 'Stop'
 $launcher = (Resolve-Path "$PSScriptRoot\..\..\bin\flette.cmd").Path
 if ($Kind -eq 'device') {
   $user = "$env:USERDOMAIN\$env:USERNAME"
-  $arguments = 'device run'
+  $arguments = 'device run --log'
   $trigger = New-ScheduledTaskTrigger -AtLogOn -User $user
   $principal = New-ScheduledTaskPrincipal -UserId $user -LogonType Interactive
 } else {
-  $arguments = "server run --home `"$env:ProgramData\Flette`""
+  $arguments = "server run --log --home `"$env:ProgramData\Flette`""
   $trigger = New-ScheduledTaskTrigger -AtStartup
   $principal = New-ScheduledTaskPrincipal -UserId 'NT AUTHORITY\LOCAL SERVICE' -LogonType ServiceAccount
 }

@@ -356,7 +356,7 @@ test("the grid's picture shows a stopped server", async () => {
   await page.getByRole("heading", { name: "if 6 more" }).waitFor();
   await page
     .getByRole("listitem")
-    .filter({ hasText: /Server 4.*Unreachable/ })
+    .filter({ hasText: /Server 4.*Offline/ })
     .waitFor();
   await saveScreenshot("servers");
 });

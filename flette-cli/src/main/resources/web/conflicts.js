@@ -58,7 +58,7 @@ export function createConflictsView(selectedFolder, after, deviceName) {
       {},
       createElement("h1", {}, "Conflicts"),
       createHint(
-        "These files were changed on several computers before either had the other's change. Open the versions to compare them, then keep one. The others stay in the file's history.",
+        "These files were changed on several computers at the same time, or while one was offline. Open the versions to compare them, then keep one. The others stay in the file's history.",
       ),
       folderLinks,
       list,

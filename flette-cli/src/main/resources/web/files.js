@@ -89,7 +89,7 @@ export function createHistoryView(folder, path, signal) {
       {},
       createBreadcrumbs(folder, path),
       createHint(
-        "Restoring saves an earlier version as the newest one, on every computer. The version that it replaces stays in this list.",
+        "Restoring makes a version the current one on every computer. The replaced version stays in this list.",
       ),
       history,
     ),

@@ -28,7 +28,7 @@ const STATES = /** @type {const} */ ({
   RECOVERING: ["busy", "Catching up"],
   DRAINING: ["neutral", "Draining"],
   FULL: ["warning", "Full"],
-  UNREACHABLE: ["error", "Unreachable"],
+  UNREACHABLE: ["error", "Offline"],
 });
 
 /** @returns {View} */
@@ -71,7 +71,7 @@ export function createServersView() {
 /** @param {number} shareCount a lower bound for every saved version */
 function createRedundancyCard(shareCount) {
   const spareCount = shareCount - REQUIRED_SHARE_COUNT;
-  const tone = shareCount === SHARE_COUNT ? "ok" : spareCount > 0 ? "warning" : "error";
+  const tone = spareCount >= REQUIRED_SHARE_COUNT ? "ok" : spareCount > 0 ? "warning" : "error";
   const cells = Array.from({ length: SHARE_COUNT }, (_, index) =>
     createElement(
       "span",
@@ -116,8 +116,8 @@ function createServerTile({ number, address, state, share_bytes, usable_bytes, f
         value: share_bytes,
         ariaLabel: "Used space",
       }),
-    createHint(
-      isReachable ? `${formatBytes(share_bytes)} used, ${formatBytes(usable_bytes)} free` : failure,
-    ),
+    isReachable
+      ? createHint(`${formatBytes(share_bytes)} used, ${formatBytes(usable_bytes)} free`)
+      : createElement("details", {}, createElement("summary", {}, "Cause"), createHint(failure)),
   );
 }

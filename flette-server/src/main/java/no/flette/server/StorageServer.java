@@ -2,6 +2,8 @@ package no.flette.server;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import no.flette.grid.proto.ServerStatus;
 import no.flette.grid.rpc.RpcServer;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
@@ -26,6 +28,7 @@ public final class StorageServer implements Closeable {
   private final ShareStore store;
   private final Peers peers;
   private final SelfHealing healing;
+  private final ServerContext context;
   private final RpcServer rpcServer;
 
   /**
@@ -80,7 +83,7 @@ public final class StorageServer implements Closeable {
     GarbageCollector collector =
         new GarbageCollector(
             scheduler, environment.clock(), peers, store, checkpointLog, healing, config);
-    ServerContext context =
+    this.context =
         new ServerContext(
             scheduler,
             environment.clock(),
@@ -106,6 +109,10 @@ public final class StorageServer implements Closeable {
   /** Returns whether the server is still catching up with its peers, and so delays barriers. */
   public boolean isRecovering() {
     return healing.getRecovery().isRecovering();
+  }
+
+  public CompletableFuture<ServerStatus> readStatus() {
+    return context.readStatus();
   }
 
   /** Stops serving. Every write that was confirmed is already durable. */

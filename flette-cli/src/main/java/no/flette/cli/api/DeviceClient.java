@@ -2,17 +2,14 @@ package no.flette.cli.api;
 
 import com.google.gson.JsonObject;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import no.flette.cli.api.ApiMessages.ConflictList;
 import no.flette.cli.api.ApiMessages.Empty;
 import no.flette.cli.api.ApiMessages.WaitResult;
 import no.flette.cli.api.LocalApiClient.UnavailableException;
 import no.flette.cli.home.DaemonInfo;
-import no.flette.cli.home.DaemonInfo.ApiEndpoint;
 import no.flette.cli.home.Home;
 import no.flette.cli.home.HomeLock;
 import no.flette.cli.home.Json;
@@ -141,18 +138,6 @@ public final class DeviceClient {
 
   private LocalApiClient findApi() throws IOException {
     home.requireConfigFile(NodeKind.DEVICE);
-    Optional<DaemonInfo> daemon = HomeLock.findDaemon(home);
-    if (daemon.isEmpty()) {
-      throw new UnavailableException(
-          "no daemon is running in %s; start it with 'flette device run'".formatted(home));
-    }
-    ApiEndpoint endpoint = daemon.get().api();
-    if (endpoint == null) {
-      throw new UnavailableException(
-          Files.exists(home.getRequestFile())
-              ? "the device is waiting for the administrator to approve " + home.getRequestFile()
-              : "the daemon in %s is still starting".formatted(home));
-    }
-    return new LocalApiClient(endpoint);
+    return LocalApiClient.findInHome(home);
   }
 }

@@ -8,12 +8,18 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 import no.flette.cli.api.ApiMessages.Failure;
+import no.flette.cli.home.DaemonInfo;
 import no.flette.cli.home.DaemonInfo.ApiEndpoint;
+import no.flette.cli.home.Home;
+import no.flette.cli.home.HomeLock;
 import no.flette.cli.home.Json;
+import no.flette.cli.home.NodeKind;
 
 /**
  * Sends requests to one {@link LocalApiServer}. It uses HttpURLConnection because that loads far
@@ -33,6 +39,25 @@ public final class LocalApiClient {
 
   public LocalApiClient(ApiEndpoint endpoint) {
     this.endpoint = endpoint;
+  }
+
+  /** Returns a client of the daemon that is ready in {@code home}. */
+  public static LocalApiClient findInHome(Home home) throws IOException {
+    Optional<DaemonInfo> daemon = HomeLock.findDaemon(home);
+    if (daemon.isEmpty()) {
+      NodeKind kind =
+          Files.exists(home.getConfigFile(NodeKind.SERVER)) ? NodeKind.SERVER : NodeKind.DEVICE;
+      throw new UnavailableException(
+          "no daemon is running in %s; start it with 'flette %s run'".formatted(home, kind));
+    }
+    ApiEndpoint endpoint = daemon.get().api();
+    if (endpoint == null) {
+      throw new UnavailableException(
+          Files.exists(home.getRequestFile())
+              ? "the node is waiting for the administrator to approve " + home.getRequestFile()
+              : "the daemon in %s is still starting".formatted(home));
+    }
+    return new LocalApiClient(endpoint);
   }
 
   /**

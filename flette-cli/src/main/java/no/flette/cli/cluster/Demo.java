@@ -49,7 +49,7 @@ public final class Demo {
     output.accept(
         "Starting %d servers and %d devices in %s"
             .formatted(SERVER_COUNT, DEVICE_COUNT, layout.directory()));
-    new LocalCluster(layout).startNodes();
+    new LocalCluster(layout).startNodes(() -> {});
     demo.showOverwrite();
     demo.showConflict();
     demo.showServerLoss();

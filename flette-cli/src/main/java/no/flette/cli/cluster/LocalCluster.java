@@ -24,12 +24,17 @@ public final class LocalCluster {
     this.layout = layout;
   }
 
-  /** Starts the nodes that are down and returns their number once all nodes are ready. */
-  public int startNodes() throws IOException {
+  /**
+   * Starts the nodes that are down and returns their number once all nodes are ready.
+   *
+   * @param onReady runs once for each node, when it is found ready
+   */
+  public int startNodes(Runnable onReady) throws IOException {
     List<NodeProcess> nodes = layout.listNodes();
     List<NodeProcess> devices = selectNodes(nodes, NodeKind.DEVICE);
     // Servers start first, so that devices connect without a retry delay.
-    int startedCount = startAll(selectNodes(nodes, NodeKind.SERVER)) + startAll(devices);
+    int startedCount =
+        startAll(selectNodes(nodes, NodeKind.SERVER), onReady) + startAll(devices, onReady);
     int localServerCount = nodes.size() - devices.size();
     Deadline deadline = new Deadline(CONNECT_TIMEOUT);
     for (NodeProcess device : devices) {
@@ -49,7 +54,7 @@ public final class LocalCluster {
         + stopAll(selectNodes(nodes, NodeKind.SERVER));
   }
 
-  private static int startAll(List<NodeProcess> nodes) throws IOException {
+  private static int startAll(List<NodeProcess> nodes, Runnable onReady) throws IOException {
     Map<NodeProcess, ProcessHandle> processes = new LinkedHashMap<>();
     int startedCount = 0;
     for (NodeProcess node : nodes) {
@@ -62,6 +67,7 @@ public final class LocalCluster {
     for (Map.Entry<NodeProcess, ProcessHandle> entry : processes.entrySet()) {
       try {
         entry.getKey().waitUntilReady(entry.getValue());
+        onReady.run();
       } catch (IOException error) {
         failures.add(error);
       }

@@ -50,7 +50,8 @@ public record NodeProcess(NodeKind kind, Home home) {
    * @param javaOptions appended to the inherited {@code FLETTE_JAVA_OPTS}
    */
   public Process startDaemon(String javaOptions) throws IOException {
-    List<String> command = createCommand(kind.toString(), "run", "--home", home.toString());
+    List<String> command =
+        createCommand(kind.toString(), "run", "--log", "--home", home.toString());
     command.addFirst("nohup");
     ProcessBuilder builder =
         new ProcessBuilder(command)

@@ -36,6 +36,11 @@ abstract class BaseCommand implements Callable<Integer> {
     output.flush();
   }
 
+  @SuppressWarnings("SystemConsoleNull") // Since JDK 25 there is a console only on a terminal.
+  final ProgressBar createProgressBar() {
+    return new ProgressBar(spec.commandLine().getOut(), System.console() != null);
+  }
+
   final ParameterException createUsageError(String message) {
     return new ParameterException(spec.commandLine(), message);
   }

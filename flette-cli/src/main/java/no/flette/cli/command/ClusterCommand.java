@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import no.flette.cli.cluster.ClusterInitializer;
 import no.flette.cli.cluster.ClusterLayout;
 import no.flette.cli.cluster.ClusterSpec;
@@ -142,10 +143,22 @@ final class ClusterCommand {
                 ClusterSpec.DEFAULT_DEVICE_COUNT,
                 ClusterSpec.DEFAULT_FOLDER_NAMES));
       }
-      int startedCount = new LocalCluster(layout).startNodes();
+      int nodeCount = layout.listNodes().size();
+      int startedCount;
+      try (ProgressBar bar = createProgressBar()) {
+        AtomicInteger readyCount = new AtomicInteger();
+        bar.showProgress(0, nodeCount, "starting %d nodes".formatted(nodeCount));
+        startedCount =
+            new LocalCluster(layout)
+                .startNodes(() -> {
+                  int count = readyCount.incrementAndGet();
+                  bar.showProgress(
+                      count, nodeCount, "%d of %d nodes ready".formatted(count, nodeCount));
+                });
+      }
       printLine(
           "cluster ready: nodes %d, started now %d; the working copies are %s/devices/*/folders/*"
-              .formatted(layout.listNodes().size(), startedCount, directory));
+              .formatted(nodeCount, startedCount, directory));
     }
   }
 

@@ -45,6 +45,8 @@ public final class FletteCommand {
           ResolveCommand.class,
           HistoryCommand.class,
           RestoreCommand.class,
+          MonitorCommands.Health.class,
+          MonitorCommands.Metrics.class,
           GridCommand.class);
 
   @Option(

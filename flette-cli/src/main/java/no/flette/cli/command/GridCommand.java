@@ -44,7 +44,18 @@ final class GridCommand {
 
     @Override
     void runCommand() throws IOException {
-      VerifyReport report = runInspection(getHome(), GridInspector::verifyShares);
+      VerifyReport report;
+      try (ProgressBar bar = createProgressBar()) {
+        report =
+            runInspection(
+                getHome(),
+                inspector ->
+                    inspector.verifyShares(progress ->
+                        bar.showProgress(
+                            progress.finishedFolderCount(),
+                            progress.folderCount(),
+                            GridText.formatProgress(progress))));
+      }
       if (isJson) {
         printJson(report);
       } else {

@@ -3,6 +3,7 @@ package no.flette.cli.command;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import no.flette.grid.inspect.GridInspector;
 import no.flette.grid.inspect.GridStatus;
 import no.flette.grid.inspect.VerifyReport;
 
@@ -51,6 +52,15 @@ final class GridText {
                 report.problemCount(),
                 report.minShareCount()));
     return lines;
+  }
+
+  static String formatProgress(GridInspector.Progress progress) {
+    return "folder %d of %d, %d segments, %s"
+        .formatted(
+            progress.finishedFolderCount() + 1,
+            progress.folderCount(),
+            progress.segmentCount(),
+            formatBytes(progress.shareBytes()));
   }
 
   private static String formatServer(GridStatus.Server server) {

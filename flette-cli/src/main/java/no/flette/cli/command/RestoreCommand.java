@@ -1,7 +1,6 @@
 package no.flette.cli.command;
 
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
@@ -26,9 +25,6 @@ import picocli.CommandLine.Parameters;
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class RestoreCommand extends HomeCommand {
-  private static final int PROGRESS_BAR_WIDTH = 40;
-  private static final int PROGRESS_LINE_WIDTH = 72;
-
   @Parameters(paramLabel = "PATH", description = "A file or directory, which may be deleted.")
   Path path;
 
@@ -126,38 +122,18 @@ final class RestoreCommand extends HomeCommand {
     DeviceClient client = createDeviceClient();
     RestoreStatus status = client.sendRequest("POST", "restore", parameters, RestoreStatus.class);
     Map<String, String> query = Map.of("folder", folder, "id", status.id());
-    try {
+    try (ProgressBar bar = createProgressBar()) {
       while (!status.isDone()) {
-        showProgress(formatProgress(status));
+        long doneCount = status.restoredCount() + status.unchangedCount() + status.skippedCount();
+        bar.showProgress(
+            doneCount,
+            status.totalCount(),
+            status.totalCount() == 0
+                ? "reading the history"
+                : doneCount + "/" + status.totalCount());
         status = client.sendRequest("GET", "restore", query, RestoreStatus.class);
       }
-    } finally {
-      showProgress("");
     }
     return status;
-  }
-
-  private static String formatProgress(RestoreStatus status) {
-    if (status.totalCount() == 0) {
-      return "reading the history";
-    }
-    long doneCount = status.restoredCount() + status.unchangedCount() + status.skippedCount();
-    int filledWidth = (int) (doneCount * PROGRESS_BAR_WIDTH / status.totalCount());
-    return "[%s%s] %d/%d"
-        .formatted(
-            "#".repeat(filledWidth),
-            " ".repeat(PROGRESS_BAR_WIDTH - filledWidth),
-            doneCount,
-            status.totalCount());
-  }
-
-  /** Overwrites the current line of a terminal. Redirected output gets no progress. */
-  @SuppressWarnings("SystemConsoleNull") // Since JDK 25 there is a console only on a terminal.
-  private void showProgress(String line) {
-    if (System.console() != null) {
-      PrintWriter writer = spec.commandLine().getOut();
-      writer.print(line + " ".repeat(Math.max(0, PROGRESS_LINE_WIDTH - line.length())) + "\r");
-      writer.flush();
-    }
   }
 }

@@ -1,7 +1,7 @@
 package no.flette.cli.command;
 
 import java.io.IOException;
-import no.flette.cli.daemon.Daemon;
+import no.flette.cli.daemon.Node;
 import no.flette.cli.daemon.PendingNode;
 import picocli.CommandLine.Command;
 
@@ -18,10 +18,10 @@ final class ServerCommand {
         "Run the server in the foreground until SIGTERM or SIGINT.",
         "Prints a line containing 'ready' when it is serving. Reads DIR/server.conf."
       })
-  static final class Run extends HomeCommand {
+  static final class Run extends RunCommand {
     @Override
-    void runCommand() throws IOException {
-      Daemon.runNode(getHome(), PendingNode.loadServer(getHome()), this::printLine);
+    Node loadNode() throws IOException {
+      return PendingNode.loadServer(getHome());
     }
   }
 }

@@ -2,12 +2,14 @@ package no.flette.cli.command;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import no.flette.cli.api.DeviceClient;
 import no.flette.cli.api.Errors;
 import no.flette.cli.api.WaitCondition;
 import no.flette.cli.home.HomeLock;
 import no.flette.cli.home.NodeKind;
+import no.flette.device.DeviceApi.Status;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,6 +26,8 @@ final class WaitCommand extends HomeCommand {
 
   /** Bounds the query that explains a timeout. */
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(250);
 
   @Option(
       names = "--until",
@@ -53,7 +57,14 @@ final class WaitCommand extends HomeCommand {
     DeviceClient client = createDeviceClient();
     Duration timeout =
         Duration.ofMillis(Math.round(Math.min(timeoutSeconds, MAX_TIMEOUT_SECONDS) * 1000));
-    if (!client.waitUntil(condition, timeout)) {
+    boolean isReached;
+    try (ProgressBar bar = createProgressBar()) {
+      if (bar.isEnabled()) {
+        Thread.startVirtualThread(() -> showProgress(client, bar));
+      }
+      isReached = client.waitUntil(condition, timeout);
+    }
+    if (!isReached) {
       throw new IOException(
           "not %s after %s seconds: %s"
               .formatted(condition, timeoutSeconds, describeState(client)));
@@ -64,6 +75,34 @@ final class WaitCommand extends HomeCommand {
         .forEach(
             (name, folder) -> StatusText.formatProblems(name, folder).forEach(this::printLine));
     printLine(condition.toString());
+  }
+
+  /** Polls until the bar is closed. The total is unknown, so the largest backlog stands for it. */
+  private void showProgress(DeviceClient client, ProgressBar bar) {
+    long peakCount = 0;
+    while (bar.isEnabled()) {
+      LockSupport.parkNanos(PROGRESS_INTERVAL.toNanos());
+      try {
+        Status status = client.getStatus(STATUS_TIMEOUT);
+        long pendingCount =
+            status.folders().values().stream()
+                .mapToLong(folder ->
+                    folder.queuedCount()
+                        + (condition == WaitCondition.SYNCED ? folder.downloadCount() : 0))
+                .sum();
+        peakCount = Math.max(peakCount, pendingCount);
+        String connectivity =
+            status.isPaused()
+                ? "paused"
+                : "%d of %d servers".formatted(status.reachableServerCount(), status.serverCount());
+        bar.showProgress(
+            peakCount - pendingCount,
+            peakCount,
+            "%d changes left, %s".formatted(pendingCount, connectivity));
+      } catch (IOException error) {
+        bar.showProgress(0, 0, Errors.describe(error));
+      }
+    }
   }
 
   private static String describeState(DeviceClient client) {

@@ -6,6 +6,8 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -15,6 +17,7 @@ import no.flette.cli.api.LoopBridge;
 import no.flette.cli.home.DaemonInfo.ApiEndpoint;
 import no.flette.cli.home.Home;
 import no.flette.cli.home.HomeLock;
+import no.flette.cli.monitor.Monitor;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.EventLoop;
@@ -112,9 +115,16 @@ public final class Daemon implements Closeable {
   }
 
   private @Nullable ApiEndpoint startApi(Node.Running running) throws IOException {
-    return running.routes().isEmpty()
-        ? null
-        : addResource(LocalApiServer.start(running.routes())).getEndpoint();
+    Monitor monitor = running.monitor();
+    if (monitor == null) {
+      return null;
+    }
+    Map<String, LocalApiServer.Handler> routes = new HashMap<>(running.routes());
+    routes.putAll(monitor.createRoutes());
+    // The local API starts first, because it sets a property that the JDK reads only once.
+    LocalApiServer api = addResource(LocalApiServer.start(routes));
+    resources.push(monitor.startListener());
+    return api.getEndpoint();
   }
 
   private <T extends Closeable> T addResource(T resource) {

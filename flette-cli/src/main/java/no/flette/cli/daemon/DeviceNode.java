@@ -11,6 +11,8 @@ import no.flette.cli.api.LocalApiServer;
 import no.flette.cli.api.PageRoutes;
 import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.Home;
+import no.flette.cli.monitor.Monitor;
+import no.flette.cli.monitor.NodeReports;
 import no.flette.device.Device;
 import no.flette.device.DeviceConfig;
 import no.flette.grid.coding.CodingWarmUp;
@@ -61,7 +63,12 @@ public record DeviceNode(
         "POST reload",
         new SettingsReloader(
             home, settings, device, context.loop(), () -> successor.complete(() -> load(home))));
+    Monitor monitor =
+        new Monitor(
+            context.loop(),
+            () -> CompletableFuture.completedFuture(NodeReports.describeDevice(device.getStatus())),
+            settings.metricsAddress());
     return new Running(
-        device, routes, "device syncing folders " + String.join(", ", roots.keySet()));
+        device, routes, monitor, "device syncing folders " + String.join(", ", roots.keySet()));
   }
 }

@@ -6,10 +6,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import no.flette.cli.api.LocalApiServer;
 import no.flette.cli.api.LoopBridge;
+import no.flette.cli.monitor.Monitor;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.Environment;
 import no.flette.platform.net.NettyNetwork;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a daemon that differs between a server and a device. */
 public interface Node {
@@ -25,10 +27,15 @@ public interface Node {
    * A node that is serving.
    *
    * @param service closed on the event loop
-   * @param routes the node's local API; empty if it has none
+   * @param routes the node's local API, besides the routes of {@code monitor}
+   * @param monitor null if the node has no local API at all
    * @param summary what the node serves, for the line that announces readiness
    */
-  record Running(Closeable service, Map<String, LocalApiServer.Handler> routes, String summary) {}
+  record Running(
+      Closeable service,
+      Map<String, LocalApiServer.Handler> routes,
+      @Nullable Monitor monitor,
+      String summary) {}
 
   /** Reads a node's configuration. */
   interface Loader {

@@ -71,7 +71,10 @@ public final class PendingNode implements Node {
     context.membership().addListener(() -> checkApproval(context));
     checkApproval(context);
     return new Running(
-        service, Map.of(), "waiting for the administrator to approve " + home.getRequestFile());
+        service,
+        Map.of(),
+        null,
+        "waiting for the administrator to approve " + home.getRequestFile());
   }
 
   @Override

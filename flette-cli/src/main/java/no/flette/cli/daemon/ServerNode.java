@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import no.flette.cli.home.Home;
 import no.flette.cli.home.ServerSettings;
+import no.flette.cli.monitor.Monitor;
+import no.flette.cli.monitor.NodeReports;
 import no.flette.platform.fs.FileSystems;
 import no.flette.platform.net.Address;
 import no.flette.platform.net.Connection;
@@ -35,7 +37,13 @@ public record ServerNode(Home home, ServerSettings settings) implements Node {
             FileSystems.open(home.getDataDirectory()),
             SqliteStore.createFactory(home.getDataDirectory()),
             ServerConfig.DEFAULT.withRepairAfter(settings.repairAfter()));
-    return new Running(server, Map.of(), "server listening on " + settings.listenAddress());
+    Monitor monitor =
+        new Monitor(
+            context.loop(),
+            () -> server.readStatus().thenApply(NodeReports::describeServer),
+            settings.metricsAddress());
+    return new Running(
+        server, Map.of(), monitor, "server listening on " + settings.listenAddress());
   }
 
   /** Binds the configured address instead of the one that the membership advertises. */

@@ -1,8 +1,10 @@
 package no.flette.cli.home;
 
+import java.io.IOException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import no.flette.platform.net.Address;
+import org.jspecify.annotations.Nullable;
 
 /** The text form of addresses in options and configuration files. */
 public final class Addresses {
@@ -15,7 +17,17 @@ public final class Addresses {
   private static final Pattern ADDRESS =
       Pattern.compile("\\[?(" + HOST.pattern() + ")]?:([1-9][0-9]{0,4})");
 
+  static final String METRICS_KEY = "metrics_listen";
+
   private Addresses() {}
+
+  /** Returns the address of the metrics listener, if it has one. A bare port is on loopback. */
+  static @Nullable Address readMetricsAddress(ConfigFile config) throws IOException {
+    return config.hasKey(METRICS_KEY)
+        ? config.getValue(
+            METRICS_KEY, text -> parse(text.matches("[0-9]+") ? "127.0.0.1:" + text : text))
+        : null;
+  }
 
   /**
    * Parses {@code HOST:PORT}.

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What a running daemon publishes in its home.
  *
  * @param startMillis the process's start time as the operating system reports it
- * @param api absent on a server, and on a device that is not ready
+ * @param api absent until the node is approved and ready
  */
 public record DaemonInfo(
     int version, long processId, long startMillis, boolean isReady, @Nullable ApiEndpoint api) {

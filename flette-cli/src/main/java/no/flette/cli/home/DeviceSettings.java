@@ -13,20 +13,30 @@ import no.flette.core.PathKeys;
 import no.flette.device.filter.Selection;
 import no.flette.grid.trust.Names;
 import no.flette.platform.fs.FileSystems;
+import no.flette.platform.net.Address;
 import no.flette.platform.net.BandwidthLimit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a device's configuration file.
  *
  * @param rootsByFolderName absolute paths of the working copies, with symbolic links resolved
+ * @param metricsAddress where metrics and health are served without a token, if anywhere
  */
 public record DeviceSettings(
     Map<String, Path> rootsByFolderName,
     Map<String, Selection> selectionsByFolderName,
     BandwidthLimit uploadLimit,
-    BandwidthLimit downloadLimit) {
+    BandwidthLimit downloadLimit,
+    @Nullable Address metricsAddress) {
   private static final List<String> KEYS =
-      List.of("folder.NAME", "include.NAME", "exclude.NAME", "upload_limit", "download_limit");
+      List.of(
+          "folder.NAME",
+          "include.NAME",
+          "exclude.NAME",
+          "upload_limit",
+          "download_limit",
+          Addresses.METRICS_KEY);
 
   /** Reads the settings and rejects folder roots that overlap each other or the home's files. */
   public static DeviceSettings read(Home home) throws IOException {
@@ -43,7 +53,8 @@ public record DeviceSettings(
         roots,
         readSelections(file, config, roots.keySet()),
         readLimit(config, "upload_limit"),
-        readLimit(config, "download_limit"));
+        readLimit(config, "download_limit"),
+        Addresses.readMetricsAddress(config));
   }
 
   /** Writes a configuration file and creates an empty working copy for each folder in the home. */
@@ -100,7 +111,7 @@ public record DeviceSettings(
     Map<String, Selection> selections = new LinkedHashMap<>(selectionsByFolderName);
     roots.keySet().retainAll(folderNames);
     selections.keySet().retainAll(folderNames);
-    return new DeviceSettings(roots, selections, uploadLimit, downloadLimit);
+    return new DeviceSettings(roots, selections, uploadLimit, downloadLimit, metricsAddress);
   }
 
   private static String formatPaths(List<String> paths) {

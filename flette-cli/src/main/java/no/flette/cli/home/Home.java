@@ -49,7 +49,7 @@ public record Home(Path directory) {
     return directory.resolve("run");
   }
 
-  /** Returns the output of a daemon that was started in the background. */
+  /** Returns the log of a daemon that runs with {@code --log}. */
   public Path getLogFile() {
     return directory.resolve("daemon.log");
   }

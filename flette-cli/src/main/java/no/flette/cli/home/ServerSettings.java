@@ -5,19 +5,30 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import no.flette.platform.net.Address;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a server's configuration file.
  *
  * @param listenAddress what the server binds; peers connect to its address in the membership
  * @param repairAfter how long a peer is unreachable before its shares are rebuilt
+ * @param metricsAddress where metrics and health are served without a token, if anywhere
  */
-public record ServerSettings(Address listenAddress, Duration repairAfter) {
+public record ServerSettings(
+    Address listenAddress, Duration repairAfter, @Nullable Address metricsAddress) {
+  public ServerSettings(Address listenAddress, Duration repairAfter) {
+    this(listenAddress, repairAfter, null);
+  }
+
   public static ServerSettings read(Home home) throws IOException {
     ConfigFile file =
-        ConfigFile.read(home.requireConfigFile(NodeKind.SERVER), List.of("listen", "repair_after"));
+        ConfigFile.read(
+            home.requireConfigFile(NodeKind.SERVER),
+            List.of("listen", "repair_after", Addresses.METRICS_KEY));
     return new ServerSettings(
-        file.getValue("listen", Addresses::parse), file.getValue("repair_after", Durations::parse));
+        file.getValue("listen", Addresses::parse),
+        file.getValue("repair_after", Durations::parse),
+        Addresses.readMetricsAddress(file));
   }
 
   public void write(Home home) throws IOException {
@@ -32,7 +43,16 @@ public record ServerSettings(Address listenAddress, Duration repairAfter) {
 
         # How long another server is unreachable before its shares are rebuilt (s, m, h or d).
         repair_after = %s
+
+        # PORT on loopback, or HOST:PORT, that serves /metrics and /health without a token.
+        %s
         """
-            .formatted(ConfigFile.VERSION, listenAddress, Durations.format(repairAfter)));
+            .formatted(
+                ConfigFile.VERSION,
+                listenAddress,
+                Durations.format(repairAfter),
+                metricsAddress == null
+                    ? "# metrics_listen = 9740"
+                    : "metrics_listen = " + metricsAddress));
   }
 }

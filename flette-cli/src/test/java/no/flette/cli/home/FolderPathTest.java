@@ -27,7 +27,8 @@ class FolderPathTest {
     Files.createSymbolicLink(directory.resolve("alias"), root);
     Files.createSymbolicLink(root.resolve("link"), directory);
     settings =
-        new DeviceSettings(Map.of("a", root), Map.of(), BandwidthLimit.NONE, BandwidthLimit.NONE);
+        new DeviceSettings(
+            Map.of("a", root), Map.of(), BandwidthLimit.NONE, BandwidthLimit.NONE, null);
   }
 
   @ParameterizedTest

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
@@ -28,6 +29,10 @@ import no.flette.platform.net.Network;
  * opens and closes its own connections. Confined to the event loop.
  */
 public final class GridInspector {
+  /** How far a verification has come. */
+  public record Progress(
+      int finishedFolderCount, int folderCount, long segmentCount, long shareBytes) {}
+
   private final Environment environment;
   private final Network network;
   private final Identity identity;
@@ -60,6 +65,11 @@ public final class GridInspector {
    * device.
    */
   public CompletableFuture<VerifyReport> verifyShares() {
+    return verifyShares(_ -> {});
+  }
+
+  /** Like {@link #verifyShares()}, and calls {@code onProgress} before each batch of segments. */
+  public CompletableFuture<VerifyReport> verifyShares(Consumer<Progress> onProgress) {
     return runInspection(links -> {
       Membership current = membership.get();
       Optional<DeviceInfo> device = current.findDevice(identity.getFingerprint());
@@ -69,7 +79,8 @@ public final class GridInspector {
               .filter(id -> device.isEmpty() || current.canRead(device.get().name(), id))
               .toList();
       int skippedCount = current.listFolders().size() - folderIds.size();
-      return new Verification(environment.scheduler(), links, folderIds, skippedCount).start();
+      return new Verification(environment.scheduler(), links, folderIds, skippedCount, onProgress)
+          .start();
     });
   }
 

@@ -3,16 +3,19 @@ package no.flette.grid.inspect;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import no.flette.core.Dot;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.grid.inspect.GridInspector.Progress;
 import no.flette.grid.inspect.SegmentListing.ListedSegment;
 import no.flette.grid.inspect.SegmentVerifier.Findings;
 import no.flette.grid.placement.Placement;
@@ -30,7 +33,8 @@ final class Verification {
   private final SegmentVerifier verifier;
   private final List<FolderId> folderIds;
   private final int skippedFolderCount;
-  private final Iterator<FolderId> remainingFolders;
+  private final Consumer<Progress> onProgress;
+  private final ListIterator<FolderId> remainingFolders;
   private final Set<Integer> unreachableServers = new TreeSet<>();
   private final List<VerifyReport.Problem> problems = new ArrayList<>();
   private final CompletableFuture<VerifyReport> result = new CompletableFuture<>();
@@ -43,13 +47,15 @@ final class Verification {
       Scheduler scheduler,
       InspectionLinks links,
       List<FolderId> folderIds,
-      int skippedFolderCount) {
+      int skippedFolderCount,
+      Consumer<Progress> onProgress) {
+    this.onProgress = onProgress;
     this.scheduler = scheduler;
     this.links = links;
     this.verifier = new SegmentVerifier(scheduler, links);
     this.folderIds = folderIds;
     this.skippedFolderCount = skippedFolderCount;
-    this.remainingFolders = folderIds.iterator();
+    this.remainingFolders = folderIds.listIterator();
   }
 
   CompletableFuture<VerifyReport> start() {
@@ -177,6 +183,12 @@ final class Verification {
   }
 
   private void verifyNextSegments(BaseListing bases, SegmentListing listing) {
+    onProgress.accept(
+        new Progress(
+            remainingFolders.previousIndex(),
+            folderIds.size(),
+            segmentCount,
+            verifier.getShareBytes()));
     scheduler.observe(
         listing.readSegments(PARALLEL_SEGMENT_COUNT),
         segments -> {

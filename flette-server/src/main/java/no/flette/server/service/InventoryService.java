@@ -20,10 +20,8 @@ import no.flette.grid.proto.Response;
 import no.flette.grid.proto.SegmentChecks;
 import no.flette.grid.proto.SegmentKey;
 import no.flette.grid.proto.Segments;
-import no.flette.grid.proto.ServerStatus;
 import no.flette.server.proto.LogRow;
 import no.flette.server.repair.Holders;
-import no.flette.server.repair.SelfHealing;
 import no.flette.server.store.CommitIndex;
 import no.flette.server.store.CommitKey;
 import no.flette.server.store.Index;
@@ -107,24 +105,9 @@ final class InventoryService {
   }
 
   CompletableFuture<Response> getStatus() {
-    SelfHealing healing = context.healing();
-    ServerStatus.Builder status =
-        ServerStatus.newBuilder()
-            .setIsRecovering(healing.getRecovery().isRecovering())
-            .setShareBytes(context.store().getExtents().getShareBytes())
-            .setCommitCount(commits.getCommitCount())
-            .setPendingRepairCount(healing.countPendingRepairs())
-            .setReplacedServers(WireTypes.toProto(healing.getReplacedServers()));
     return context
-        .store()
-        .readUsableBytes()
-        .thenApply(usableBytes ->
-            Response.newBuilder()
-                .setStatus(
-                    status
-                        .setUsableBytes(usableBytes)
-                        .setIsFull(usableBytes <= context.config().reservedBytes()))
-                .build());
+        .readStatus()
+        .thenApply(status -> Response.newBuilder().setStatus(status).build());
   }
 
   /** A cursor from before a wipe or a rollback of this server fails this check. */

@@ -1,5 +1,8 @@
 package no.flette.server.service;
 
+import java.util.concurrent.CompletableFuture;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.ServerStatus;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.Clock;
 import no.flette.platform.Scheduler;
@@ -21,4 +24,21 @@ public record ServerContext(
     CheckpointLog checkpointLog,
     SelfHealing healing,
     GarbageCollector collector,
-    NoticeRelay notices) {}
+    NoticeRelay notices) {
+  public CompletableFuture<ServerStatus> readStatus() {
+    ServerStatus.Builder status =
+        ServerStatus.newBuilder()
+            .setIsRecovering(healing.getRecovery().isRecovering())
+            .setShareBytes(store.getExtents().getShareBytes())
+            .setCommitCount(store.getCommits().getCommitCount())
+            .setPendingRepairCount(healing.countPendingRepairs())
+            .setReplacedServers(WireTypes.toProto(healing.getReplacedServers()));
+    return store
+        .readUsableBytes()
+        .thenApply(usableBytes ->
+            status
+                .setUsableBytes(usableBytes)
+                .setIsFull(usableBytes <= config.reservedBytes())
+                .build());
+  }
+}
