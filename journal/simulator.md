@@ -39,6 +39,8 @@ All were in the device. The first 600 seeds had 8 failures. The last kinds appea
 | 13 | After index loss, a conflict copy became an ordinary file. | Copies under an alternative name were not matched. | Alternative names are probed. |
 | 14 | A removed directory stayed blocked; a read error on the ignore file blocked new files for ever; a watcher that could not start stopped the device. | No retry or cleanup. | Each is retried or cleared. |
 | 15 | Saves in one directory went unnoticed, and a wait acknowledged them (P1). | A read error on a newly installed directory left it without a watch. | The directory is scanned again, and polled if that fails. |
+| 16 | The same, beyond the watch limit. | A directory installed under an unwatched parent was never scanned. | The installer requests the scan. |
+| 17 | An acknowledged version was replaced unseen, on Windows semantics (P3). | A crash inside a non-atomic replace left the name vacant, and the file that a user then created inherited the old base. | That file gets an empty base. |
 
 ## Open
 

@@ -247,6 +247,9 @@ final class Swapper {
           intent.next() == null
               ? null
               : intent.next().withSnapshot(Objects.requireNonNull(result.installed())));
+    } else if (result.displaced() != null) {
+      // A non-atomic replace left the name vacant, so whoever took it has not seen the old file.
+      index.setLocal(path, null);
     } else if (kind == Kind.CHANGED) {
       index.markRacy(path);
       for (Entry copy : listSourceCopies(path, intent.next())) {
@@ -263,7 +266,10 @@ final class Swapper {
     }
     if (kind == Kind.CHANGED) {
       localChanges.rescan(path, context.localWork().openTicket());
-    } else if (kind == Kind.APPLIED && intent.next() != null && intent.next().isUnpublished()) {
+    } else if (kind == Kind.APPLIED
+        && intent.next() != null
+        && (intent.next().isUnpublished() || intent.next().isDirectory())) {
+      // A new directory needs a watch, and its parent may have none to report it.
       // A restored directory is a bulk change, which must not delay saves.
       localChanges.rescan(
           path, swap.job() == null ? Lane.BULK : swap.job().lane, context.localWork().openTicket());

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.DelayRange;
+import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.WatcherFaults;
@@ -230,6 +231,36 @@ class RaceScenarioTest extends BaseScenarioTest {
     runFor(2);
     beta.writeText("d/plan.dwg", "original");
     assertEverywhere(Map.of("d/plan.dwg", "original"));
+  }
+
+  @Test
+  void fileCreatedInsideInterruptedReplaceIsConcurrent() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
+    writeAndSync(alpha, "plan.dwg", "from alpha");
+    beta.getNode()
+        .setOperationHook((operation, _, _) -> {
+          if (operation == Operation.RENAME && beta.getDisk().stat("plan.dwg") == null) {
+            beta.getNode().setOperationHook(OperationHook.NONE);
+            beta.getNode().crash();
+          }
+        });
+    gamma.getNode().wipe();
+    gamma.writeText("plan.dwg", "from gamma");
+    gamma.start();
+    waitUntil(() -> !beta.isRunning());
+    beta.writeText("plan.dwg", "from beta");
+    beta.start();
+    assertConflictEverywhere("plan.dwg", "from alpha", "from beta", "from gamma");
+  }
+
+  @Test
+  void directoryInstalledUnderUnwatchedParentIsPolled() throws IOException {
+    beta.getDisk().setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 0, 2));
+    writeAndSync(alpha, "d/old.txt", "old");
+    writeAndSync(alpha, "d/e/plan.dwg", "original");
+    runFor(1);
+    beta.writeText("d/e/plan.dwg", "edited");
+    assertEverywhere(Map.of("d/old.txt", "old", "d/e/plan.dwg", "edited"));
   }
 
   @Test
