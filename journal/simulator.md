@@ -20,7 +20,7 @@ rule.
 ## Product bugs found
 
 All were in the device. The first 600 seeds had 8 failures. The last kinds appeared once in 20,000-40,000 seeds.
-`RaceScenarioTest` has minimal forms of all but 10 and 13.
+`RaceScenarioTest` has minimal forms of all but 10, 13 and 16.
 
 | | Symptom | Cause | Fix |
 |---|---|---|---|
