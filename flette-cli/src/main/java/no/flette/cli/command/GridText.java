@@ -47,7 +47,8 @@ final class GridText {
         "Read %s of %d segments and %d checkpoints in %d folders. Problems: %d. Fewest intact shares: %d."
             .formatted(
                 formatBytes(report.shareBytes()),
-                report.segmentCount(), report.checkpointCount(),
+                report.segmentCount(),
+                report.checkpointCount(),
                 report.folderCount(),
                 report.problemCount(),
                 report.minShareCount()));
