@@ -55,6 +55,8 @@ public final class Installer {
     /** Requests a scan of {@code path}, and passes ownership of {@code ticket}. */
     void rescan(String path, Lane lane, Ticket ticket);
 
+    void onDirectoryInstalled(String path);
+
     default void rescan(String path, Ticket ticket) {
       rescan(path, Lane.INTERACTIVE, ticket);
     }

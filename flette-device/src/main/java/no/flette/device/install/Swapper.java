@@ -258,6 +258,9 @@ final class Swapper {
       }
     }
     SaveTrace.INSTALLED.record(context, path);
+    if (kind == Kind.APPLIED && index.isLocalDirectory(path)) {
+      localChanges.onDirectoryInstalled(path);
+    }
     context.swapLocks().unlock(path);
     handleDisplaced(intent, result.displaced(), garbage);
     if (kind == Kind.CHANGED && intent.previous() != null) {
