@@ -89,6 +89,14 @@ public final class SimulatedNode {
     };
   }
 
+  /** Returns the size of all keys and values in this node's stores. */
+  public long getStoreBytes() {
+    return stores.values().stream()
+        .flatMap(state -> state.rows.entrySet().stream())
+        .mapToLong(row -> row.getKey().length + row.getValue().length)
+        .sum();
+  }
+
   public FileSystemProfile getFileSystemProfile() {
     return profile;
   }

@@ -50,7 +50,7 @@ final class RangeCollector implements Job.Step {
     return Job.continueAfter(Math.max(delayMillis, Job.BATCH_PAUSE_MILLIS));
   }
 
-  /** Collects the oldest orphan if it is due; otherwise returns the time until it is. */
+  /** Collects the oldest orphan if it is due or wholly referenced; otherwise returns the delay. */
   private long collectOrphan() {
     ReferenceIndex.Orphan orphan = store.getReferences().findFirstOrphan(folderId);
     if (orphan == null) {
@@ -62,9 +62,11 @@ final class RangeCollector implements Job.Step {
         RetentionPolicy.of(peers.getMembership(), folderId)
                 .getOrphanDeadline(orphan.timeMillis(), lastUploadMillis)
             - nowMillis;
-    if (delayMillis <= 0) {
-      store.getReferences().collectOrphan(folderId, orphan);
+    if (delayMillis > 0
+        && !store.getReferences().findUnreferencedRanges(folderId, orphan.packId()).isEmpty()) {
+      return delayMillis;
     }
-    return delayMillis;
+    store.getReferences().collectOrphan(folderId, orphan);
+    return 0;
   }
 }

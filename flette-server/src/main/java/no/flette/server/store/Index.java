@@ -29,6 +29,7 @@ public final class Index {
   private final KeyValueStore.Factory stores;
   private KeyValueStore store;
   private @Nullable IOException failure;
+  private Runnable failureListener = () -> {};
   private int generation;
 
   Index(KeyValueStore.Factory stores) throws IOException {
@@ -141,7 +142,13 @@ public final class Index {
     } catch (UncheckedIOException e) {
       failure = e.getCause();
       LOGGER.error("The index is read-only until the disk has space: {}", e.getMessage());
+      failureListener.run();
     }
+  }
+
+  /** Sets the callback that runs after a failed commit, whose rows reads may no longer see. */
+  void setFailureListener(Runnable listener) {
+    failureListener = listener;
   }
 
   /** Deletes every row. {@link Table#FORMAT} goes first, so an interrupted call is repeated. */

@@ -70,6 +70,7 @@ final class RecordIndexer {
     this.checkpoints = new CheckpointIndex(index, volumes, references);
     this.groups = new GroupIndex(index, serverNumber, references);
     this.pins = new Pins(index, extents, commits, checkpoints, groups);
+    index.setFailureListener(this::loadCachedRows);
   }
 
   VolumeIndex getVolumes() {
@@ -126,12 +127,16 @@ final class RecordIndexer {
 
   /** Indexes the records that follow the indexed positions. */
   void replayVolumes() throws IOException {
-    commits.loadHead();
-    volumes.loadUsages();
-    checkpoints.loadCheckpoints();
+    loadCachedRows();
     // Bulk shares go first, so that a replayed commit finds its references.
     replayLane(Lane.BULK);
     replayLane(Lane.INTERACTIVE);
+  }
+
+  private void loadCachedRows() {
+    commits.loadHead();
+    volumes.loadUsages();
+    checkpoints.loadCheckpoints();
   }
 
   private void replayLane(Lane lane) throws IOException {

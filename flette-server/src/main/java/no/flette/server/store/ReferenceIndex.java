@@ -111,6 +111,10 @@ public final class ReferenceIndex {
   }
 
   private void freeUnreferencedRanges(FolderId folderId, PackId packId) {
+    findUnreferencedRanges(folderId, packId).forEach(range -> extents.freeRange(folderId, range));
+  }
+
+  public List<PackRange> findUnreferencedRanges(FolderId folderId, PackId packId) {
     List<PackRange> unreferenced =
         extents.findExtents(folderId, new PackRange(packId, 0, Integer.MAX_VALUE)).stream()
             .map(Extent::getRange)
@@ -125,7 +129,7 @@ public final class ReferenceIndex {
       }
       fromKey = Index.getSuccessor(rows.getLast().key());
     }
-    unreferenced.forEach(range -> extents.freeRange(folderId, range));
+    return unreferenced;
   }
 
   private List<PackRange> parseRanges(PackId packId, List<Row> rows) {

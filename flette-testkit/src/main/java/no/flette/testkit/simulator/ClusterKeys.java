@@ -46,12 +46,16 @@ final class ClusterKeys {
         _ -> createMembership(serverCount, deviceCount, retention));
   }
 
+  static void addServer(MembershipEdit edit, int number) throws IOException {
+    String name = getServerName(number);
+    edit.addServer(number, new Address(name, SERVER_PORT), getIdentity(name).getFingerprint());
+  }
+
   private static Membership createMembership(int serverCount, int deviceCount, Duration retention) {
     try {
       MembershipEdit edit = ADMINISTRATOR.startEdit(ADMINISTRATOR.createMembership());
       for (int number = 0; number < serverCount; number++) {
-        String name = getServerName(number);
-        edit.addServer(number, new Address(name, SERVER_PORT), getIdentity(name).getFingerprint());
+        addServer(edit, number);
       }
       FolderId folder =
           edit.createFolder(SimulatedCluster.FOLDER, retention, new SplittableRandom(0));

@@ -9,6 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import no.flette.grid.placement.Placement;
+import no.flette.platform.Scheduler;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.SimulatedDisk.Action;
 import no.flette.simulation.SimulatedNetwork;
@@ -38,6 +41,7 @@ final class FaultInjector {
   private final Map<String, Action> faults = new LinkedHashMap<>();
   private final List<String> enabledNames = new ArrayList<>();
   private final List<Recovery> recoveries = new ArrayList<>();
+  private final Set<Integer> drainingNumbers = new TreeSet<>();
   private final DeviceFaults deviceFaults;
 
   FaultInjector(RunContext context) {
@@ -171,6 +175,7 @@ final class FaultInjector {
           SimulatedServer server = context.chooseElement(context.cluster.getServers());
           deviceFaults.fillDisk(server.getDisk());
         });
+    faults.put("server drain", this::toggleDraining);
     faults.put("server wipe", () -> chooseServerToDamage().getNode().wipe());
     faults.put("server index loss", () -> chooseServerToDamage().getNode().wipeStores());
     faults.put(
@@ -181,6 +186,29 @@ final class FaultInjector {
           recoverLater(() -> node.restoreSnapshot(snapshot));
         });
     faults.put("server corruption", () -> corruptFiles(chooseServerToDamage()));
+  }
+
+  /** Starts or ends a drain. At least 10 servers stay active, as writes require. */
+  private void toggleDraining() {
+    List<SimulatedServer> servers = context.cluster.getServers();
+    int number = context.random.nextInt(servers.size());
+    SimulatedServer host = context.chooseElement(servers);
+    boolean isDraining = !drainingNumbers.contains(number);
+    // An end could reach only a server that is then wiped, so a number counts for the whole run.
+    if (!host.isRunning()
+        || (isDraining && servers.size() - drainingNumbers.size() <= Placement.HOLDER_COUNT)) {
+      return;
+    }
+    drainingNumbers.add(number);
+    context.world.trace("server " + number + " sets draining to " + isDraining);
+    Scheduler scheduler = host.getEnvironment().scheduler();
+    scheduler.execute(() ->
+        RunContext.runAction(() ->
+            scheduler.observe(
+                context.cluster.changeMembership(
+                    host, edit -> edit.setServerDraining(number, isDraining)),
+                _ -> {},
+                _ -> {})));
   }
 
   private void corruptFiles(SimulatedServer server) throws IOException {

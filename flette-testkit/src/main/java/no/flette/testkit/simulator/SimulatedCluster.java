@@ -8,9 +8,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import no.flette.core.Hash;
 import no.flette.grid.trust.Administrator;
 import no.flette.grid.trust.Membership;
+import no.flette.grid.trust.MembershipEdit;
 import no.flette.grid.trust.SignatureVerifier;
 import no.flette.simulation.SimulatedWorld;
 
@@ -34,6 +36,11 @@ public final class SimulatedCluster {
 
   private static final Duration READY_TIMEOUT = Duration.ofSeconds(60);
 
+  /** A change that the administrator signs. */
+  public interface MembershipChange {
+    void apply(MembershipEdit edit) throws IOException;
+  }
+
   private record Signature(ByteString publicKey, Hash digest, ByteString signature) {}
 
   private final SimulatedWorld world;
@@ -41,6 +48,7 @@ public final class SimulatedCluster {
   private final List<SimulatedServer> servers = new ArrayList<>();
   private final List<SimulatedDevice> devices = new ArrayList<>();
   private final Map<Signature, Boolean> verificationResults = new HashMap<>();
+  private Membership latestMembership;
 
   /** Creates servers {@code s000}... and devices {@code d000}..., and starts none of them. */
   public SimulatedCluster(long seed, int serverCount, int deviceCount) {
@@ -51,6 +59,7 @@ public final class SimulatedCluster {
   public SimulatedCluster(long seed, int serverCount, int deviceCount, Duration retention) {
     world = new SimulatedWorld(seed);
     initialMembership = ClusterKeys.getMembership(serverCount, deviceCount, retention);
+    latestMembership = initialMembership;
     for (int number = 0; number < serverCount; number++) {
       servers.add(new SimulatedServer(this, ClusterKeys.getServerName(number)));
     }
@@ -95,6 +104,26 @@ public final class SimulatedCluster {
     for (SimulatedDevice device : running) {
       device.awaitSynced();
     }
+  }
+
+  /** Signs {@code change} and gives it to the running {@code host}, from which it spreads. */
+  public CompletableFuture<?> changeMembership(SimulatedHost<?> host, MembershipChange change)
+      throws IOException {
+    MembershipEdit edit = getAdministrator().startEdit(latestMembership);
+    change.apply(edit);
+    latestMembership = edit.toMembership();
+    return host.getMembershipStore().merge(latestMembership.listStatements());
+  }
+
+  /** Adds a stopped server that is in the membership once {@code host} has spread the change. */
+  public SimulatedServer addServer(SimulatedHost<?> host) throws IOException {
+    int number = servers.size();
+    SimulatedServer server = new SimulatedServer(this, ClusterKeys.getServerName(number));
+    servers.add(server);
+    host.await(() ->
+        changeMembership(host, edit -> ClusterKeys.addServer(edit, number)).thenApply(_ -> true));
+    server.await(() -> server.getMembershipStore().merge(latestMembership.listStatements()));
+    return server;
   }
 
   /** Adds a stopped machine with the identity, working copy and index of {@code original}. */

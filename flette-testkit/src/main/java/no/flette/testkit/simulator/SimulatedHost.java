@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import no.flette.grid.inspect.GridInspector;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.Environment;
@@ -78,6 +79,11 @@ public abstract class SimulatedHost<T> {
     }
     cluster.getWorld().trace(node + " starts");
     program = createProgram();
+  }
+
+  /** Returns an inspector that runs on this machine with its identity. */
+  public GridInspector createInspector() throws IOException {
+    return new GridInspector(getEnvironment(), getNetwork(), identity, getMembershipStore());
   }
 
   /** Kills the process and starts a new one. */

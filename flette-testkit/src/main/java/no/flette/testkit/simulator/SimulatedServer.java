@@ -1,6 +1,7 @@
 package no.flette.testkit.simulator;
 
 import java.io.IOException;
+import no.flette.platform.fs.FileStat;
 import no.flette.server.ServerConfig;
 import no.flette.server.StorageServer;
 import no.flette.simulation.SimulatedDisk;
@@ -18,6 +19,13 @@ public final class SimulatedServer extends SimulatedHost<StorageServer> {
   /** Takes effect at the next start. */
   public void setConfig(ServerConfig config) {
     this.config = config;
+  }
+
+  public long getVolumeBytes() {
+    return getDisk().listRecursively().values().stream()
+        .filter(stat -> stat.type() == FileStat.Type.FILE)
+        .mapToLong(FileStat::size)
+        .sum();
   }
 
   public SimulatedDisk getDisk() {

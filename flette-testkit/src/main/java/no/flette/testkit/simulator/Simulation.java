@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import no.flette.grid.inspect.VerifyReport;
 import no.flette.server.ServerConfig;
 import no.flette.simulation.SimulatedDisk.Action;
 import no.flette.simulation.SimulatedWorld;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration COLLECTION_TIME = Duration.ofSeconds(10);
+  private static final long RESERVED_BYTES = 256 << 10;
 
   /**
    * The outcome of a run.
@@ -85,15 +89,40 @@ public final class Simulation {
       auditDurability();
     }
     runHealedPhase();
+    if (scenario.retention().compareTo(VISIBILITY_TIMEOUT) < 0) {
+      auditCollection();
+    }
+  }
+
+  /** Once the log has expired, every version that is left must be intact on 10 servers. */
+  private void auditCollection() throws IOException {
+    world.runFor(scenario.retention().plus(COLLECTION_TIME));
+    SimulatedServer host = context.cluster.getServer(0);
+    long deadlineNanos = world.getNanos() + REPAIR_TIMEOUT.toNanos();
+    while (true) {
+      // A read reveals corruption, which is then repaired.
+      VerifyReport report = host.await(() -> host.createInspector().verifyShares());
+      if (report.isClean()) {
+        return;
+      }
+      if (world.getNanos() >= deadlineNanos) {
+        throw new Violation(Invariant.P1_DURABLE, "repair does not complete: " + report.problems());
+      }
+      world.runFor(COLLECTION_TIME);
+    }
   }
 
   private void startNodes() throws IOException {
+    // A small reserve makes volumes small, so that compaction runs on a few kilobytes of garbage.
+    ServerConfig config = ServerConfig.DEFAULT.withReservedBytes(RESERVED_BYTES);
     if (scenario.hasFastRepair()) {
-      ServerConfig config =
-          ServerConfig.DEFAULT
+      config =
+          config
               .withRepairAfter(context.sampleDuration(1, 10))
               .withScrubInterval(context.sampleDuration(3, 20));
-      context.cluster.getServers().forEach(server -> server.setConfig(config));
+    }
+    for (SimulatedServer server : context.cluster.getServers()) {
+      server.setConfig(config);
     }
     context.cluster.startServers();
     for (int index = 0; index < scenario.profiles().size(); index++) {
