@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 /** One running folder: connects the log, the index, and the publishing and installing sides. */
 final class FolderSync implements Closeable {
   /** A segment of at most this many records is taken for ordinary saves. */
-  private static final int MAX_INTERACTIVE_RECORD_COUNT = 64;
+  private static final int MAX_INTERACTIVE_RECORD_COUNT = 32;
 
   /** With more unmerged records than this, the device is catching up and no segment is urgent. */
   private static final int MAX_INTERACTIVE_BACKLOG = 8192;

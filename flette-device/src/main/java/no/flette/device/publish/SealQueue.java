@@ -13,7 +13,7 @@ import no.flette.platform.Lane;
 
 /** Changes that wait to be sealed, grouped by the servers that hold their content (I4). */
 final class SealQueue {
-  private static final int MAX_CHANGE_COUNT = 1024;
+  private static final int MAX_CHANGE_COUNT = 512;
 
   /** Bounds the content that can travel inside one Prepare request. */
   private static final long MAX_INLINE_BYTES = 4 << 20;
@@ -36,6 +36,11 @@ final class SealQueue {
             .findFirst()
             .orElse(ServerSet.EMPTY);
     unitsByHolders.computeIfAbsent(holders, _ -> new ArrayDeque<>()).add(unit);
+  }
+
+  /** Returns whether the next segment would have the maximum size. */
+  boolean isFull() {
+    return unitsByHolders.values().stream().mapToInt(Deque::size).sum() >= MAX_CHANGE_COUNT;
   }
 
   boolean isEmpty() {

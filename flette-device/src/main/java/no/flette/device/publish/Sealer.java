@@ -26,12 +26,16 @@ import no.flette.device.work.WorkTracker;
 import no.flette.grid.client.FolderLog;
 import no.flette.grid.client.Upload;
 import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /** Turns drafts into segments, one at a time, and sees each through to its acknowledgement. */
 final class Sealer {
   /** Saves go first, but bulk changes get a segment at least this often. */
   private static final Duration MAX_BULK_WAIT = Duration.ofMillis(200);
+
+  /** Bulk changes accumulate for this long, since a segment costs 10 servers two fsyncs each. */
+  private static final Duration BULK_LINGER = Duration.ofMillis(100);
 
   /** One record before sealing. A null item is a delete. */
   private record Edit(@Nullable Item item, DotSet base) {
@@ -50,7 +54,9 @@ final class Sealer {
   private final WorkTracker commits;
   private final RecentSaves recentSaves = new RecentSaves();
   private boolean isBusy;
+  private boolean wasBulk;
   private long lastBulkNanos;
+  private Scheduler.@Nullable Timer lingerTimer;
   private long nextCommitSequence;
   private long unacknowledgedCount;
 
@@ -87,6 +93,10 @@ final class Sealer {
   /** Queues changes that must be in the same segment. */
   void add(List<Change> unit) {
     (unit.getFirst().lane == Lane.INTERACTIVE ? interactive : bulk).add(unit);
+    wake();
+  }
+
+  private void wake() {
     if (!isBusy) {
       isBusy = true;
       context.getScheduler().execute(this::sealNext);
@@ -94,8 +104,22 @@ final class Sealer {
   }
 
   private void sealNext() {
-    isBusy = !interactive.isEmpty() || !bulk.isEmpty();
+    isBusy =
+        !interactive.isEmpty()
+            || bulk.isFull()
+            || (!bulk.isEmpty() && context.hasElapsed(lastBulkNanos, BULK_LINGER));
     if (!isBusy) {
+      if (!bulk.isEmpty() && lingerTimer == null) {
+        lingerTimer =
+            context
+                .getScheduler()
+                .schedule(
+                    BULK_LINGER.dividedBy(2),
+                    () -> {
+                      lingerTimer = null;
+                      wake();
+                    });
+      }
       return;
     }
     if (index.isMergingCheckpoint()) {
@@ -104,7 +128,9 @@ final class Sealer {
     }
     boolean isBulk =
         interactive.isEmpty()
+            || (bulk.isFull() && !wasBulk)
             || (!bulk.isEmpty() && context.hasElapsed(lastBulkNanos, MAX_BULK_WAIT));
+    wasBulk = isBulk;
     if (isBulk || bulk.isEmpty()) {
       lastBulkNanos = context.getMonotonicNanos();
     }
