@@ -1,5 +1,7 @@
 package no.flette.testkit.grid;
 
+import no.flette.cli.cluster.ClusterSpec;
+import java.nio.file.Files;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,7 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import no.flette.cli.api.Deadline;
 import no.flette.cli.api.LoopBridge;
-import no.flette.cli.home.Directories;
+
 import no.flette.core.Content;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
@@ -30,8 +32,7 @@ import no.flette.testkit.process.ClusterDevice;
 import no.flette.testkit.process.ProcessCluster;
 
 /**
- * Fills one folder's log on real server processes, and times searches of it. The arguments are a
- * new directory, the server count and the record count.
+ * Fills one folder's log on real server processes, and times searches of it. The arguments are the cluster's directory, the server count and the number of records to add.
  */
 public final class HistoryBenchmark {
   private static final int WRITER_COUNT = 64;
@@ -67,11 +68,11 @@ public final class HistoryBenchmark {
   public static void main(String[] arguments) throws IOException {
     Path directory = Path.of(arguments[0]);
     int segmentCount = Integer.parseInt(arguments[2]) / RECORDS_PER_SEGMENT / WRITER_COUNT;
-    try (ProcessCluster cluster =
-        ProcessCluster.create(directory, Integer.parseInt(arguments[1]), WRITER_COUNT, "a")) {
+    ClusterSpec spec = ClusterSpec.createLocal(Integer.parseInt(arguments[1]), WRITER_COUNT, List.of("a"));
+try (ProcessCluster cluster = Files.exists(directory) ? ProcessCluster.open(directory, spec) : ProcessCluster.create(directory, spec)) {
       ProcessCluster.startNodes(cluster.getServers());
       List<HistoryBenchmark> clients = new ArrayList<>();
-      for (ClusterDevice device : cluster.getDevices()) {
+      for (ClusterDevice device : cluster.getDevices().subList(0, segmentCount == 0 ? 1 : WRITER_COUNT)) {
         clients.add(new HistoryBenchmark(device, clients.size()));
       }
       measure(
@@ -88,7 +89,7 @@ public final class HistoryBenchmark {
         }
       }
     }
-    Directories.deleteRecursively(directory);
+    
     System.exit(0);
   }
 
