@@ -81,22 +81,13 @@ public final class FolderHistory implements HistoryApi {
       throw new IOException(runningQueryCount + " history queries are already running");
     }
     runningQueryCount++;
-    Scheduler scheduler = context.getScheduler();
-    RecentChanges changes = RecentChanges.ofPath(path, limit);
     CompletableFuture<History> result = new CompletableFuture<>();
-    CompletableFuture<Void> ended =
-        result.handle((_, _) -> true).thenRun(() -> runningQueryCount--);
-    scheduler.observe(
-        awaitSyncedWithin(FILE_SYNC_TIMEOUT),
-        _ -> {
-          CompletableFuture<List<String>> problems = changes.readChanges(search);
-          // Any result stops a search whose caller has cancelled.
-          scheduler.observe(ended, _ -> problems.complete(List.of()));
-          scheduler.observe(
-              problems,
-              reasons -> result.complete(describeHistory(path, changes, reasons)),
-              result::completeExceptionally);
-        });
+    context.getScheduler().observe(
+        awaitSyncedWithin(FILE_SYNC_TIMEOUT)
+            .thenCompose(_ -> RecentChanges.readChanges(search, path, limit, result::isCancelled))
+            .whenComplete((_, _) -> runningQueryCount--),
+        changes -> result.complete(describeHistory(path, changes)),
+        result::completeExceptionally);
     return result;
   }
 
@@ -223,11 +214,8 @@ public final class FolderHistory implements HistoryApi {
   }
 
   private CompletableFuture<Void> restoreVersion(RestoreRun run, String path, Dot dot) {
-    RecentChanges changes = RecentChanges.ofDot(path, dot);
-    return changes
-        .readChanges(search)
-        .thenCompose(problems -> {
-          if (changes.listChanges().isEmpty()) {
+    return RecentChanges.findChange(search, path, dot).thenCompose(changes -> { List<String> problems = changes.problems();
+          if (changes.changes().isEmpty()) {
             return failedFuture(
                 new IOException(
                     "'%s' has no retained version %s%s"
@@ -236,7 +224,7 @@ public final class FolderHistory implements HistoryApi {
                             dot,
                             problems.isEmpty() ? "" : ", but " + describePartialView(problems))));
           }
-          PathChange change = changes.listChanges().getFirst();
+          PathChange change = changes.changes().getFirst();
           Version version = change.toVersion();
           if (version == null || !change.path().equals(path)) {
             return failedFuture(
@@ -282,14 +270,13 @@ public final class FolderHistory implements HistoryApi {
     return "the view of the history is partial: " + String.join("; ", problems);
   }
 
-  private History describeHistory(String path, RecentChanges changes, List<String> problems) {
+  private History describeHistory(String path, RecentChanges.Result changes) {
     return new History(
         folderName,
         path,
-        changes.listChanges().stream().map(this::describeChange).toList(),
-        changes.getOmittedCount(),
-        !problems.isEmpty(),
-        problems);
+        changes.changes().stream().map(this::describeChange).toList(),
+        changes.omittedCount(),
+        !changes.problems().isEmpty(), changes.problems());
   }
 
   private HistoryEntry describeChange(PathChange change) {

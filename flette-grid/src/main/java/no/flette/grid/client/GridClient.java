@@ -87,7 +87,7 @@ public final class GridClient implements Closeable {
     return new OpenFolder(
         log,
         new GridFolderContent(environment, transfer, budget),
-        SegmentSearch.createLogSearch(pool, permissions, transfer),
+        new GridLogSearch(pool, permissions, transfer),
         new OpenNotices(pool, permissions));
   }
 }

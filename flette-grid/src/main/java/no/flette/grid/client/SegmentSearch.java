@@ -62,18 +62,16 @@ final class SegmentSearch implements SegmentLoader.Listener {
     this.loader = new SegmentLoader(scheduler, transfer, this);
   }
 
-  static LogSearch createLogSearch(
-      ServerPool pool, FolderPermissions permissions, ShareTransfer transfer) {
-    return (path, visitor) -> {
-      try {
-        List<FindCommits.Token> tokens = CommitFilter.createTokens(path, permissions.getKeys());
-        SegmentSearch search = new SegmentSearch(pool, permissions, transfer, tokens, visitor);
-        search.advance();
-        return search.result;
-      } catch (IOException e) {
-        return CompletableFuture.failedFuture(e);
-      }
-    };
+  /** Implements {@link LogSearch#searchSegments}. */
+  static CompletableFuture<List<String>> startSearch(ServerPool pool, FolderPermissions permissions, ShareTransfer transfer, String path, LogSearch.Visitor visitor) {
+    try {
+      List<FindCommits.Token> tokens = CommitFilter.createTokens(path, permissions.getKeys());
+      SegmentSearch search = new SegmentSearch(pool, permissions, transfer, tokens, visitor);
+      search.advance();
+      return search.result;
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   @Override
@@ -97,6 +95,7 @@ final class SegmentSearch implements SegmentLoader.Listener {
   }
 
   private void advance() {
+if (visitor.isCancelled()) { result.completeExceptionally(new IOException("the search was cancelled")); }
     while (!result.isDone()
         && openCommitCount <= MAX_OPEN_COMMIT_COUNT - MAX_BATCH_COMMIT_COUNT
         && openRecordCount <= MAX_OPEN_RECORD_COUNT - MAX_BATCH_RECORD_COUNT) {

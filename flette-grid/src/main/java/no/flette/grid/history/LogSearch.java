@@ -1,5 +1,7 @@
 package no.flette.grid.history;
 
+import no.flette.core.CheckpointEntry;
+import no.flette.grid.format.ParsedCheckpoint;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.CommittedSegment;
@@ -9,6 +11,11 @@ import no.flette.core.DotSet;
 public interface LogSearch {
   /** Receives the result of a search, one segment per loop task, in no particular order. */
   interface Visitor {
+    /** Returns whether the caller has lost interest, which makes the search fail. */
+    default boolean isCancelled() {
+      return false;
+    }
+
     /** Returns whether the segment with {@code dots} must be read. */
     boolean needsSegment(DotSet dots);
 
@@ -16,9 +23,15 @@ public interface LogSearch {
     void onSegment(CommittedSegment segment);
   }
 
+  /** Returns the checkpoints to which the reachable servers have truncated their logs. */
+  CompletableFuture<List<ParsedCheckpoint>> listBases();
+
+  /** Reads the entry page of {@code base} at {@code pageIndex}. It is not empty. */
+  CompletableFuture<List<CheckpointEntry>> readEntryPage(ParsedCheckpoint base, int pageIndex);
+
   /**
    * Reads every segment with a record at or below {@code path}, and possibly some others, on the
-   * bulk lane and in bounded memory. Fails if no server answers. The caller may cancel the future.
+   * bulk lane and in bounded memory. Fails if no server answers. 
    *
    * @param path the empty string selects the whole log
    * @return the reasons why segments may be missing; none if the result is complete

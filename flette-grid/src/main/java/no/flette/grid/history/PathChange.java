@@ -33,6 +33,10 @@ public record PathChange(
         committed.holders());
   }
 
+  static PathChange ofVersion(String path, Version version) {
+    return new PathChange(path, version.dot(), version.author(), version.timeMillis(), version.rank(), version.item(), version.holders());
+  }
+
   /** Returns null for a delete. */
   public @Nullable Version toVersion() {
     return item == null ? null : new Version(dot, author, timeMillis, rank, item, holders);

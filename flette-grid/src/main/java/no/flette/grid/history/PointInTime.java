@@ -1,5 +1,9 @@
 package no.flette.grid.history;
 
+import no.flette.core.CheckpointEntry;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -19,8 +23,7 @@ import no.flette.core.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the versions that were live at or below a path at one time: the merge of the records
- * whose writers' clocks showed at most that time.
+ * Computes the versions that were live at or below a path at one time: the merge of the base and the records whose writers' clocks showed at most that time.
  *
  * <p>Segments arrive in any order, and keeping a context per path would take too much memory. So
  * the first pass keeps each record that no later arrival replaces. A path that keeps one record is
@@ -39,17 +42,23 @@ public final class PointInTime implements LogSearch.Visitor {
       @Nullable String nextPath,
       List<String> problems) {}
 
-  private final String root;
+  private final RetainedHistory history;
+ private final long baseTimeMillis;
+private final String root;
   private final long timeMillis;
   private final String firstPath;
   private final int maxPathCount;
   private final NavigableMap<String, List<PathChange>> candidatesByPath = new TreeMap<>();
-  private @Nullable String nextPath;
+  private final Map<String, DotSet> pendingByPath = new HashMap<>();
+ private final Map<Dot, Integer> listingCountByDot = new HashMap<>();
+private @Nullable String nextPath;
 
   /** The candidates of undecided paths. Empty during the first pass. */
   private final NavigableSet<Dot> undecidedDots = new TreeSet<>();
 
-  private PointInTime(String root, long timeMillis, String firstPath, int maxPathCount) {
+  private PointInTime(RetainedHistory history, String root, long timeMillis, String firstPath, int maxPathCount) {
+this.history = history;
+this.baseTimeMillis = history.getBases().stream().mapToLong(base -> base.checkpoint().timeMillis()).max().orElse(Long.MIN_VALUE);
     this.root = root;
     this.timeMillis = timeMillis;
     this.firstPath = firstPath;
@@ -59,16 +68,13 @@ public final class PointInTime implements LogSearch.Visitor {
   /** Reads the page that starts at {@code firstPath}. The first page starts at {@code root}. */
   public static CompletableFuture<Page> readPage(
       LogSearch search, String root, long timeMillis, String firstPath, int maxPathCount) {
-    PointInTime state = new PointInTime(root, timeMillis, firstPath, maxPathCount);
-    return search
-        .searchSegments(root, state)
-        .thenCompose(problems ->
-            state.runSecondPass(search).thenApply(more -> state.createPage(problems, more)));
+    return RetainedHistory.runQuery(search, history -> new PointInTime(history, root, timeMillis, firstPath, maxPathCount).computePage());
   }
 
   @Override
   public boolean needsSegment(DotSet dots) {
-    if (undecidedDots.isEmpty()) {
+    if (history.isInBase(dots)) { return false; }
+if (undecidedDots.isEmpty()) {
       return true;
     }
     DotSet.Interval interval = dots.listIntervals().getFirst();
@@ -108,29 +114,54 @@ public final class PointInTime implements LogSearch.Visitor {
     }
   }
 
-  private CompletableFuture<List<String>> runSecondPass(LogSearch search) {
+  private CompletableFuture<Page> computePage() {
+    if (timeMillis < baseTimeMillis) {
+      history.addProblem("changes before " + Instant.ofEpochMilli(baseTimeMillis) + " have expired");
+    }
+    return history
+        .readBaseEntries(root, this::addBaseEntry)
+        .thenCompose(_ -> history.searchSegments(root, this))
+        .thenCompose(_ -> runSecondPass())
+        .thenApply(_ -> createPage());
+  }
+
+  /** A version is live if every base that knows it lists it. */
+  private void addBaseEntry(CheckpointEntry entry) {
+    if (!isInPage(entry.path())) {
+      return;
+    }
+    if (!entry.state().pending().isEmpty()) {
+      pendingByPath.merge(entry.path(), entry.state().pending(), DotSet::union);
+    }
+    for (Version version : entry.state().live()) {
+      long expectedCount = history.getBases().stream().filter(base -> base.vector().contains(version.dot())).count();
+      if (listingCountByDot.merge(version.dot(), 1, Integer::sum) == expectedCount) {
+        listingCountByDot.remove(version.dot());
+        if (timeMillis >= Math.min(version.timeMillis(), baseTimeMillis)) {
+          addCandidate(PathChange.ofVersion(entry.path(), version));
+        }
+      }
+    }
+  }
+
+  private CompletableFuture<Void> runSecondPass() {
     for (List<PathChange> candidates : candidatesByPath.values()) {
       if (candidates.size() > 1) {
         candidates.forEach(candidate -> undecidedDots.add(candidate.dot()));
       }
     }
-    return undecidedDots.isEmpty()
-        ? CompletableFuture.completedFuture(List.of())
-        : search.searchSegments(root, this);
+    return undecidedDots.isEmpty() ? CompletableFuture.completedFuture(null) : history.searchSegments(root, this);
   }
 
-  private Page createPage(List<String> firstProblems, List<String> secondProblems) {
+  private Page createPage() {
     NavigableMap<String, List<Version>> versionsByPath = new TreeMap<>();
     candidatesByPath.forEach((path, candidates) -> {
-      List<Version> versions =
-          candidates.stream().map(PathChange::toVersion).filter(Objects::nonNull).toList();
+      DotSet replaced = pendingByPath.getOrDefault(path, DotSet.EMPTY);
+      List<Version> versions = candidates.stream().filter(candidate -> !replaced.contains(candidate.dot())).map(PathChange::toVersion).filter(Objects::nonNull).toList();
       if (!versions.isEmpty()) {
         versionsByPath.put(path, versions);
       }
     });
-    return new Page(
-        versionsByPath,
-        nextPath,
-        Stream.concat(firstProblems.stream(), secondProblems.stream()).distinct().toList());
+    return new Page(versionsByPath, nextPath, history.listProblems());
   }
 }

@@ -1,5 +1,7 @@
 package no.flette.grid.history;
 
+import no.flette.core.CheckpointEntry;
+import java.util.function.BooleanSupplier;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -18,60 +20,73 @@ public final class RecentChanges implements LogSearch.Visitor {
   private static final Comparator<PathChange> NEWEST_FIRST =
       Comparator.comparingLong(PathChange::rank).thenComparing(PathChange::dot).reversed();
 
-  private final String path;
-  private final int limit;
-  private final Predicate<DotSet> isSelected;
+  /**
+   * The changes, newest first.
+   *
+   * @param omittedCount the number of older changes that exceeded the limit
+   * @param problems the reasons why changes may be missing
+   */
+  public record Result(List<PathChange> changes, long omittedCount, List<String> problems) {}
+
+  private record Query(String path, int limit, Predicate<DotSet> isSelected, BooleanSupplier isCancelled) {}
+
+  private final RetainedHistory history;
+  private final Query query;
   private final NavigableSet<PathChange> changes = new TreeSet<>(NEWEST_FIRST);
   private long omittedCount;
 
-  private RecentChanges(String path, int limit, Predicate<DotSet> isSelected) {
-    this.path = path;
-    this.limit = limit;
-    this.isSelected = isSelected;
+  private RecentChanges(RetainedHistory history, Query query) {
+    this.history = history;
+    this.query = query;
   }
 
-  /** Returns a collector of at most {@code limit} changes. */
-  public static RecentChanges ofPath(String path, int limit) {
-    return new RecentChanges(path, limit, _ -> true);
+  /** Reads the newest {@code limit} changes. Fails soon after {@code isCancelled} becomes true. */
+  public static CompletableFuture<Result> readChanges(LogSearch search, String path, int limit, BooleanSupplier isCancelled) {
+    return runQuery(search, new Query(path, limit, _ -> true, isCancelled));
   }
 
-  /** Returns a collector of the one change {@code dot}. */
-  public static RecentChanges ofDot(String path, Dot dot) {
-    return new RecentChanges(path, 1, dots -> dots.contains(dot));
+  /** Reads the one change {@code dot}, if it is at or below {@code path}. */
+  public static CompletableFuture<Result> findChange(LogSearch search, String path, Dot dot) {
+    return runQuery(search, new Query(path, 1, dots -> dots.contains(dot), () -> false));
   }
 
-  /** Runs the search. The future is that of {@link LogSearch#searchSegments}. */
-  public CompletableFuture<List<String>> readChanges(LogSearch search) {
-    return search.searchSegments(path, this);
-  }
-
-  /** Returns the changes, newest first. */
-  public List<PathChange> listChanges() {
-    return List.copyOf(changes);
-  }
-
-  /** Returns the number of older changes that exceeded the limit. */
-  public long getOmittedCount() {
-    return omittedCount;
+  @Override
+  public boolean isCancelled() {
+    return query.isCancelled().getAsBoolean();
   }
 
   @Override
   public boolean needsSegment(DotSet dots) {
-    return isSelected.test(dots);
+    return query.isSelected().test(dots) && !history.isInBase(dots);
   }
 
   @Override
   public void onSegment(CommittedSegment committed) {
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
-      if (PathKeys.isWithin(records.get(index).path(), path)) {
+      if (PathKeys.isWithin(records.get(index).path(), query.path())) {
         addChange(PathChange.ofRecord(committed, index));
       }
     }
   }
 
+  private static CompletableFuture<Result> runQuery(LogSearch search, Query query) {
+    return RetainedHistory.runQuery(search, history -> new RecentChanges(history, query).computeResult());
+  }
+
+  private CompletableFuture<Result> computeResult() {
+    return history
+        .readBaseEntries(query.path(), this::addBaseEntry)
+        .thenCompose(_ -> history.searchSegments(query.path(), this))
+        .thenApply(_ -> new Result(List.copyOf(changes), omittedCount, history.listProblems()));
+  }
+
+  private void addBaseEntry(CheckpointEntry entry) {
+    entry.state().live().forEach(version -> addChange(PathChange.ofVersion(entry.path(), version)));
+  }
+
   private void addChange(PathChange change) {
-    if (isSelected.test(DotSet.of(change.dot())) && changes.add(change) && changes.size() > limit) {
+    if (query.isSelected().test(DotSet.of(change.dot())) && changes.add(change) && changes.size() > query.limit()) {
       changes.pollLast();
       omittedCount++;
     }

@@ -1,5 +1,14 @@
 package no.flette.grid.history;
 
+import no.flette.grid.trust.SignedCheckpoint;
+import no.flette.grid.proto.Signed;
+import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.grid.FolderId;
+import no.flette.core.PathKeys;
+import no.flette.core.Hash;
+import no.flette.core.CheckpointEntry;
+import java.util.stream.Gatherers;
+import java.util.LinkedHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -46,7 +55,7 @@ class PointInTimeTest {
   }
 
   @Test
-  void equalsTheMergeOfEarlierRecordsInAnyOrderAndPageSize() {
+  void equalsTheMergeOfEarlierRecordsWithAnyOrderBasesAndPageSize() {
     for (int seed = 0; seed < 500; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       List<CommittedSegment> log = generateLog(random);
@@ -57,7 +66,12 @@ class PointInTimeTest {
       merged.statesByPath.forEach((path, state) -> expected.put(path, Set.copyOf(state.live())));
       expected.values().removeIf(Set::isEmpty);
 
-      LogSearch search = createSearch(log, random);
+      FakeSearch search = new FakeSearch(log, random);
+      for (int baseCount = 0; baseCount < seed % 3; baseCount++) {
+        MergedState base = new MergedState();
+        log.subList(0, random.nextInt(time + 1)).stream().filter(_ -> random.nextInt(5) > 0).forEach(base::mergeSegment);
+        search.addBase(base, 0);
+      }
       Map<String, Set<Version>> actual = new TreeMap<>();
       for (String firstPath = ""; firstPath != null; ) {
         PointInTime.Page page =
@@ -70,15 +84,65 @@ class PointInTimeTest {
     }
   }
 
-  private static LogSearch createSearch(List<CommittedSegment> log, SplittableRandom random) {
-    return (_, visitor) -> {
-      List<CommittedSegment> shuffled = new ArrayList<>(log);
-      Collections.shuffle(shuffled, random);
-      shuffled.stream()
-          .filter(committed -> visitor.needsSegment(committed.segment().getDots()))
-          .forEach(visitor::onSegment);
+  @Test
+  void findsExactlyTheEntriesOfASubtreeInABase() {
+    List<String> paths = List.of("a", "a b", "a b/x", "a.txt", "a/b", "a/b/c", "a/z", "a0", "a0/x", "b", "b/a");
+    MergedState state = new MergedState();
+    for (int index = 0; index < paths.size(); index++) {
+      LogRecord record = new LogRecord(paths.get(index), new Item.Directory(), 0, 0, DotSet.EMPTY, DotSet.EMPTY);
+      state.mergeSegment(new CommittedSegment(new Segment(new Dot(1, index + 1), DotSet.EMPTY, List.of(record)), "d", ServerSet.EMPTY));
+    }
+    for (int seed = 0; seed < 20; seed++) {
+      FakeSearch search = new FakeSearch(List.of(), new SplittableRandom(seed));
+      search.addBase(state, 5);
+      for (String root : paths) {
+        PointInTime.Page page = PointInTime.readPage(search, root, 5, root, 100).resultNow();
+        assertThat(page.versionsByPath().keySet()).containsExactlyElementsOf(paths.stream().filter(path -> PathKeys.isWithin(path, root)).toList());
+        assertThat(page.problems()).isEmpty();
+      }
+      assertThat(PointInTime.readPage(search, "", 4, "", 100).resultNow().problems()).singleElement().asString().contains("expired");
+    }
+  }
+
+  /** Delivers the log in random order, and splits bases into pages of random size. */
+  private static final class FakeSearch implements LogSearch {
+    private final List<CommittedSegment> log;
+    private final SplittableRandom random;
+    private final Map<ParsedCheckpoint, List<List<CheckpointEntry>>> pagesByBase = new LinkedHashMap<>();
+
+    FakeSearch(List<CommittedSegment> log, SplittableRandom random) {
+      this.log = new ArrayList<>(log);
+      this.random = random;
+    }
+
+    void addBase(MergedState state, long timeMillis) {
+      List<List<CheckpointEntry>> pages =
+          state.statesByPath.entrySet().stream()
+              .sorted(Map.Entry.comparingByKey(PathKeys::compareInIndexOrder))
+              .map(entry -> new CheckpointEntry(entry.getKey(), entry.getValue()))
+              .gather(Gatherers.windowFixed(random.nextInt(1, 5)))
+              .toList();
+      Hash id = new Hash(pagesByBase.size(), 0, 0, 0);
+      SignedCheckpoint signed = new SignedCheckpoint(Signed.getDefaultInstance(), id, new FolderId(1), "d", timeMillis, id, 0, ServerSet.EMPTY);
+      pagesByBase.put(new ParsedCheckpoint(signed, state.knowledge, List.of(), Collections.nCopies(pages.size(), List.of())), pages);
+    }
+
+    @Override
+    public CompletableFuture<List<ParsedCheckpoint>> listBases() {
+      return CompletableFuture.completedFuture(List.copyOf(pagesByBase.keySet()));
+    }
+
+    @Override
+    public CompletableFuture<List<CheckpointEntry>> readEntryPage(ParsedCheckpoint base, int pageIndex) {
+      return CompletableFuture.completedFuture(pagesByBase.get(base).get(pageIndex));
+    }
+
+    @Override
+    public CompletableFuture<List<String>> searchSegments(String path, Visitor visitor) {
+      Collections.shuffle(log, random);
+      log.stream().filter(committed -> visitor.needsSegment(committed.segment().getDots())).forEach(visitor::onSegment);
       return CompletableFuture.completedFuture(List.of());
-    };
+    }
   }
 
   /** Each writer merges a random subset of the log, and replaces a random subset of what is live. */

@@ -68,8 +68,8 @@ public final class HistoryBenchmark {
   public static void main(String[] arguments) throws IOException {
     Path directory = Path.of(arguments[0]);
     int segmentCount = Integer.parseInt(arguments[2]) / RECORDS_PER_SEGMENT / WRITER_COUNT;
-    ClusterSpec spec = ClusterSpec.createLocal(Integer.parseInt(arguments[1]), WRITER_COUNT, List.of("a"));
-try (ProcessCluster cluster = Files.exists(directory) ? ProcessCluster.open(directory, spec) : ProcessCluster.create(directory, spec)) {
+    int serverCount = Integer.parseInt(arguments[1]);
+try (ProcessCluster cluster = Files.exists(directory) ? ProcessCluster.open(directory, serverCount, WRITER_COUNT) : ProcessCluster.create(directory, serverCount, WRITER_COUNT, "a")) {
       ProcessCluster.startNodes(cluster.getServers());
       List<HistoryBenchmark> clients = new ArrayList<>();
       for (ClusterDevice device : cluster.getDevices().subList(0, segmentCount == 0 ? 1 : WRITER_COUNT)) {
@@ -104,11 +104,10 @@ try (ProcessCluster cluster = Files.exists(directory) ? ProcessCluster.open(dire
   }
 
   private CompletableFuture<String> searchPath(String path) {
-    RecentChanges changes = RecentChanges.ofPath(path, 1000);
+    
     return new LoopBridge(loop)
-        .startOperation(() -> changes.readChanges(client.openSearch(folderId)))
-        .thenApply(problems ->
-            changes.listChanges().size() + changes.getOmittedCount() + " changes " + problems);
+        .startOperation(() -> RecentChanges.readChanges(client.openSearch(folderId), path, 1000, () -> false))
+        .thenApply(result -> result.changes().size() + result.omittedCount() + " changes " + result.problems());
   }
 
   private CompletableFuture<Void> startWriting(int segmentCount) {

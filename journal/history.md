@@ -1,0 +1,59 @@
+# History without a history index
+
+## Problem
+
+Devices keep no tombstones, so a path's history exists only in the log on the grid. A folder has about 800,000 records in
+30 days, mostly in small segments, and a segment's paths are encrypted. Reading all of it for one file costs a commit
+fetch, a signature check and 3 share reads per segment.
+
+## Options for finding a path
+
+| Option | Verdict |
+|---|---|
+| Read the whole log, in parallel | Built; it is the search of the root. 5.6 to 10.8 s for 78,851 segments on loopback, which extrapolates to 30 to 110 s for 400,000 to 800,000. Too slow for one file, and it would move the whole log over a laptop's link. |
+| A cache on the device, filled by queries | Not built. People ask for history rarely, so nearly every query would be cold. |
+| A cache on the device, filled by merges | Not built. It adds a write to every merge on 130 devices, and a device that starts from a checkpoint has none. |
+| A keyed filter in the commit, evaluated by the device | Not built. The device would still download every commit. |
+| A keyed filter in the commit, evaluated by the servers | Chosen. 0.39 to 0.49 s for one file in the same log (3.0 s on cold JVMs), with no state on the device. |
+
+The filter costs 3 bytes per path component in a save's commit. A segment of more than 64 records lists only directories;
+otherwise an import's commit would grow by 12 KiB, which each device receives from 10 servers. The fingerprints are salted
+with the commit's first dot. Without the salt a server could group all commits by path. With it, the server learns that
+grouping only for paths that someone queries, which the share reads that follow would show it anyway.
+
+Servers return dots, not commits. Every commit is on 10 servers, so listing whole commits would transfer each 10 times.
+The lists also show which servers hold a version now, after substitution or repair.
+
+What remains is the servers' scan, which is linear: about 66,000 commits per server took at most 0.4 s including the
+rest of the query. That extrapolates to 4 s for 800,000 segments on 12 servers, and less on 30.
+
+**Not measured:** the full 800,000 records. The benchmark writes real commits, and on a machine with a load average of up
+to 250 it managed about 200 segments per second. The figures are from `HistoryBenchmark` with 12 servers, 2 records per
+segment and a context of 130 replicas.
+
+## The state at a time
+
+The ordinary merge keeps a pending set per path when segments are missing, and a filtered search misses nearly all of
+them. That is one context, some KiB, per path. Ordering by rank is wrong after a delete, because a new version's rank is
+raised only above live versions. `PointInTime` therefore drops replaced records as they arrive, and reads the kept records
+of undecided paths a second time. A directory with one writer needs one pass. `PointInTimeTest` compares it with the
+ordinary merge on 500 random histories with gaps, and with up to two concurrent bases.
+
+## Restore: install first, or publish first
+
+Publishing records that point at the old content would be quicker on the restoring device, since it needs no download
+first. But it would publish content that nobody has verified to be readable, it could not refuse an open document, and it
+would need a second way into the sealer. Installing first reuses the swap journal and the mechanism of `resolve`: the file
+is an unpublished edit of what the working copy showed.
+
+A deleted directory of 50,000 files and 200 MB took 15.6, 10.2 and 10.1 s to restore, at load averages of 180, 120 and 87.
+A second device had all of it 2.1 to 2.5 s later. The 12 servers grew by 9 to 10 MiB in total; uploading the content again
+would have added about 640 MiB.
+
+`resolve` rescans its file on the interactive lane. For a restore that would have put 50,000 changes ahead of saves, so
+the rescan now uses the lane of the install.
+
+## Mass deletes
+
+The directory of a notice is the common ancestor of a burst, so one unrelated delete can widen it to the root. Restoring
+the root to that time would also revert other people's edits. That is the reason for `--missing-only`.
