@@ -82,12 +82,15 @@ public final class FolderHistory implements HistoryApi {
     }
     runningQueryCount++;
     CompletableFuture<History> result = new CompletableFuture<>();
-    context.getScheduler().observe(
-        awaitSyncedWithin(FILE_SYNC_TIMEOUT)
-            .thenCompose(_ -> RecentChanges.readChanges(search, path, limit, result::isCancelled))
-            .whenComplete((_, _) -> runningQueryCount--),
-        changes -> result.complete(describeHistory(path, changes)),
-        result::completeExceptionally);
+    context
+        .getScheduler()
+        .observe(
+            awaitSyncedWithin(FILE_SYNC_TIMEOUT)
+                .thenCompose(
+                    _ -> RecentChanges.readChanges(search, path, limit, result::isCancelled))
+                .whenComplete((_, _) -> runningQueryCount--),
+            changes -> result.complete(describeHistory(path, changes)),
+            result::completeExceptionally);
     return result;
   }
 
@@ -214,7 +217,9 @@ public final class FolderHistory implements HistoryApi {
   }
 
   private CompletableFuture<Void> restoreVersion(RestoreRun run, String path, Dot dot) {
-    return RecentChanges.findChange(search, path, dot).thenCompose(changes -> { List<String> problems = changes.problems();
+    return RecentChanges.findChange(search, path, dot)
+        .thenCompose(changes -> {
+          List<String> problems = changes.problems();
           if (changes.changes().isEmpty()) {
             return failedFuture(
                 new IOException(
@@ -276,7 +281,8 @@ public final class FolderHistory implements HistoryApi {
         path,
         changes.changes().stream().map(this::describeChange).toList(),
         changes.omittedCount(),
-        !changes.problems().isEmpty(), changes.problems());
+        !changes.problems().isEmpty(),
+        changes.problems());
   }
 
   private HistoryEntry describeChange(PathChange change) {

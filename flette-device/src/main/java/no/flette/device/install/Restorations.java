@@ -65,7 +65,7 @@ public final class Restorations {
       if (local != null && local.isDirectory() && target.isDirectory()) {
         return CompletableFuture.completedFuture(false);
       }
-      requireIdle(entry);
+      requireIdle(entry, target);
       if (local != null && hasItem(local, target.getItem())) {
         return CompletableFuture.completedFuture(false);
       }
@@ -91,9 +91,9 @@ public final class Restorations {
   }
 
   /** The base must be all that the path has: no unpublished bytes, and no version on its way. */
-  private void requireIdle(Entry entry) throws IOException {
+  private void requireIdle(Entry entry, Operation.Target target) throws IOException {
     String path = entry.path();
-    if (context.filter().classify(entry) != PathFilter.Verdict.SYNCED) {
+    if (context.filter().classify(path, target.isDirectory()) != PathFilter.Verdict.SYNCED) {
       throw new IOException("the path is ignored, or is outside this device's selection");
     }
     if (localChanges.contains(path) || (entry.local() != null && entry.local().isUnpublished())) {

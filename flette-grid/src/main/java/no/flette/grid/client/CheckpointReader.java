@@ -40,6 +40,10 @@ public final class CheckpointReader {
     return checkpoint.checkpoint();
   }
 
+  ParsedCheckpoint getParsedCheckpoint() {
+    return checkpoint;
+  }
+
   public DotSet getVector() {
     return checkpoint.vector();
   }

@@ -87,7 +87,7 @@ public final class GridClient implements Closeable {
     return new OpenFolder(
         log,
         new GridFolderContent(environment, transfer, budget),
-        new GridLogSearch(pool, permissions, transfer),
+        new GridLogSearch(pool, permissions, transfer, log),
         new OpenNotices(pool, permissions));
   }
 }

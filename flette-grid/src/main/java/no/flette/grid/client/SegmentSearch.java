@@ -63,7 +63,12 @@ final class SegmentSearch implements SegmentLoader.Listener {
   }
 
   /** Implements {@link LogSearch#searchSegments}. */
-  static CompletableFuture<List<String>> startSearch(ServerPool pool, FolderPermissions permissions, ShareTransfer transfer, String path, LogSearch.Visitor visitor) {
+  static CompletableFuture<List<String>> startSearch(
+      ServerPool pool,
+      FolderPermissions permissions,
+      ShareTransfer transfer,
+      String path,
+      LogSearch.Visitor visitor) {
     try {
       List<FindCommits.Token> tokens = CommitFilter.createTokens(path, permissions.getKeys());
       SegmentSearch search = new SegmentSearch(pool, permissions, transfer, tokens, visitor);
@@ -72,6 +77,12 @@ final class SegmentSearch implements SegmentLoader.Listener {
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  static IOException createNoAnswerError(ServerPool pool) {
+    return new IOException(
+        "the history is stored on the grid, and none of its %d servers answered"
+            .formatted(pool.getServerCount()));
   }
 
   @Override
@@ -95,7 +106,9 @@ final class SegmentSearch implements SegmentLoader.Listener {
   }
 
   private void advance() {
-if (visitor.isCancelled()) { result.completeExceptionally(new IOException("the search was cancelled")); }
+    if (visitor.isCancelled()) {
+      result.completeExceptionally(new IOException("the search was cancelled"));
+    }
     while (!result.isDone()
         && openCommitCount <= MAX_OPEN_COMMIT_COUNT - MAX_BATCH_COMMIT_COUNT
         && openRecordCount <= MAX_OPEN_RECORD_COUNT - MAX_BATCH_RECORD_COUNT) {
@@ -119,10 +132,7 @@ if (visitor.isCancelled()) { result.completeExceptionally(new IOException("the s
 
   private void finishSearch() {
     if (!listing.hasAnswer()) {
-      result.completeExceptionally(
-          new IOException(
-              "the history is stored on the grid, and none of its %d servers answered"
-                  .formatted(pool.getServerCount())));
+      result.completeExceptionally(createNoAnswerError(pool));
       return;
     }
     List<String> problems = new ArrayList<>(listing.listProblems());

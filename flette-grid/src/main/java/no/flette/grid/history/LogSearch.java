@@ -1,11 +1,11 @@
 package no.flette.grid.history;
 
-import no.flette.core.CheckpointEntry;
-import no.flette.grid.format.ParsedCheckpoint;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
+import no.flette.grid.format.ParsedCheckpoint;
 
 /** Reads the retained log of one folder by path. Confined to the event loop. */
 public interface LogSearch {
@@ -31,7 +31,7 @@ public interface LogSearch {
 
   /**
    * Reads every segment with a record at or below {@code path}, and possibly some others, on the
-   * bulk lane and in bounded memory. Fails if no server answers. 
+   * bulk lane and in bounded memory. Fails if no server answers.
    *
    * @param path the empty string selects the whole log
    * @return the reasons why segments may be missing; none if the result is complete

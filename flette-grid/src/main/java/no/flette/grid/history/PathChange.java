@@ -34,7 +34,14 @@ public record PathChange(
   }
 
   static PathChange ofVersion(String path, Version version) {
-    return new PathChange(path, version.dot(), version.author(), version.timeMillis(), version.rank(), version.item(), version.holders());
+    return new PathChange(
+        path,
+        version.dot(),
+        version.author(),
+        version.timeMillis(),
+        version.rank(),
+        version.item(),
+        version.holders());
   }
 
   /** Returns null for a delete. */

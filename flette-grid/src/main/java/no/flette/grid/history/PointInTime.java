@@ -1,18 +1,17 @@
 package no.flette.grid.history;
 
-import no.flette.core.CheckpointEntry;
 import java.time.Instant;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
@@ -23,7 +22,8 @@ import no.flette.core.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the versions that were live at or below a path at one time: the merge of the base and the records whose writers' clocks showed at most that time.
+ * Computes the versions that were live at or below a path at one time: the merge of the base and
+ * the records whose writers' clocks showed at most that time.
  *
  * <p>Segments arrive in any order, and keeping a context per path would take too much memory. So
  * the first pass keeps each record that no later arrival replaces. A path that keeps one record is
@@ -43,22 +43,27 @@ public final class PointInTime implements LogSearch.Visitor {
       List<String> problems) {}
 
   private final RetainedHistory history;
- private final long baseTimeMillis;
-private final String root;
+  private final long baseTimeMillis;
+  private final String root;
   private final long timeMillis;
   private final String firstPath;
   private final int maxPathCount;
   private final NavigableMap<String, List<PathChange>> candidatesByPath = new TreeMap<>();
   private final Map<String, DotSet> pendingByPath = new HashMap<>();
- private final Map<Dot, Integer> listingCountByDot = new HashMap<>();
-private @Nullable String nextPath;
+  private final Map<Dot, Integer> listingCountByDot = new HashMap<>();
+  private @Nullable String nextPath;
 
   /** The candidates of undecided paths. Empty during the first pass. */
   private final NavigableSet<Dot> undecidedDots = new TreeSet<>();
 
-  private PointInTime(RetainedHistory history, String root, long timeMillis, String firstPath, int maxPathCount) {
-this.history = history;
-this.baseTimeMillis = history.getBases().stream().mapToLong(base -> base.checkpoint().timeMillis()).max().orElse(Long.MIN_VALUE);
+  private PointInTime(
+      RetainedHistory history, String root, long timeMillis, String firstPath, int maxPathCount) {
+    this.history = history;
+    this.baseTimeMillis =
+        history.getBases().stream()
+            .mapToLong(base -> base.checkpoint().timeMillis())
+            .max()
+            .orElse(Long.MIN_VALUE);
     this.root = root;
     this.timeMillis = timeMillis;
     this.firstPath = firstPath;
@@ -68,13 +73,18 @@ this.baseTimeMillis = history.getBases().stream().mapToLong(base -> base.checkpo
   /** Reads the page that starts at {@code firstPath}. The first page starts at {@code root}. */
   public static CompletableFuture<Page> readPage(
       LogSearch search, String root, long timeMillis, String firstPath, int maxPathCount) {
-    return RetainedHistory.runQuery(search, history -> new PointInTime(history, root, timeMillis, firstPath, maxPathCount).computePage());
+    return RetainedHistory.runQuery(
+        search,
+        history ->
+            new PointInTime(history, root, timeMillis, firstPath, maxPathCount).computePage());
   }
 
   @Override
   public boolean needsSegment(DotSet dots) {
-    if (history.isInBase(dots)) { return false; }
-if (undecidedDots.isEmpty()) {
+    if (history.isInBase(dots)) {
+      return false;
+    }
+    if (undecidedDots.isEmpty()) {
       return true;
     }
     DotSet.Interval interval = dots.listIntervals().getFirst();
@@ -116,7 +126,8 @@ if (undecidedDots.isEmpty()) {
 
   private CompletableFuture<Page> computePage() {
     if (timeMillis < baseTimeMillis) {
-      history.addProblem("changes before " + Instant.ofEpochMilli(baseTimeMillis) + " have expired");
+      history.addProblem(
+          "changes before " + Instant.ofEpochMilli(baseTimeMillis) + " have expired");
     }
     return history
         .readBaseEntries(root, this::addBaseEntry)
@@ -134,7 +145,8 @@ if (undecidedDots.isEmpty()) {
       pendingByPath.merge(entry.path(), entry.state().pending(), DotSet::union);
     }
     for (Version version : entry.state().live()) {
-      long expectedCount = history.getBases().stream().filter(base -> base.vector().contains(version.dot())).count();
+      long expectedCount =
+          history.getBases().stream().filter(base -> base.vector().contains(version.dot())).count();
       if (listingCountByDot.merge(version.dot(), 1, Integer::sum) == expectedCount) {
         listingCountByDot.remove(version.dot());
         if (timeMillis >= Math.min(version.timeMillis(), baseTimeMillis)) {
@@ -150,14 +162,21 @@ if (undecidedDots.isEmpty()) {
         candidates.forEach(candidate -> undecidedDots.add(candidate.dot()));
       }
     }
-    return undecidedDots.isEmpty() ? CompletableFuture.completedFuture(null) : history.searchSegments(root, this);
+    return undecidedDots.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : history.searchSegments(root, this);
   }
 
   private Page createPage() {
     NavigableMap<String, List<Version>> versionsByPath = new TreeMap<>();
     candidatesByPath.forEach((path, candidates) -> {
       DotSet replaced = pendingByPath.getOrDefault(path, DotSet.EMPTY);
-      List<Version> versions = candidates.stream().filter(candidate -> !replaced.contains(candidate.dot())).map(PathChange::toVersion).filter(Objects::nonNull).toList();
+      List<Version> versions =
+          candidates.stream()
+              .filter(candidate -> !replaced.contains(candidate.dot()))
+              .map(PathChange::toVersion)
+              .filter(Objects::nonNull)
+              .toList();
       if (!versions.isEmpty()) {
         versionsByPath.put(path, versions);
       }

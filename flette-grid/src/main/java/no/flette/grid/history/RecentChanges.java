@@ -1,13 +1,13 @@
 package no.flette.grid.history;
 
-import no.flette.core.CheckpointEntry;
-import java.util.function.BooleanSupplier;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
@@ -28,7 +28,8 @@ public final class RecentChanges implements LogSearch.Visitor {
    */
   public record Result(List<PathChange> changes, long omittedCount, List<String> problems) {}
 
-  private record Query(String path, int limit, Predicate<DotSet> isSelected, BooleanSupplier isCancelled) {}
+  private record Query(
+      String path, int limit, Predicate<DotSet> isSelected, BooleanSupplier isCancelled) {}
 
   private final RetainedHistory history;
   private final Query query;
@@ -41,7 +42,8 @@ public final class RecentChanges implements LogSearch.Visitor {
   }
 
   /** Reads the newest {@code limit} changes. Fails soon after {@code isCancelled} becomes true. */
-  public static CompletableFuture<Result> readChanges(LogSearch search, String path, int limit, BooleanSupplier isCancelled) {
+  public static CompletableFuture<Result> readChanges(
+      LogSearch search, String path, int limit, BooleanSupplier isCancelled) {
     return runQuery(search, new Query(path, limit, _ -> true, isCancelled));
   }
 
@@ -71,7 +73,8 @@ public final class RecentChanges implements LogSearch.Visitor {
   }
 
   private static CompletableFuture<Result> runQuery(LogSearch search, Query query) {
-    return RetainedHistory.runQuery(search, history -> new RecentChanges(history, query).computeResult());
+    return RetainedHistory.runQuery(
+        search, history -> new RecentChanges(history, query).computeResult());
   }
 
   private CompletableFuture<Result> computeResult() {
@@ -86,7 +89,9 @@ public final class RecentChanges implements LogSearch.Visitor {
   }
 
   private void addChange(PathChange change) {
-    if (query.isSelected().test(DotSet.of(change.dot())) && changes.add(change) && changes.size() > query.limit()) {
+    if (query.isSelected().test(DotSet.of(change.dot()))
+        && changes.add(change)
+        && changes.size() > query.limit()) {
       changes.pollLast();
       omittedCount++;
     }

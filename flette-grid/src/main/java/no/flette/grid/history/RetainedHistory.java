@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.DotSet;
-import no.flette.core.PathKeys;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.platform.Futures;
 

@@ -42,7 +42,8 @@ class CommitFilterTest {
 
   @Test
   void namesOnlyTheDirectoriesOfALargeSegment() throws IOException {
-    Commit commit = createCommit(1, 0, IntStream.range(0, 100).mapToObj(index -> "a/b/" + index).toList());
+    Commit commit =
+        createCommit(1, 0, IntStream.range(0, 100).mapToObj(index -> "a/b/" + index).toList());
 
     assertThat(commit.getPathFilter().size()).isEqualTo(9);
     assertThat(listMatches(commit, "a", "a/b", "a/b/7", "a/b/other", "a/c"))
@@ -51,7 +52,8 @@ class CommitFilterTest {
 
   @Test
   void matchesEverythingIfThereAreTooManyDirectories() throws IOException {
-    Commit commit = createCommit(1, 0, IntStream.range(0, 2000).mapToObj(index -> index + "/x").toList());
+    Commit commit =
+        createCommit(1, 0, IntStream.range(0, 2000).mapToObj(index -> index + "/x").toList());
 
     assertThat(commit.getPathFilter()).isEmpty();
     assertThat(listMatches(commit, "7/x", "other")).hasSize(2);

@@ -1,35 +1,35 @@
 package no.flette.grid.history;
 
-import no.flette.grid.trust.SignedCheckpoint;
-import no.flette.grid.proto.Signed;
-import no.flette.grid.format.ParsedCheckpoint;
-import no.flette.grid.FolderId;
-import no.flette.core.PathKeys;
-import no.flette.core.Hash;
-import no.flette.core.CheckpointEntry;
-import java.util.stream.Gatherers;
-import java.util.LinkedHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import no.flette.core.Causality;
+import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
+import no.flette.core.PathKeys;
 import no.flette.core.PathState;
 import no.flette.core.Segment;
 import no.flette.core.SegmentMerge;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
+import no.flette.grid.FolderId;
+import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.grid.proto.Signed;
+import no.flette.grid.trust.SignedCheckpoint;
 import org.junit.jupiter.api.Test;
 
 /** Compares the two-pass computation with an ordinary merge, on random concurrent histories. */
@@ -69,7 +69,9 @@ class PointInTimeTest {
       FakeSearch search = new FakeSearch(log, random);
       for (int baseCount = 0; baseCount < seed % 3; baseCount++) {
         MergedState base = new MergedState();
-        log.subList(0, random.nextInt(time + 1)).stream().filter(_ -> random.nextInt(5) > 0).forEach(base::mergeSegment);
+        log.subList(0, random.nextInt(time + 1)).stream()
+            .filter(_ -> random.nextInt(5) > 0)
+            .forEach(base::mergeSegment);
         search.addBase(base, 0);
       }
       Map<String, Set<Version>> actual = new TreeMap<>();
@@ -86,21 +88,32 @@ class PointInTimeTest {
 
   @Test
   void findsExactlyTheEntriesOfASubtreeInABase() {
-    List<String> paths = List.of("a", "a b", "a b/x", "a.txt", "a/b", "a/b/c", "a/z", "a0", "a0/x", "b", "b/a");
+    List<String> paths =
+        List.of("a", "a b", "a b/x", "a.txt", "a/b", "a/b/c", "a/z", "a0", "a0/x", "b", "b/a");
     MergedState state = new MergedState();
     for (int index = 0; index < paths.size(); index++) {
-      LogRecord record = new LogRecord(paths.get(index), new Item.Directory(), 0, 0, DotSet.EMPTY, DotSet.EMPTY);
-      state.mergeSegment(new CommittedSegment(new Segment(new Dot(1, index + 1), DotSet.EMPTY, List.of(record)), "d", ServerSet.EMPTY));
+      LogRecord record =
+          new LogRecord(paths.get(index), new Item.Directory(), 0, 0, DotSet.EMPTY, DotSet.EMPTY);
+      state.mergeSegment(
+          new CommittedSegment(
+              new Segment(new Dot(1, index + 1), DotSet.EMPTY, List.of(record)),
+              "d",
+              ServerSet.EMPTY));
     }
     for (int seed = 0; seed < 20; seed++) {
       FakeSearch search = new FakeSearch(List.of(), new SplittableRandom(seed));
       search.addBase(state, 5);
       for (String root : paths) {
         PointInTime.Page page = PointInTime.readPage(search, root, 5, root, 100).resultNow();
-        assertThat(page.versionsByPath().keySet()).containsExactlyElementsOf(paths.stream().filter(path -> PathKeys.isWithin(path, root)).toList());
+        assertThat(page.versionsByPath().keySet())
+            .containsExactlyElementsOf(
+                paths.stream().filter(path -> PathKeys.isWithin(path, root)).toList());
         assertThat(page.problems()).isEmpty();
       }
-      assertThat(PointInTime.readPage(search, "", 4, "", 100).resultNow().problems()).singleElement().asString().contains("expired");
+      assertThat(PointInTime.readPage(search, "", 4, "", 100).resultNow().problems())
+          .singleElement()
+          .asString()
+          .contains("expired");
     }
   }
 
@@ -108,7 +121,8 @@ class PointInTimeTest {
   private static final class FakeSearch implements LogSearch {
     private final List<CommittedSegment> log;
     private final SplittableRandom random;
-    private final Map<ParsedCheckpoint, List<List<CheckpointEntry>>> pagesByBase = new LinkedHashMap<>();
+    private final Map<ParsedCheckpoint, List<List<CheckpointEntry>>> pagesByBase =
+        new LinkedHashMap<>();
 
     FakeSearch(List<CommittedSegment> log, SplittableRandom random) {
       this.log = new ArrayList<>(log);
@@ -123,8 +137,20 @@ class PointInTimeTest {
               .gather(Gatherers.windowFixed(random.nextInt(1, 5)))
               .toList();
       Hash id = new Hash(pagesByBase.size(), 0, 0, 0);
-      SignedCheckpoint signed = new SignedCheckpoint(Signed.getDefaultInstance(), id, new FolderId(1), "d", timeMillis, id, 0, ServerSet.EMPTY);
-      pagesByBase.put(new ParsedCheckpoint(signed, state.knowledge, List.of(), Collections.nCopies(pages.size(), List.of())), pages);
+      SignedCheckpoint signed =
+          new SignedCheckpoint(
+              Signed.getDefaultInstance(),
+              id,
+              new FolderId(1),
+              "d",
+              timeMillis,
+              id,
+              0,
+              ServerSet.EMPTY);
+      pagesByBase.put(
+          new ParsedCheckpoint(
+              signed, state.knowledge, List.of(), Collections.nCopies(pages.size(), List.of())),
+          pages);
     }
 
     @Override
@@ -133,19 +159,24 @@ class PointInTimeTest {
     }
 
     @Override
-    public CompletableFuture<List<CheckpointEntry>> readEntryPage(ParsedCheckpoint base, int pageIndex) {
+    public CompletableFuture<List<CheckpointEntry>> readEntryPage(
+        ParsedCheckpoint base, int pageIndex) {
       return CompletableFuture.completedFuture(pagesByBase.get(base).get(pageIndex));
     }
 
     @Override
     public CompletableFuture<List<String>> searchSegments(String path, Visitor visitor) {
       Collections.shuffle(log, random);
-      log.stream().filter(committed -> visitor.needsSegment(committed.segment().getDots())).forEach(visitor::onSegment);
+      log.stream()
+          .filter(committed -> visitor.needsSegment(committed.segment().getDots()))
+          .forEach(visitor::onSegment);
       return CompletableFuture.completedFuture(List.of());
     }
   }
 
-  /** Each writer merges a random subset of the log, and replaces a random subset of what is live. */
+  /**
+   * Each writer merges a random subset of the log, and replaces a random subset of what is live.
+   */
   private static List<CommittedSegment> generateLog(SplittableRandom random) {
     List<MergedState> writers = new ArrayList<>();
     while (writers.size() < REPLICA_COUNT) {

@@ -1,8 +1,7 @@
 package no.flette.testkit.grid;
 
-import no.flette.cli.cluster.ClusterSpec;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,7 +12,6 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import no.flette.cli.api.Deadline;
 import no.flette.cli.api.LoopBridge;
-
 import no.flette.core.Content;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
@@ -32,7 +30,8 @@ import no.flette.testkit.process.ClusterDevice;
 import no.flette.testkit.process.ProcessCluster;
 
 /**
- * Fills one folder's log on real server processes, and times searches of it. The arguments are the cluster's directory, the server count and the number of records to add.
+ * Fills one folder's log on real server processes, and times searches of it. The arguments are the
+ * cluster's directory, the server count and the number of records to add.
  */
 public final class HistoryBenchmark {
   private static final int WRITER_COUNT = 64;
@@ -69,10 +68,14 @@ public final class HistoryBenchmark {
     Path directory = Path.of(arguments[0]);
     int segmentCount = Integer.parseInt(arguments[2]) / RECORDS_PER_SEGMENT / WRITER_COUNT;
     int serverCount = Integer.parseInt(arguments[1]);
-try (ProcessCluster cluster = Files.exists(directory) ? ProcessCluster.open(directory, serverCount, WRITER_COUNT) : ProcessCluster.create(directory, serverCount, WRITER_COUNT, "a")) {
+    try (ProcessCluster cluster =
+        Files.exists(directory)
+            ? ProcessCluster.open(directory, serverCount, WRITER_COUNT)
+            : ProcessCluster.create(directory, serverCount, WRITER_COUNT, "a")) {
       ProcessCluster.startNodes(cluster.getServers());
       List<HistoryBenchmark> clients = new ArrayList<>();
-      for (ClusterDevice device : cluster.getDevices().subList(0, segmentCount == 0 ? 1 : WRITER_COUNT)) {
+      for (ClusterDevice device :
+          cluster.getDevices().subList(0, segmentCount == 0 ? 1 : WRITER_COUNT)) {
         clients.add(new HistoryBenchmark(device, clients.size()));
       }
       measure(
@@ -89,7 +92,7 @@ try (ProcessCluster cluster = Files.exists(directory) ? ProcessCluster.open(dire
         }
       }
     }
-    
+
     System.exit(0);
   }
 
@@ -104,10 +107,12 @@ try (ProcessCluster cluster = Files.exists(directory) ? ProcessCluster.open(dire
   }
 
   private CompletableFuture<String> searchPath(String path) {
-    
+
     return new LoopBridge(loop)
-        .startOperation(() -> RecentChanges.readChanges(client.openSearch(folderId), path, 1000, () -> false))
-        .thenApply(result -> result.changes().size() + result.omittedCount() + " changes " + result.problems());
+        .startOperation(
+            () -> RecentChanges.readChanges(client.openSearch(folderId), path, 1000, () -> false))
+        .thenApply(result ->
+            result.changes().size() + result.omittedCount() + " changes " + result.problems());
   }
 
   private CompletableFuture<Void> startWriting(int segmentCount) {
