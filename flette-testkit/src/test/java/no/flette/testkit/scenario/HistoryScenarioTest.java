@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.History;
 import no.flette.device.history.HistoryApi.HistoryEntry;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 
 /** What the history lists. */
@@ -83,6 +86,39 @@ class HistoryScenarioTest extends BaseHistoryScenarioTest {
 
     assertThat(history.isPartial()).isFalse();
     assertThat(history.versions()).containsExactly(expected);
+  }
+
+  @Test
+  void restoresFromTheBaseAfterTheLogIsTruncated() throws IOException {
+    startCluster(
+        new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(40)), FileSystemProfile.LINUX);
+    writeAndSync(alpha, "site/plan.dwg", "expired");
+    HistoryApi.Time expiredTime = markTime();
+    HistoryEntry expired = listVersions(beta, "site/plan.dwg").getFirst();
+    alpha.writeText("site/notes", "only in the base");
+    writeAndSync(alpha, "site/plan.dwg", "in the base");
+    runFor(200);
+    HistoryApi.Time time = markTime();
+    writeAndSync(gamma, "site/plan.dwg", "in the log");
+    gamma.getDisk().deleteRecursively("site");
+    cluster.awaitSynced();
+
+    History history = readHistory(beta, "site/plan.dwg");
+
+    assertThat(history.problems()).isEmpty();
+    assertThat(history.versions()).extracting(HistoryEntry::size).containsExactly(0L, 10L, 11L);
+    assertThat(readVersion(beta, history.versions().getLast())).asString().isEqualTo("in the base");
+    assertThat(restorePath(beta, "site/plan.dwg", toSource(expired)).error())
+        .contains("no retained version");
+    assertThat(restorePath(beta, "site", expiredTime).error()).contains("expired");
+    assertThat(restorePath(beta, "site", time).restoredCount()).isEqualTo(3);
+    Map<String, String> expected =
+        Map.of("site/plan.dwg", "in the base", "site/notes", "only in the base");
+    assertEverywhere(expected);
+    runFor(200);
+    gamma.getNode().wipe();
+    gamma.start();
+    assertEverywhere(expected);
   }
 
   @Test
