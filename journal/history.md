@@ -10,11 +10,11 @@ fetch, a signature check and 3 share reads per segment.
 
 | Option | Verdict |
 |---|---|
-| Read the whole log, in parallel | Built; it is the search of the root. 5.6 to 10.8 s for 78,851 segments on loopback, which extrapolates to 30 to 110 s for 400,000 to 800,000. Too slow for one file, and it would move the whole log over a laptop's link. |
+| Read the whole log, in parallel | Built; it is the search of the root. 5.6 to 10.8 s for 78,851 segments and 16 to 22 s for 253,639, on loopback. Too slow for one file, and it would move the whole log over a laptop's link. |
 | A cache on the device, filled by queries | Not built. People ask for history rarely, so nearly every query would be cold. |
 | A cache on the device, filled by merges | Not built. It adds a write to every merge on 130 devices, and a device that starts from a checkpoint has none. |
 | A keyed filter in the commit, evaluated by the device | Not built. The device would still download every commit. |
-| A keyed filter in the commit, evaluated by the servers | Chosen. 0.39 to 0.49 s for one file in the same log (3.0 s on cold JVMs), with no state on the device. |
+| A keyed filter in the commit, evaluated by the servers | Chosen. One file takes 0.39 to 0.49 s and 0.67 to 1.13 s in the same two logs (3 s on cold JVMs), with no state on the device. |
 
 The filter costs 3 bytes per path component in a save's commit. A segment of more than 64 records lists only directories;
 otherwise an import's commit would grow by 12 KiB, which each device receives from 10 servers. The fingerprints are salted
@@ -24,12 +24,12 @@ grouping only for paths that someone queries, which the share reads that follow 
 Servers return dots, not commits. Every commit is on 10 servers, so listing whole commits would transfer each 10 times.
 The lists also show which servers hold a version now, after substitution or repair.
 
-What remains is the servers' scan, which is linear: about 66,000 commits per server took at most 0.4 s including the
-rest of the query. That extrapolates to 4 s for 800,000 segments on 12 servers, and less on 30.
+What remains is the servers' scan, which is linear. The figures above extrapolate to 2 to 4 s for 800,000 segments on 12
+servers, and to less on 30.
 
-**Not measured:** the full 800,000 records. The benchmark writes real commits, and on a machine with a load average of up
-to 250 it managed about 200 segments per second. The figures are from `HistoryBenchmark` with 12 servers, 2 records per
-segment and a context of 130 replicas.
+**Not measured:** the full 800,000 records. The benchmark writes real commits, which was slow on a machine with a load
+average of up to 250, and it was stopped at 507,278. The figures are from `HistoryBenchmark` with 12 servers, 2 records per
+segment and a plain context of 130 replicas, before contexts had base vectors and logs had checkpoints.
 
 ## The state at a time
 
