@@ -1,0 +1,157 @@
+package no.flette.device.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import no.flette.core.CheckpointEntry;
+import no.flette.core.CommittedSegment;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.core.PathKeys;
+import no.flette.core.PathState;
+import no.flette.core.Segment;
+import no.flette.core.SegmentMerge;
+import no.flette.core.ServerSet;
+import no.flette.grid.client.CheckpointSource;
+import no.flette.platform.store.KeyValueStore;
+import no.flette.simulation.SimulatedNode;
+import no.flette.simulation.SimulatedWorld;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FolderIndexTest {
+  private static final int PATH_COUNT = 1500;
+
+  private final SimulatedNode node = new SimulatedWorld(1).addNode("device");
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Map<String, PathState> model = new TreeMap<>(PathKeys::compareInIndexOrder);
+  private DotSet modelKnowledge = DotSet.EMPTY;
+  private KeyValueStore store;
+  private FolderIndex index;
+
+  @BeforeEach
+  void openIndex() throws IOException {
+    store = node.getStores().open("index");
+    index = new FolderIndex(node.getEnvironment().scheduler(), store);
+  }
+
+  @Test
+  void viewShowsOneInstantWhileSegmentsAreMergedOutOfOrder() throws IOException {
+    List<CommittedSegment> segments = createHistory(120);
+    Collections.shuffle(segments, random);
+    Iterator<CommittedSegment> remaining = segments.iterator();
+    int pendingViewCount = 0;
+    while (remaining.hasNext()) {
+      List<CheckpointEntry> expected = listModelEntries();
+      pendingViewCount += index.getCount(Counter.PENDING) > 0 ? 1 : 0;
+      CheckpointSource.View view = index.openView();
+      assertThat(view.getKnowledge()).isEqualTo(modelKnowledge);
+      List<CheckpointEntry> actual = new ArrayList<>();
+      while (!view.isExhausted()) {
+        if (remaining.hasNext()) {
+          mergeSegment(remaining.next());
+        }
+        actual.addAll(view.readSlice());
+      }
+      view.close();
+      assertThat(actual).isEqualTo(expected);
+      index.close();
+      openIndex();
+    }
+
+    assertThat(pendingViewCount).isGreaterThan(10);
+    assertThat(index.getCount(Counter.PENDING)).isZero();
+    for (Table table : List.of(Table.PENDING_SETS, Table.PENDING_PATHS, Table.AWAITED_DOTS)) {
+      assertThat(table.scanAll(store)).as("rows of %s", table).isEmpty();
+    }
+  }
+
+  @Test
+  void missingContextIsStoredOncePerSegment() {
+    DotSet context =
+        DotSet.ofDots(IntStream.range(0, 1000).mapToObj(replica -> new Dot(replica, 1)).toList());
+
+    mergeSegment(createSegment(new Dot(-1, 1), context, IntStream.range(0, 1000)));
+    index.getTransactions().commit();
+
+    assertThat(index.getEntry(getPath(999)).state().pending()).isEqualTo(context);
+    assertThat(Table.PENDING_SETS.scanAll(store)).hasSize(1);
+    assertThat(Table.ENTRIES.scanAll(store)).allMatch(row -> row.value().length < 100);
+  }
+
+  @Test
+  void viewFailsInsteadOfKeepingUnboundedPreImages() throws IOException {
+    CheckpointSource.View view = index.openView();
+
+    for (int replica = 0; replica < 13; replica++) {
+      IntStream pathNumbers = IntStream.range(replica * 4096, (replica + 1) * 4096);
+      mergeSegment(createSegment(new Dot(replica, 1), DotSet.EMPTY, pathNumbers));
+    }
+
+    assertThatIOException().isThrownBy(view::readSlice).withMessageContaining("paths changed");
+  }
+
+  /** Each segment has seen all but possibly the last of the earlier ones. */
+  private List<CommittedSegment> createHistory(int segmentCount) {
+    List<CommittedSegment> segments = new ArrayList<>();
+    DotSet earlier = DotSet.EMPTY;
+    DotSet last = DotSet.EMPTY;
+    for (int replica = 0; replica < segmentCount; replica++) {
+      DotSet context = random.nextBoolean() ? earlier : earlier.union(last);
+      segments.add(
+          createSegment(new Dot(replica, 1), context, random.ints(200, 0, PATH_COUNT).distinct()));
+      earlier = earlier.union(last);
+      last = segments.getLast().segment().getDots();
+    }
+    return segments;
+  }
+
+  private CommittedSegment createSegment(Dot firstDot, DotSet context, IntStream pathNumbers) {
+    List<LogRecord> records =
+        pathNumbers
+            .mapToObj(number -> {
+              Item item = random.nextInt(3) == 0 ? null : new Item.Symlink("target");
+              return new LogRecord(getPath(number), item, 0, 0, DotSet.EMPTY, DotSet.EMPTY);
+            })
+            .toList();
+    return new CommittedSegment(new Segment(firstDot, context, records), "author", ServerSet.EMPTY);
+  }
+
+  /** The order of these directory names differs between UTF-8 and UTF-16. */
+  private static String getPath(int number) {
+    return List.of("", "a/", "a/b/", "a b/", "Ａ/", "📁/").get(number % 6) + number;
+  }
+
+  private void mergeSegment(CommittedSegment committed) {
+    index.merge(committed, _ -> {});
+    SegmentMerge merge = new SegmentMerge(committed, modelKnowledge);
+    List<LogRecord> records = committed.segment().records();
+    for (int position = 0; position < records.size(); position++) {
+      String path = records.get(position).path();
+      model.put(path, merge.apply(position, model.getOrDefault(path, PathState.EMPTY)));
+    }
+    modelKnowledge = merge.getKnowledge();
+  }
+
+  private List<CheckpointEntry> listModelEntries() {
+    List<CheckpointEntry> entries = new ArrayList<>();
+    model.forEach((path, state) -> {
+      PathState current = new PathState(state.live(), state.pending().minus(modelKnowledge));
+      if (!current.equals(PathState.EMPTY)) {
+        entries.add(new CheckpointEntry(path, current));
+      }
+    });
+    return entries;
+  }
+}
