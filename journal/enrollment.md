@@ -6,7 +6,17 @@ Only the local cluster helper could create a grid: it generated every key in one
 every home. A real grid has 160 machines whose keys must not leave them, and servers admitted only servers and devices, so the
 administrator could neither fetch nor publish a statement.
 
-The choices below were made by reasoning; none was timed.
+The choices below were made by reasoning. The result was timed once, with 30 server processes on a shared 32-core machine at a
+load average near 100. Each figure includes the JVM's start.
+
+| Command | Wall time |
+|---|---|
+| Approve 30 servers | 2.2 s |
+| Approve 130 devices and share 3 folders with each | 2.4 s |
+| Revoke one of them, which rotates 3 keys | 2.1 s |
+| Replace a server while another is paused, which costs the 5 s connect timeout once | 7.0 s |
+
+The membership then had 75 kB.
 
 ## The exchange
 

@@ -54,7 +54,11 @@ public final class LocalApiClient {
     if (endpoint == null) {
       throw new UnavailableException(
           Files.exists(home.getRequestFile())
-              ? "the node is waiting for the administrator to approve " + home.getRequestFile()
+              ? "the node is waiting for the administrator to approve "
+                  + home.getRequestFile()
+                  + (kind == NodeKind.DEVICE
+                      ? "; 'flette folder list' shows what the servers answer"
+                      : "")
               : "the daemon in %s is still starting".formatted(home));
     }
     return new LocalApiClient(endpoint);

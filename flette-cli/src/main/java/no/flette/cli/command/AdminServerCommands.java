@@ -50,7 +50,7 @@ final class AdminServerCommands {
     void editGrid(GridEditor editor, AdminSession session) throws IOException {
       if (!isForced) {
         for (GridStatus.Server server : session.readGridStatus().servers()) {
-          if (numbers.contains(server.number()) && server.state() != GridStatus.State.DRAINING) {
+          if (numbers.contains(server.number()) && server.state() != GridStatus.State.DRAINED) {
             throw new IOException(
                 "server %d is %s, not drained; drain it and wait, or add --force if it is lost"
                     .formatted(server.number(), server.state().name().toLowerCase(Locale.ROOT)));

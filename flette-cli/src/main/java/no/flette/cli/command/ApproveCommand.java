@@ -12,6 +12,7 @@ import no.flette.cli.setup.SetupFiles;
 import no.flette.grid.trust.EnrollmentRequest;
 import no.flette.grid.trust.EnrollmentRequests;
 import no.flette.grid.trust.Membership;
+import no.flette.grid.trust.ServerInfo;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -67,6 +68,7 @@ final class ApproveCommand extends AdminChangeCommand {
       editor.approveRequests(requests);
     } else if (requests.size() == 1
         && requests.getFirst() instanceof EnrollmentRequest.ForServer server) {
+      checkServerIsLost(session, replacedNumber, server);
       editor.replaceServer(replacedNumber, server);
     } else {
       throw createUsageError("--replace needs exactly one request, of a server");
@@ -79,6 +81,19 @@ final class ApproveCommand extends AdminChangeCommand {
     }
     for (String folderName : folderNames) {
       editor.shareFolder(folderName, deviceNames, true);
+    }
+  }
+
+  /** A mistyped number would discard the shares of a working server. */
+  private static void checkServerIsLost(AdminSession session, int number, EnrollmentRequest request)
+      throws IOException {
+    for (ServerInfo server : session.getLastExchange().reachedServers()) {
+      if (server.number() == number
+          && !server.fingerprint().equals(request.identity().fingerprint())) {
+        throw new IOException(
+            "server %d at %s is running; drain it, or stop it before --replace"
+                .formatted(number, server.address()));
+      }
     }
   }
 

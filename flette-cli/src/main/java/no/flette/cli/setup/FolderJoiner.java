@@ -135,7 +135,8 @@ public record FolderJoiner(Home home) {
       return new SharedFolders(
           connection.getMembership().listFolders(connection.getIdentity()),
           result.reachedServers().isEmpty()
-              ? Optional.of(GridConnection.describeFailure(result))
+              ? Optional.of(
+                  GridConnection.describeFailure("no server admitted this device", result))
               : Optional.empty());
     }
   }

@@ -30,15 +30,19 @@ public final class GridConnection implements Closeable {
   private final Identity identity;
   private final Path storeDirectory;
   private final CompletableFuture<Void> defect = new CompletableFuture<>();
-  private final EventLoop eventLoop = new EventLoop("flette", defect::completeExceptionally);
+  private final EventLoop eventLoop;
   private final NettyNetwork network;
   private final MembershipStore store;
 
   /** Works on a temporary copy of the membership, because a daemon may own the home's file. */
   public GridConnection(Home home) throws IOException {
+    if (!Files.exists(home.directory().resolve(Identity.FILE_NAME))) {
+      throw new IOException(home + " is not the home of a server, a device or an administrator");
+    }
     FileSystem homeFiles = FileSystems.open(home.directory());
     identity = Identity.load(homeFiles);
     Membership membership = MembershipStore.load(homeFiles);
+    eventLoop = new EventLoop("flette", defect::completeExceptionally);
     network = new NettyNetwork(eventLoop, identity.toTlsCredentials());
     storeDirectory = Files.createTempDirectory("flette-grid-");
     FileSystem copy = FileSystems.open(storeDirectory);
@@ -75,11 +79,20 @@ public final class GridConnection implements Closeable {
 
   /** Returns a sentence for an exchange that reached no server. */
   public static String describeFailure(MembershipExchange.Result result) {
+    return describeFailure("no server was reached", result);
+  }
+
+  /** Returns {@code summary} with the cause for the first server. */
+  static String describeFailure(String summary, MembershipExchange.Result result) {
     return result.failures().entrySet().stream()
         .min(Comparator.comparingInt(failure -> failure.getKey().number()))
         .map(failure ->
-            "no server was reached (%d tried; server %d: %s)"
-                .formatted(result.failures().size(), failure.getKey().number(), failure.getValue()))
+            "%s (%d tried; server %d: %s)"
+                .formatted(
+                    summary,
+                    result.failures().size(),
+                    failure.getKey().number(),
+                    failure.getValue()))
         .orElse("the grid has no servers yet");
   }
 

@@ -222,14 +222,19 @@ public final class Session implements RpcChannel.Handler {
     recovered.complete(null);
   }
 
+  /**
+   * Also ends the connection. A device that receives a revocation together with a later grant would
+   * otherwise never subscribe again.
+   */
   private void closeForbiddenFeeds() {
     for (FolderId folderId : List.copyOf(subscriptions.keySet())) {
       if (peer instanceof DeviceInfo device
           && !context.membership().get().canRead(device.name(), folderId)) {
-        Objects.requireNonNull(subscriptions.remove(folderId))
-            .close(
-                new RemoteException(
-                    Failure.Code.FORBIDDEN, "access to folder " + folderId + " was revoked"));
+        IOException cause =
+            new RemoteException(
+                Failure.Code.FORBIDDEN, "access to folder " + folderId + " was revoked");
+        Objects.requireNonNull(subscriptions.remove(folderId)).close(cause);
+        channel.close(cause);
       }
     }
   }

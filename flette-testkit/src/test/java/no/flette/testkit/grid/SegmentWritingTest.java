@@ -23,6 +23,7 @@ import no.flette.core.ServerSet;
 import no.flette.grid.client.FolderLog.PreparedSegment;
 import no.flette.grid.client.Upload;
 import no.flette.grid.format.SegmentCodec;
+import no.flette.grid.proto.Signed;
 import no.flette.grid.trust.MembershipEdit;
 import no.flette.platform.Lane;
 import no.flette.simulation.DelayRange;
@@ -307,6 +308,30 @@ class SegmentWritingTest {
     assertThat(SegmentCodec.encode(segment.segment()).length).isGreaterThan(2 << 20);
     reader.awaitBarrier();
     assertThat(reader.delivered).containsExactly(segment);
+  }
+
+  @Test
+  void clientSubscribesAgainAfterAnUnshareAndAShareThatItReceivesTogether() throws IOException {
+    SimulatedCluster cluster = startServers(10);
+    TestClient writer = new TestClient(cluster, 0);
+    TestClient reader = new TestClient(cluster, 1);
+    reader.awaitBarrier();
+    MembershipEdit unshare = cluster.getAdministrator().startEdit(cluster.getInitialMembership());
+    unshare.revokeAccess("d001", TestClient.getFolderId(cluster));
+    MembershipEdit share = cluster.getAdministrator().startEdit(unshare.toMembership());
+    share.grantAccess("d001", TestClient.getFolderId(cluster), true);
+    List<Signed> statements = share.toMembership().listStatements();
+
+    // All merges are queued at one instant, so only the servers see the state in between.
+    for (SimulatedServer server : cluster.getServers()) {
+      var _ = server.getMembershipStore().merge(unshare.signStatements());
+      var _ = server.getMembershipStore().merge(statements);
+    }
+    reader.host.await(() -> reader.host.getMembershipStore().merge(statements));
+    writer.host.await(() -> writer.host.getMembershipStore().merge(statements));
+    CommittedSegment segment = writer.save(FILE);
+
+    reader.waitUntil(() -> reader.delivered.contains(segment));
   }
 
   @Test

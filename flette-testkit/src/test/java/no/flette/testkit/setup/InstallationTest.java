@@ -3,6 +3,10 @@ package no.flette.testkit.setup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,6 +86,7 @@ class InstallationTest {
       for (int index = 0; index < 20; index++) {
         saveFile("desk-1", "sheet-" + index + ".txt", "sheet " + index);
       }
+      loadWebPage();
       resolveConflict();
       restoreFile();
       recoverAdministratorKey();
@@ -89,6 +94,14 @@ class InstallationTest {
       drainServer();
       revokeDevice();
     }
+  }
+
+  private void loadWebPage() throws IOException {
+    URI link = URI.create(grid.run("desk-1", "ui", "--no-browser").strip());
+    try (InputStream page = link.toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
+      assertThat(page).asString(StandardCharsets.UTF_8).contains("<title>Flette");
+    }
+    grid.waitForOutput("flette_", "s0", "metrics");
   }
 
   private void resolveConflict() throws IOException {
@@ -128,6 +141,17 @@ class InstallationTest {
   }
 
   private void replaceLostServer() throws IOException {
+    grid.run("spare", "server", "init", "--invitation=grid.invitation", "--address=127.0.0.1:1");
+    assertThat(
+            grid.tryRun(
+                    "admin",
+                    "admin",
+                    "approve",
+                    "spare/enrollment-request",
+                    "--trust-channel",
+                    "--replace=4")
+                .errorOutput())
+        .contains("is running");
     grid.killDaemon("s4");
     saveFile("laptop-1", "during.txt", "saved with a server down");
 

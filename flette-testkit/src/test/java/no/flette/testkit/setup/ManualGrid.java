@@ -10,9 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import no.flette.cli.api.Deadline;
 import no.flette.cli.cluster.FreePorts;
@@ -26,16 +26,21 @@ import no.flette.testkit.process.CommandResult;
 final class ManualGrid implements Closeable {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+  private static final int MAX_SERVER_COUNT = 20;
+
   private final Path launcher;
   private final Path directory;
-  private final Map<String, Process> daemons = new LinkedHashMap<>();
+  private final Map<String, Process> daemons = new ConcurrentHashMap<>();
+  private final Thread shutdownHook =
+      new Thread(() -> daemons.values().forEach(Process::destroyForcibly));
   private final List<String> serverNames = new ArrayList<>();
   private final int basePort;
 
   ManualGrid(Path launcher, Path directory) throws IOException {
     this.launcher = launcher;
     this.directory = Files.createDirectories(directory);
-    this.basePort = FreePorts.findRange(20);
+    this.basePort = FreePorts.findRange(MAX_SERVER_COUNT);
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
   /** Creates the administrator key and the first servers, named s0, s1 and so on. */
@@ -172,6 +177,7 @@ final class ManualGrid implements Closeable {
       }
       killDaemon(name);
     }
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
     assertThat(logsOfExitedNodes).isEmpty();
   }
 
