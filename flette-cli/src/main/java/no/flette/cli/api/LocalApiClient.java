@@ -56,7 +56,7 @@ public final class LocalApiClient {
           Files.exists(home.getRequestFile())
               ? "the node is waiting for the administrator to approve "
                   + home.getRequestFile()
-                  + (kind == NodeKind.DEVICE
+                  + (Files.exists(home.getConfigFile(NodeKind.DEVICE))
                       ? "; 'flette folder list' shows what the servers answer"
                       : "")
               : "the daemon in %s is still starting".formatted(home));
