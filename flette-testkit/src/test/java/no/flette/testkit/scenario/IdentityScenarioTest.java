@@ -3,7 +3,6 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import no.flette.simulation.FileSystemProfile;
@@ -29,22 +28,24 @@ class IdentityScenarioTest extends BaseScenarioTest {
 
   @Test
   void lostIndexInstallsNoIntermediateStateOfTheLog() throws IOException {
-    writeAndSync(alpha, "deleted", "deleted");
-    for (int index = 0; index < 300; index++) {
-      alpha.writeText("f", "edit " + index);
-      alpha.awaitAcknowledged();
-    }
+    startCluster(1, 20, FileSystemProfile.LINUX);
+    writeAndSync(alpha, "kept", "kept");
+    runOnlyTenServers(0);
+    alpha.writeText("deleted", "deleted");
+    alpha.awaitAcknowledged();
+    waitUntil(() -> containsText(gamma, "deleted"));
+    runOnlyTenServers(10);
     alpha.getDisk().deleteRecursively("deleted");
-    cluster.awaitSynced();
+    alpha.awaitAcknowledged();
+    waitUntil(() -> !containsText(gamma, "deleted"));
+
     gamma.getNode().wipeStores();
+    runOnlyTenServers(0);
     gamma.start();
-    assertThat(
-            cluster
-                .getWorld()
-                .runUntil(() -> containsText(gamma, "deleted"), Duration.ofSeconds(30)))
-        .as("the deleted file appears")
-        .isFalse();
-    assertEverywhere(Map.of("f", "edit 299"));
+    runFor(5);
+    assertThat(gamma.readAllTexts()).containsOnlyKeys("kept");
+    cluster.getServers().forEach(server -> server.getNode().setPaused(false));
+    assertEverywhere(Map.of("kept", "kept"));
   }
 
   @Test
@@ -52,9 +53,7 @@ class IdentityScenarioTest extends BaseScenarioTest {
     startCluster(1, 20, FileSystemProfile.LINUX);
     writeAndSync(alpha, "f", "old");
     gamma.getNode().wipeStores();
-    for (int index = 10; index < 20; index++) {
-      cluster.getServers().get(index).getNode().crash();
-    }
+    runOnlyTenServers(0);
     alpha.writeText("g", "new");
     alpha.awaitAcknowledged();
     gamma.start();
@@ -118,5 +117,11 @@ class IdentityScenarioTest extends BaseScenarioTest {
     waitUntil(() -> gamma.getFolderStatus().downloadCount() > 0);
     cluster.getWorld().getNetwork().resetConnections(gamma.getNode(), 1);
     assertEverywhere(alpha.readAllTexts());
+  }
+
+  private void runOnlyTenServers(int firstIndex) {
+    for (int index = 0; index < cluster.getServers().size(); index++) {
+      cluster.getServers().get(index).getNode().setPaused(index < firstIndex || index >= firstIndex + 10);
+    }
   }
 }
