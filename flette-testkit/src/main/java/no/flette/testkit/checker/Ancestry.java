@@ -41,19 +41,16 @@ final class Ancestry {
 
   private final Map<FileContent, Version> versions = new LinkedHashMap<>();
   private final Map<String, List<Version>> versionsByPath = new HashMap<>();
-  private final Map<String, Operation> operationsById = new HashMap<>();
+  private final Set<String> operationIds = new HashSet<>();
 
   /** Resolutions and incomplete operations, which may displace more than they recorded. */
   private final List<Operation> inexactOperations = new ArrayList<>();
 
   private final Map<String, List<Operation>> inexactOperationsByPath = new HashMap<>();
 
-  /** In-place saves whose file was swapped out meanwhile and put back under another name. */
-  private final Set<Operation> divertedSaves = new HashSet<>();
-
   Ancestry(List<Operation> operations) {
     for (Operation operation : operations) {
-      operationsById.put(operation.start().id(), operation);
+      operationIds.add(operation.start().id());
       if (!operation.isComplete() || operation.getKind() == OperationKind.RESOLVE) {
         inexactOperations.add(operation);
       }
@@ -93,31 +90,14 @@ final class Ancestry {
     if (version == null) {
       version = versions.get(new FileContent(FileNames.getOriginalPath(file), shown.contentId()));
     }
-    Operation writer = operationsById.get(shown.contentId());
-    if (version != null || writer == null) {
+    if (version != null || !operationIds.contains(shown.contentId())) {
       return Optional.ofNullable(version);
-    }
-    if (FileNames.isRecovered(file) && writer.getKind() == OperationKind.SAVE_IN_PLACE) {
-      divertedSaves.add(writer);
-      return Optional.of(addVersion(shown, writer));
     }
     return inexactOperations.stream()
         .filter(rename ->
             rename.getKind().isRename() && FileNames.isWithin(file, rename.start().target()))
         .findAny()
         .map(rename -> addVersion(shown, rename));
-  }
-
-  /** Returns whether {@code writer} must have put {@code version} on the grid or displaced it. */
-  boolean isCertainWrite(Version version, Operation writer) {
-    return writer.isComplete()
-        && (writer.hasBase() || writer.getKind() != OperationKind.RESOLVE)
-        && (!divertedSaves.contains(writer) || FileNames.isRecovered(version.key.file()));
-  }
-
-  /** Returns whether {@code operation} must replace, everywhere, what it displaced. */
-  boolean isCertainDisplacer(Operation operation) {
-    return operation.hasBase() && !divertedSaves.contains(operation);
   }
 
   /** Returns the earliest time at which what {@code writer} wrote may have been displaced. */
@@ -151,7 +131,7 @@ final class Ancestry {
       for (Operation edit : version.displacers) {
         Version child = versions.get(new FileContent(version.key.file(), edit.start().id()));
         if (child != null
-            && isCertainDisplacer(edit)
+            && edit.hasBase()
             && edit.getStartMillis() <= limitMillis
             && visited.add(child)) {
           pending.push(child);

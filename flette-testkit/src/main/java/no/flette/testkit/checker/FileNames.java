@@ -36,11 +36,6 @@ final class FileNames {
     return file.contains(".incoming-");
   }
 
-  /** Returns whether this is a file that was swapped out while it was open for writing. */
-  static boolean isRecovered(String file) {
-    return ("/" + file).contains("/recovered-");
-  }
-
   static boolean isIgnored(String file) {
     return file.endsWith(LOCK_EXTENSION) || file.endsWith(TEMPORARY_EXTENSION);
   }

@@ -30,6 +30,11 @@ record Operation(
     return start.kind();
   }
 
+  /** Returns whether what the operation wrote must survive until something displaces it. */
+  boolean isCertainWrite() {
+    return isComplete && (hasBase || getKind() != OperationKind.RESOLVE);
+  }
+
   /** Returns whether the operation leaves a version at the path where it displaces one. */
   boolean isEdit() {
     return getKind().isSave() || getKind() == OperationKind.RESOLVE;

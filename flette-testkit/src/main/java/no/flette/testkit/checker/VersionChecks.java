@@ -33,7 +33,7 @@ final class VersionChecks {
 
   void checkVersion(Version version) {
     for (Operation writer : version.writers) {
-      if (ancestry.isCertainWrite(version, writer)
+      if (writer.isCertainWrite()
           && writer.acknowledgedMillis() != Long.MAX_VALUE) {
         checkPresence(version, writer);
       }
@@ -140,7 +140,7 @@ final class VersionChecks {
     for (Operation writer : version.writers) {
       Optional<Operation> first =
           version.displacers.stream()
-              .filter(ancestry::isCertainDisplacer)
+              .filter(Operation::hasBase)
               .filter(displacer -> displacer.acknowledgedMillis() != Long.MAX_VALUE)
               .filter(displacer -> !getView(displacer).isDuplicateRemoval(version, displacer))
               .filter(displacer -> hasSeenWrite(displacer, version, writer))
