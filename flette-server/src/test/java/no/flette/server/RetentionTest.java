@@ -70,6 +70,16 @@ class RetentionTest {
   }
 
   @Test
+  void routineCollectionNeverLowersTheReportedRedundancy() throws IOException {
+    grid.writeCheckpoint(live, dead);
+    for (int count = 0; count < 4 * COLLECTION_SECONDS; count++) {
+      assertThat(grid.readStatus().minShareCount()).isEqualTo(10);
+      grid.world.runFor(Duration.ofMillis(250));
+    }
+    assertCollected();
+  }
+
+  @Test
   void nothingIsDroppedWhileAnAvailableServerCannotConfirm() throws IOException {
     grid.crashServers(List.of(12));
     grid.writeCheckpoint(live, dead);

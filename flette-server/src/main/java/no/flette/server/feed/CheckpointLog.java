@@ -2,9 +2,12 @@ package no.flette.server.feed;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import no.flette.core.Hash;
 import no.flette.grid.FolderId;
 import no.flette.grid.proto.CheckpointStatus;
 import no.flette.grid.trust.SignedCheckpoint;
@@ -21,6 +24,8 @@ public final class CheckpointLog {
   private final CheckpointIndex checkpoints;
   private final CommitLog commitLog;
   private final List<Consumer<FolderId>> listeners = new ArrayList<>();
+
+  private final Map<FolderId, Hash> promotedIds = new LinkedHashMap<>();
 
   public CheckpointLog(Clock clock, ShareStore store, CommitLog commitLog) {
     this.clock = clock;
@@ -61,10 +66,21 @@ public final class CheckpointLog {
     if (stored.isBase()) {
       return CompletableFuture.completedFuture(null);
     }
+    if (checkpoints.listCurrentBases(stored.getFolderId()).stream()
+        .allMatch(base -> wasPromoted(base) || store.getGroups().findProgress(base) != null)) {
+      promotedIds.put(stored.getFolderId(), stored.getId());
+    }
     return store
         .putCheckpoint(
             stored.getFolderId(), checkpoints.getRecord(stored).toBuilder().setIsBase(true).build())
         .thenRun(() -> listeners.forEach(listener -> listener.accept(stored.getFolderId())));
+  }
+
+  /**
+   * Returns whether this run made {@code base} a base while the log and the older base were whole.
+   */
+  public boolean wasPromoted(StoredCheckpoint base) {
+    return base.getId().equals(promotedIds.get(base.getFolderId()));
   }
 
   /** Describes the checkpoints of a folder, oldest first. */

@@ -7,10 +7,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import no.flette.core.ServerSet;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.Failure;
 import no.flette.grid.proto.LogCursor;
 import no.flette.grid.proto.LogPage;
 import no.flette.grid.proto.ReadLog;
 import no.flette.grid.proto.Request;
+import no.flette.grid.rpc.RemoteException;
 import no.flette.platform.Scheduler;
 import no.flette.server.proto.PeerCursorRow;
 import no.flette.server.store.Index;
@@ -165,7 +167,9 @@ final class LogFollower {
   }
 
   private void retryLater(IOException failure) {
-    if (peers.isReachable(peer)) {
+    // A peer may drop a checkpoint between listing and sending it.
+    if (peers.isReachable(peer)
+        && !RemoteException.hasCode(failure, Failure.Code.UNKNOWN_CHECKPOINT)) {
       LOGGER.warn("Importing the log of server {} failed: {}", peer, failure.toString());
     }
     isBehind = true;

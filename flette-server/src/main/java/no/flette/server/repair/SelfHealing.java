@@ -16,6 +16,7 @@ import no.flette.server.store.Pin;
 import no.flette.server.store.PinKey;
 import no.flette.server.store.RepairQueue;
 import no.flette.server.store.ShareStore;
+import no.flette.server.store.StoredCheckpoint;
 import no.flette.server.store.Table;
 
 /**
@@ -27,6 +28,7 @@ public final class SelfHealing {
   private final Scheduler scheduler;
   private final Peers peers;
   private final ShareStore store;
+  private final CheckpointLog checkpointLog;
   private final Recovery recovery;
   private final LogNotifier notifier;
   private final CommitImporter importer;
@@ -51,6 +53,7 @@ public final class SelfHealing {
     this.scheduler = scheduler;
     this.peers = peers;
     this.store = store;
+    this.checkpointLog = checkpointLog;
     recovery = new Recovery(scheduler, peers, store);
     notifier = new LogNotifier(scheduler);
     importer = new CommitImporter(scheduler, peers, store, commitLog);
@@ -116,18 +119,27 @@ public final class SelfHealing {
     trimSweep.requestPass();
   }
 
-  /** Returns the number of incomplete pins and damaged extents, up to a limit. */
+  /**
+   * Returns the number of incomplete pins and damaged extents, up to a limit. The spreading of a
+   * new checkpoint does not count, because no version depends on it yet.
+   */
   public int countPendingRepairs() {
-    int segmentCount =
-        store.getRepairQueue().listTasks(RepairQueue.UNRANKED, MAX_REPORTED_REPAIR_COUNT).size();
+    long pinCount =
+        store.getRepairQueue().listTasks(RepairQueue.UNRANKED, MAX_REPORTED_REPAIR_COUNT).stream()
+            .filter(task -> !store.getCheckpoints().isPageKeyAboveBase(task.key()))
+            .count();
+    // Until its groups are pinned, nothing shows what a server lacks of a base that it did not
+    // follow.
+    long baseCount =
+        listUnpinnedBases().stream().filter(base -> !checkpointLog.wasPromoted(base)).count();
     byte[] prefix = Table.DAMAGED_EXTENT.encodeKey();
     int extentCount = store.getIndex().scanPrefix(prefix, prefix, MAX_REPORTED_REPAIR_COUNT).size();
-    return Math.min(MAX_REPORTED_REPAIR_COUNT, segmentCount + extentCount + countUnpinnedBases());
+    return (int) Math.min(MAX_REPORTED_REPAIR_COUNT, pinCount + baseCount + extentCount);
   }
 
   /** Returns the unavailable peers, once this server has queued its part of their segments. */
   public ServerSet getReplacedServers() {
-    if (countUnpinnedBases() > 0
+    if (!listUnpinnedBases().isEmpty()
         || peers.listReachable().stream().anyMatch(peer -> getFollower(peer).isRescanning())) {
       return ServerSet.EMPTY;
     }
@@ -136,13 +148,12 @@ public final class SelfHealing {
     return new ServerSet(replaced);
   }
 
-  private int countUnpinnedBases() {
+  private List<StoredCheckpoint> listUnpinnedBases() {
     ServerSet available = peers.getAvailableServers();
-    return (int)
-        store.getCheckpoints().listFolders().stream()
-            .flatMap(folderId -> store.getCheckpoints().listCurrentBases(folderId).stream())
-            .filter(base -> !store.getGroups().isPinnedFor(base, available))
-            .count();
+    return store.getCheckpoints().listFolders().stream()
+        .flatMap(folderId -> store.getCheckpoints().listCurrentBases(folderId).stream())
+        .filter(base -> !store.getGroups().isPinnedFor(base, available))
+        .toList();
   }
 
   private void handleCommit(SignedCommit commit) {

@@ -10,6 +10,7 @@ import no.flette.core.Hash;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.grid.proto.SegmentKey;
 import no.flette.grid.trust.Checkpoints;
 import no.flette.platform.store.KeyValueStore.Row;
 import no.flette.server.proto.CheckpointRecord;
@@ -83,6 +84,12 @@ public final class CheckpointIndex {
   public boolean isBelowBase(ParsedCheckpoint checkpoint) {
     return listCheckpoints(checkpoint.checkpoint().folder()).stream()
         .anyMatch(other -> other.isBase() && other.parsed().supersedes(checkpoint));
+  }
+
+  /** Returns whether {@code key} names the pages of a checkpoint that is not a base. */
+  public boolean isPageKeyAboveBase(PinKey key) {
+    StoredCheckpoint stored = findCheckpoint(key);
+    return key.kind() == SegmentKey.Kind.PAGES && (stored == null || !stored.isBase());
   }
 
   public boolean isSuperseded(StoredCheckpoint stored) {

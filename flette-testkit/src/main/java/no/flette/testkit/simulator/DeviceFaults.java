@@ -124,6 +124,11 @@ final class DeviceFaults {
     for (Write write : context.history.listUnacknowledged(station.name)) {
       write.isOptional |= write.possibleChildren.isEmpty() && !shown.contains(write.getKey());
     }
+    if (context.scenario.hasShortRetention()) {
+      // A new index cannot recognize a version that is already collected, and publishes it again.
+      shown.forEach(
+          key -> context.history.findVersions(key).forEach(write -> write.isRepeatable = true));
+    }
     context.history.listUnacknowledged(station.name).forEach(context.history::forgetBase);
     station.inheritedWrites.forEach(write -> write.certainParents.clear());
     recordIndexReset(station, true);

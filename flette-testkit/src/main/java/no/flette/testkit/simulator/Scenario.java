@@ -31,6 +31,11 @@ record Scenario(
   private static final int[] SERVER_COUNTS = {10, 10, 11, 11, 11, 12, 12, 12, 13, 13, 14, 17, 20};
   private static final int FULL_GRID_SERVER_COUNT = 30;
 
+  /** Returns whether versions expire within a run. */
+  boolean hasShortRetention() {
+    return !retention.equals(SimulatedCluster.DEFAULT_RETENTION);
+  }
+
   static Scenario generate(RandomGenerator random) {
     int serverCount =
         random.nextInt(40) == 0

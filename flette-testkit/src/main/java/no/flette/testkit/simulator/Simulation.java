@@ -89,7 +89,7 @@ public final class Simulation {
       auditDurability();
     }
     runHealedPhase();
-    if (scenario.retention().compareTo(VISIBILITY_TIMEOUT) < 0) {
+    if (scenario.hasShortRetention()) {
       auditCollection();
     }
   }
