@@ -7,7 +7,10 @@ if not exist "%JAVA_HOME%\bin\java.exe" (
   exit /b 1
 )
 if not defined FLETTE_HOME set "FLETTE_HOME=%LOCALAPPDATA%\Flette"
-set JAVA="%JAVA_HOME%\bin\java.exe" "@%ROOT%\bin\lib\java.options" "@%ROOT%\bin\lib\flette.options" -XX:+UseSerialGC -cp "%ROOT%\lib\*"
+set PROFILE=command
+if "%~1"=="device" set PROFILE=device
+if "%~1"=="server" set PROFILE=light
+set JAVA="%JAVA_HOME%\bin\java.exe" "@%ROOT%\bin\lib\java.options" "@%ROOT%\bin\lib\flette.options" "@%ROOT%\bin\lib\%PROFILE%.options" -cp "%ROOT%\lib\*"
 
 rem The log marks a training that was tried, so that a failed one is not repeated.
 set "CACHE=%ROOT%\windows.aot"

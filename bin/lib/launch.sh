@@ -95,13 +95,14 @@ exec_flette() {
     [[ ! -s $aot_cache ]] || JAVA_OPTIONS+=("-XX:AOTCache=$aot_cache")
   fi
 
-  # The JVM rejects two collectors, so the default applies only if the user selects none.
-  [[ ${FLETTE_JAVA_OPTS:-} =~ -XX:\+Use[A-Za-z0-9]+GC( |$) ]] || JAVA_OPTIONS+=(-XX:+UseSerialGC)
-
-  # These commands only send a request, and end before C2 would pay off.
+  local profile=command
   case ${1:-} in
-    status | ui | health | metrics | wait | pause | resume | resolve | history | restore) JAVA_OPTIONS+=(-XX:TieredStopAtLevel=1) ;;
+    device) profile=device ;;
+    server | status | ui | health | metrics | wait | pause | resume | resolve | history | restore) profile=light ;;
   esac
+  JAVA_OPTIONS+=("@$ROOT_DIRECTORY/bin/lib/$profile.options")
+  # The JVM rejects two collectors, so the user's choice must turn the default off.
+  [[ ! ${FLETTE_JAVA_OPTS:-} =~ -XX:\+Use[A-Za-z0-9]+GC( |$) ]] || JAVA_OPTIONS+=(-XX:-UseSerialGC -XX:-UseG1GC)
 
   exec_java no.flette.cli.Main "$@"
 }

@@ -6,9 +6,11 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
 import no.flette.cli.cluster.ClusterLayout;
 import no.flette.cli.cluster.NodeProcess;
 import no.flette.cli.command.FletteCommand;
@@ -24,7 +26,10 @@ import no.flette.cli.home.NodeKind;
  * process, driven by the usual commands. See journal/start-up.md.
  */
 public final class AotTraining {
-  private static final int FILE_COUNT = 200;
+  private static final int FILE_COUNT = 6000;
+  private static final int FILES_PER_DIRECTORY = 25;
+  private static final int SAVE_COUNT = 200;
+  private static final Duration SAVE_INTERVAL = Duration.ofMillis(10);
   private static final int SMALL_FILE_BYTES = 4096;
   private static final int LARGE_FILE_BYTES = 4 << 20;
 
@@ -58,11 +63,19 @@ public final class AotTraining {
     for (int index = 0; index < FILE_COUNT; index++) {
       byte[] content = new byte[index == 0 ? LARGE_FILE_BYTES : SMALL_FILE_BYTES];
       random.nextBytes(content);
-      Files.write(directory.resolve(index + ".bin"), content);
+      Files.write(
+          Files.createDirectories(directory.resolve("d" + index / FILES_PER_DIRECTORY))
+              .resolve(index + ".bin"),
+          content);
     }
     waitForSync(writer, reader);
-    Files.writeString(directory.resolve("1.bin"), "compressible ".repeat(SMALL_FILE_BYTES));
-    Files.delete(directory.resolve("2.bin"));
+    for (int index = 0; index < SAVE_COUNT; index++) {
+      Files.writeString(
+          directory.resolve("d" + index + "/" + index * FILES_PER_DIRECTORY + ".bin"),
+          "compressible ".repeat(SMALL_FILE_BYTES));
+      LockSupport.parkNanos(SAVE_INTERVAL.toNanos());
+    }
+    Files.delete(directory.resolve("d0/2.bin"));
     waitForSync(writer, reader);
     for (String command : List.of("status", "conflicts")) {
       runCommand(command, "--home=" + reader);

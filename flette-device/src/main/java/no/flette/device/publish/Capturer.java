@@ -39,7 +39,8 @@ final class Capturer {
    */
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(10);
 
-  private static final Duration WRITER_POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MIN_WRITER_POLL_INTERVAL = Duration.ofMillis(2);
+  private static final Duration MAX_WRITER_POLL_INTERVAL = Duration.ofSeconds(1);
 
   private record Job(
       Change change,
@@ -148,11 +149,23 @@ final class Capturer {
     } else if (capture instanceof Capture.Unsettled(Duration delay)) {
       awaitSettling(change, delay);
     } else if (capture instanceof Capture.OpenForWriting(FileStat stat)) {
+      if (change.openStat == null) {
+        change.openSinceNanos = context.getMonotonicNanos();
+      }
       if (!stat.equals(change.openStat)) {
         change.openStat = stat;
         change.openStatSinceNanos = context.getMonotonicNanos();
       }
-      awaitSettling(change, WRITER_POLL_INTERVAL);
+      // Linux reports a close slightly before the file stops counting as open, and no event
+      // follows.
+      long openNanos = context.getMonotonicNanos() - change.openSinceNanos;
+      awaitSettling(
+          change,
+          Duration.ofNanos(
+              Math.clamp(
+                  openNanos,
+                  MIN_WRITER_POLL_INTERVAL.toNanos(),
+                  MAX_WRITER_POLL_INTERVAL.toNanos())));
     } else if (capture instanceof Capture.Present present && isInWrongClass(change, present)) {
       change.size = present.stat().size();
       queue.requeue(change);

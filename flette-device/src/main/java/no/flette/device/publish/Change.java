@@ -57,6 +57,9 @@ final class Change {
 
   long openStatSinceNanos;
 
+  /** When the file was first found open for writing. */
+  long openSinceNanos;
+
   /** The last capture, if it showed new content. */
   Capture.@Nullable Present modification;
 
