@@ -1,0 +1,122 @@
+package no.flette.testkit.process;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import no.flette.cli.api.LoopBridge;
+import no.flette.core.ChunkRef;
+import no.flette.core.CommittedSegment;
+import no.flette.core.Content;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.Hash;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.core.PackId;
+import no.flette.core.PackRange;
+import no.flette.core.Segment;
+import no.flette.core.ServerSet;
+import no.flette.device.Device;
+import no.flette.device.index.FolderIndex;
+import no.flette.grid.FolderId;
+import no.flette.grid.trust.MembershipStore;
+import no.flette.platform.EventLoop;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileSystems;
+import no.flette.platform.store.SqliteStore;
+
+/**
+ * Times the web page's requests on a paused device with a generated index of 2 million files and
+ * 10,000 conflicts. No file is downloaded, so the install queue is full, and 100,000 local files
+ * wait in the upload queue. The argument is a new directory; journal/web-page.md has the results.
+ */
+public final class PageBenchmark {
+  private static final int FILE_COUNT = 2_000_000;
+  private static final int CONFLICT_COUNT = 10_000;
+  private static final int QUEUED_COUNT = 100_000;
+  private static final int DIRECTORY_FILE_COUNT = 100_000;
+  private static final int SEGMENT_RECORD_COUNT = 2000;
+  private static final int REQUEST_COUNT = 21;
+  private static final ServerSet HOLDERS = new ServerSet(List.of(0, 1, 2, 3, 4, 5, 6, 7, 8, 9));
+
+  private PageBenchmark() {}
+
+  public static void main(String[] arguments) throws IOException {
+    try (ProcessCluster cluster = ProcessCluster.create(Path.of(arguments[0]), 10, 1, "a")) {
+      ClusterDevice device = cluster.getDevice(0);
+      device.start();
+      device.getClient().setPaused(true);
+      cluster.waitUntil("the folder is open", Duration.ofMinutes(1), () -> Files.exists(device.getRoot("a").resolve(".flette")));
+      device.stop();
+      generateIndex(device);
+      for (int index = 0; index < QUEUED_COUNT; index++) {
+        Files.writeString(device.getRoot("a").resolve("local-" + index), "queued");
+      }
+      device.start();
+      cluster.waitUntil("the local files are queued", Duration.ofMinutes(10),
+          () -> device.getClient().getStatus().folders().get("a").queuedCount() >= QUEUED_COUNT);
+      System.out.println(device.getClient().getStatus().folders().get("a"));
+      String lateConflict = formatPath(FILE_COUNT * 9 / 10);
+      timeRequest(device, "status", Map.of());
+      timeRequest(device, "metrics", Map.of());
+      timeRequest(device, "folder/activity", Map.of("folder", "a"));
+      timeRequest(device, "folder/conflicts", Map.of("folder", "a", "after", lateConflict));
+      timeRequest(device, "folder/directory", Map.of("folder", "a", "path", "project-18", "after", lateConflict));
+      timeRequest(device, "conflicts", Map.of());
+    }
+  }
+
+  private static void generateIndex(ClusterDevice device) throws IOException {
+    FolderId folderId = MembershipStore.load(FileSystems.open(device.getHome().directory())).listFolders().getFirst().id();
+    try (EventLoop eventLoop = new EventLoop("generator", Throwable::printStackTrace)) {
+      LoopBridge loop = new LoopBridge(eventLoop);
+      FolderIndex index = loop.runOperation(() -> new FolderIndex(eventLoop,
+          SqliteStore.createFactory(device.getStorageDirectory()).open(Device.getStoreName(folderId))));
+      for (int fileCount : List.of(FILE_COUNT, CONFLICT_COUNT)) {
+        for (int first = 0; first < fileCount; first += SEGMENT_RECORD_COUNT) {
+          CommittedSegment segment = createSegment(fileCount, first);
+          loop.runAsyncOperation(() -> {
+            index.merge(segment, _ -> {});
+            return index.getTransactions().sync(Lane.BULK);
+          });
+        }
+      }
+      loop.runOperation(() -> {
+        index.close();
+        return index;
+      });
+    }
+  }
+
+  /** Returns a segment of a replica that writes {@code fileCount} evenly spread paths. */
+  private static CommittedSegment createSegment(int fileCount, int first) {
+    List<LogRecord> records = new ArrayList<>();
+    for (int index = first; index < first + SEGMENT_RECORD_COUNT; index++) {
+      Hash hash = new Hash(fileCount, index, 0, 0);
+      ChunkRef chunk = new ChunkRef(new PackRange(new PackId(fileCount, index), 0, 1400), 0, 4096, hash);
+      Item item = new Item.File(new Content(4096, hash, List.of(chunk), List.of()), 0, false);
+      records.add(new LogRecord(formatPath(index * (FILE_COUNT / fileCount)), item, System.currentTimeMillis(), 1, DotSet.EMPTY, DotSet.EMPTY));
+    }
+    return new CommittedSegment(new Segment(new Dot(fileCount, first + 1L), DotSet.EMPTY, records), "writer-" + fileCount, HOLDERS);
+  }
+
+  private static String formatPath(int index) {
+    return "project-%02d/drawing-%07d.dwg".formatted(index / DIRECTORY_FILE_COUNT, index);
+  }
+
+  private static void timeRequest(ClusterDevice device, String route, Map<String, String> parameters) throws IOException {
+    double[] millis = new double[REQUEST_COUNT];
+    for (int index = 0; index < REQUEST_COUNT; index++) {
+      long startNanos = System.nanoTime();
+      device.getClient().sendRequest("GET", route, parameters, Object.class);
+      millis[index] = (System.nanoTime() - startNanos) / 1e6;
+    }
+    Arrays.sort(millis);
+    System.out.printf("%-18s median %.1f ms, max %.1f ms%n", route, millis[REQUEST_COUNT / 2], millis[REQUEST_COUNT - 1]);
+  }
+}
