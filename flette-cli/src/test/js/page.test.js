@@ -9,6 +9,7 @@ import http from "node:http";
 import os from "node:os";
 import path from "node:path";
 import { after, afterEach, before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { pathToFileURL } from "node:url";
 import { chromium } from "playwright-core";
 
@@ -296,6 +297,25 @@ test("a deleted file is found in its directory's recent changes and restored", a
   await page.getByText("notat.txt: restored 1 item").waitFor();
   syncDevices();
   assert.equal(readFile("d001", "notat.txt"), "draft");
+});
+
+test("a directory is restored to a time that is typed in", async () => {
+  writeFile("d000", "Skole/Anbud.pdf", "tender");
+  syncDevices();
+  // The input has a resolution of one second.
+  await setTimeout(1000);
+  const localTime = new Date(Date.now() - new Date().getTimezoneOffset() * 60_000);
+  writeFile("d001", "Skole/Anbud.pdf", "overwritten");
+  syncDevices();
+  await clickLink("Skole");
+  await page.getByRole("heading", { name: "Skole" }).waitFor();
+  await page.getByText("Restore to an earlier time").click();
+  await page.getByLabel("Time").fill(localTime.toISOString().slice(0, 19).replace(/:00$/, ""));
+  await page.getByLabel("Also revert changed files").check();
+  await page.getByRole("button", { name: "Restore directory" }).click();
+  await page.getByText("Skole: restored 1 item").waitFor();
+  syncDevices();
+  assert.equal(readFile("d001", "Skole/Anbud.pdf"), "tender");
 });
 
 test("a mass delete is undone, and a large directory is listed in pages", async () => {

@@ -171,7 +171,7 @@ function createFolderCard(name) {
   /** A collapsible table of paths. @param {string} title @param {string[]} headings @param {boolean} open */
   function createListing(title, headings, open) {
     const summary = createElement("summary");
-    const content = createElement("div");
+    const content = createElement("div", { className: "listing" });
     const element = createElement("details", { open, hidden: true }, summary, content);
     return {
       element,

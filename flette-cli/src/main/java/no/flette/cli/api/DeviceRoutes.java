@@ -3,7 +3,9 @@ package no.flette.cli.api;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -14,6 +16,9 @@ import no.flette.cli.api.ApiMessages.ConflictList;
 import no.flette.cli.api.ApiMessages.Empty;
 import no.flette.cli.api.ApiMessages.WaitResult;
 import no.flette.device.DeviceApi;
+import no.flette.device.DeviceApi.Conflict;
+import no.flette.device.DeviceApi.FolderStatus;
+import no.flette.device.FolderView;
 import no.flette.platform.Futures;
 
 /** Exposes {@link DeviceApi} as routes of the local API. */
@@ -36,7 +41,7 @@ public final class DeviceRoutes {
     handlers.putAll(
         Map.of(
             "GET status", _ -> loop.runOperation(device::getStatus),
-            "GET conflicts", _ -> new ConflictList(loop.runOperation(device::listConflicts)),
+            "GET conflicts", _ -> routes.listConflicts(),
             "GET wait/acknowledged",
                 request -> routes.waitUntil(request, device::awaitAcknowledged),
             "GET wait/synced", request -> routes.waitUntil(request, device::awaitSynced),
@@ -44,6 +49,23 @@ public final class DeviceRoutes {
             "POST resume", _ -> routes.setPaused(false),
             "POST resolve", routes::resolveConflict));
     return handlers;
+  }
+
+  /** Reads one page per loop task, so that a long list delays no save. */
+  private ConflictList listConflicts() throws IOException {
+    List<Conflict> conflicts = new ArrayList<>();
+    for (Map.Entry<String, FolderStatus> folder :
+        loop.runOperation(device::getStatus).folders().entrySet()) {
+      String cursor = folder.getValue().conflictCount() > 0 ? "" : null;
+      while (cursor != null) {
+        String afterPath = cursor;
+        FolderView.Page<Conflict> page =
+            loop.runOperation(() -> device.getView(folder.getKey()).listConflicts(afterPath));
+        conflicts.addAll(page.items());
+        cursor = page.nextCursor();
+      }
+    }
+    return new ConflictList(conflicts);
   }
 
   private Empty setPaused(boolean isPaused) throws IOException {

@@ -247,7 +247,10 @@ public final class FolderHistory implements HistoryApi {
 
   private CompletableFuture<Void> restoreTime(
       RestoreRun run, String path, Time time, String firstPath) {
-    return PointInTime.readPage(search, path, time.timeMillis(), firstPath, MAX_PAGE_PATH_COUNT)
+    PointInTime.DeleteBurst undoneBurst =
+        time.isMissingOnly() ? massDeletes.findBurst(time.timeMillis()) : null;
+    return PointInTime.readPage(
+            search, path, time.timeMillis(), undoneBurst, firstPath, MAX_PAGE_PATH_COUNT)
         .thenCompose(page -> {
           if (!page.problems().isEmpty()) {
             if (!time.allowsPartialView()) {

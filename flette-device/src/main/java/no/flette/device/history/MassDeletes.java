@@ -15,9 +15,11 @@ import no.flette.core.PathKeys;
 import no.flette.device.history.HistoryApi.MassDelete;
 import no.flette.device.proto.DeleteBurstProto;
 import no.flette.device.proto.DeleteBurstsProto;
+import no.flette.grid.history.PointInTime.DeleteBurst;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.platform.Clock;
 import no.flette.platform.store.KeyValueStore;
+import org.jspecify.annotations.Nullable;
 
 /** Notices bursts of deletes in the segments that a folder merges, and keeps the recent ones. */
 public final class MassDeletes {
@@ -106,6 +108,15 @@ public final class MassDeletes {
       notices.add(burst);
       storeNotices();
     }
+  }
+
+  /** Returns the burst of the notice whose restore time is {@code timeMillis}, if there is one. */
+  @Nullable DeleteBurst findBurst(long timeMillis) {
+    return notices.stream()
+        .filter(burst -> timeMillis == burst.getFirstMillis() - 1)
+        .map(burst -> new DeleteBurst(burst.getDevice(), burst.getLastMillis()))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Removes the notices that a complete restore of {@code path} to their own time has undone. */

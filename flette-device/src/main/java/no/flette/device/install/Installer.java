@@ -412,6 +412,15 @@ public final class Installer {
     return plan(entry, hold, hold == Hold.NONE ? null : findHeldHash(entry)).contains(operation);
   }
 
+  private static String describeFailure(Outcome failure) {
+    if (failure.kind() == Kind.UNAVAILABLE) {
+      return "the download is waiting for the servers: " + failure.reason();
+    }
+    return failure.reason().isEmpty()
+        ? "the file on disk is in use or keeps changing"
+        : failure.reason();
+  }
+
   private void handleFailure(Task task, Outcome failure) {
     if (failure.kind() == Kind.OPEN && !task.isOpen) {
       task.isOpen = true;
@@ -427,11 +436,7 @@ public final class Installer {
           .getBlocked()
           .setReason(
               task.path,
-              !isPersistent || failure.kind() == Kind.OBSOLETE
-                  ? null
-                  : failure.reason().isEmpty()
-                      ? "the file on disk is in use or keeps changing"
-                      : failure.reason());
+              !isPersistent || failure.kind() == Kind.OBSOLETE ? null : describeFailure(failure));
       tasks.suspend(
           task,
           Backoff.getDelay(task.failureCount - 1),

@@ -42,10 +42,14 @@ public final class PointInTime implements LogSearch.Visitor {
       @Nullable String nextPath,
       List<String> problems) {}
 
+  /** Deletes by {@code device} that follow the selected time, up to {@code lastMillis}. */
+  public record DeleteBurst(String device, long lastMillis) {}
+
   private final RetainedHistory history;
   private final long baseTimeMillis;
   private final String root;
   private final long timeMillis;
+  private final @Nullable DeleteBurst undoneBurst;
   private final String firstPath;
   private final int maxPathCount;
   private final NavigableMap<String, List<PathChange>> candidatesByPath = new TreeMap<>();
@@ -57,7 +61,13 @@ public final class PointInTime implements LogSearch.Visitor {
   private final NavigableSet<Dot> undecidedDots = new TreeSet<>();
 
   private PointInTime(
-      RetainedHistory history, String root, long timeMillis, String firstPath, int maxPathCount) {
+      RetainedHistory history,
+      String root,
+      long timeMillis,
+      @Nullable DeleteBurst undoneBurst,
+      String firstPath,
+      int maxPathCount) {
+    this.undoneBurst = undoneBurst;
     this.history = history;
     this.baseTimeMillis =
         history.getBases().stream()
@@ -73,10 +83,25 @@ public final class PointInTime implements LogSearch.Visitor {
   /** Reads the page that starts at {@code firstPath}. The first page starts at {@code root}. */
   public static CompletableFuture<Page> readPage(
       LogSearch search, String root, long timeMillis, String firstPath, int maxPathCount) {
+    return readPage(search, root, timeMillis, null, firstPath, maxPathCount);
+  }
+
+  /**
+   * With {@code undoneBurst}, also merges every later record except that burst's deletes. A file
+   * that was saved during the burst, and then deleted by it, so has its last version.
+   */
+  public static CompletableFuture<Page> readPage(
+      LogSearch search,
+      String root,
+      long timeMillis,
+      @Nullable DeleteBurst undoneBurst,
+      String firstPath,
+      int maxPathCount) {
     return RetainedHistory.runQuery(
         search,
         history ->
-            new PointInTime(history, root, timeMillis, firstPath, maxPathCount).computePage());
+            new PointInTime(history, root, timeMillis, undoneBurst, firstPath, maxPathCount)
+                .computePage());
   }
 
   @Override
@@ -98,7 +123,7 @@ public final class PointInTime implements LogSearch.Visitor {
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
       LogRecord record = records.get(index);
-      if (record.timeMillis() > timeMillis || !isInPage(record.path())) {
+      if (!isMerged(committed.author(), record) || !isInPage(record.path())) {
         continue;
       }
       List<PathChange> candidates = candidatesByPath.get(record.path());
@@ -109,6 +134,14 @@ public final class PointInTime implements LogSearch.Visitor {
         addCandidate(PathChange.ofRecord(committed, index));
       }
     }
+  }
+
+  private boolean isMerged(String author, LogRecord record) {
+    return record.timeMillis() <= timeMillis
+        || (undoneBurst != null
+            && !(record.item() == null
+                && author.equals(undoneBurst.device())
+                && record.timeMillis() <= undoneBurst.lastMillis()));
   }
 
   private boolean isInPage(String path) {

@@ -51,14 +51,19 @@ public final class PageBenchmark {
       ClusterDevice device = cluster.getDevice(0);
       device.start();
       device.getClient().setPaused(true);
-      cluster.waitUntil("the folder is open", Duration.ofMinutes(1), () -> Files.exists(device.getRoot("a").resolve(".flette")));
+      cluster.waitUntil(
+          "the folder is open",
+          Duration.ofMinutes(1),
+          () -> Files.exists(device.getRoot("a").resolve(".flette")));
       device.stop();
       generateIndex(device);
       for (int index = 0; index < QUEUED_COUNT; index++) {
         Files.writeString(device.getRoot("a").resolve("local-" + index), "queued");
       }
       device.start();
-      cluster.waitUntil("the local files are queued", Duration.ofMinutes(10),
+      cluster.waitUntil(
+          "the local files are queued",
+          Duration.ofMinutes(10),
           () -> device.getClient().getStatus().folders().get("a").queuedCount() >= QUEUED_COUNT);
       System.out.println(device.getClient().getStatus().folders().get("a"));
       String lateConflict = formatPath(FILE_COUNT * 9 / 10);
@@ -66,17 +71,28 @@ public final class PageBenchmark {
       timeRequest(device, "metrics", Map.of());
       timeRequest(device, "folder/activity", Map.of("folder", "a"));
       timeRequest(device, "folder/conflicts", Map.of("folder", "a", "after", lateConflict));
-      timeRequest(device, "folder/directory", Map.of("folder", "a", "path", "project-18", "after", lateConflict));
+      timeRequest(
+          device,
+          "folder/directory",
+          Map.of("folder", "a", "path", "project-18", "after", lateConflict));
       timeRequest(device, "conflicts", Map.of());
     }
   }
 
   private static void generateIndex(ClusterDevice device) throws IOException {
-    FolderId folderId = MembershipStore.load(FileSystems.open(device.getHome().directory())).listFolders().getFirst().id();
+    FolderId folderId =
+        MembershipStore.load(FileSystems.open(device.getHome().directory()))
+            .listFolders()
+            .getFirst()
+            .id();
     try (EventLoop eventLoop = new EventLoop("generator", Throwable::printStackTrace)) {
       LoopBridge loop = new LoopBridge(eventLoop);
-      FolderIndex index = loop.runOperation(() -> new FolderIndex(eventLoop,
-          SqliteStore.createFactory(device.getStorageDirectory()).open(Device.getStoreName(folderId))));
+      FolderIndex index =
+          loop.runOperation(() ->
+              new FolderIndex(
+                  eventLoop,
+                  SqliteStore.createFactory(device.getStorageDirectory())
+                      .open(Device.getStoreName(folderId))));
       for (int fileCount : List.of(FILE_COUNT, CONFLICT_COUNT)) {
         for (int first = 0; first < fileCount; first += SEGMENT_RECORD_COUNT) {
           CommittedSegment segment = createSegment(fileCount, first);
@@ -98,18 +114,30 @@ public final class PageBenchmark {
     List<LogRecord> records = new ArrayList<>();
     for (int index = first; index < first + SEGMENT_RECORD_COUNT; index++) {
       Hash hash = new Hash(fileCount, index, 0, 0);
-      ChunkRef chunk = new ChunkRef(new PackRange(new PackId(fileCount, index), 0, 1400), 0, 4096, hash);
+      ChunkRef chunk =
+          new ChunkRef(new PackRange(new PackId(fileCount, index), 0, 1400), 0, 4096, hash);
       Item item = new Item.File(new Content(4096, hash, List.of(chunk), List.of()), 0, false);
-      records.add(new LogRecord(formatPath(index * (FILE_COUNT / fileCount)), item, System.currentTimeMillis(), 1, DotSet.EMPTY, DotSet.EMPTY));
+      records.add(
+          new LogRecord(
+              formatPath(index * (FILE_COUNT / fileCount)),
+              item,
+              System.currentTimeMillis(),
+              1,
+              DotSet.EMPTY,
+              DotSet.EMPTY));
     }
-    return new CommittedSegment(new Segment(new Dot(fileCount, first + 1L), DotSet.EMPTY, records), "writer-" + fileCount, HOLDERS);
+    return new CommittedSegment(
+        new Segment(new Dot(fileCount, first + 1L), DotSet.EMPTY, records),
+        "writer-" + fileCount,
+        HOLDERS);
   }
 
   private static String formatPath(int index) {
     return "project-%02d/drawing-%07d.dwg".formatted(index / DIRECTORY_FILE_COUNT, index);
   }
 
-  private static void timeRequest(ClusterDevice device, String route, Map<String, String> parameters) throws IOException {
+  private static void timeRequest(
+      ClusterDevice device, String route, Map<String, String> parameters) throws IOException {
     double[] millis = new double[REQUEST_COUNT];
     for (int index = 0; index < REQUEST_COUNT; index++) {
       long startNanos = System.nanoTime();
@@ -117,6 +145,8 @@ public final class PageBenchmark {
       millis[index] = (System.nanoTime() - startNanos) / 1e6;
     }
     Arrays.sort(millis);
-    System.out.printf("%-18s median %.1f ms, max %.1f ms%n", route, millis[REQUEST_COUNT / 2], millis[REQUEST_COUNT - 1]);
+    System.out.printf(
+        "%-18s median %.1f ms, max %.1f ms%n",
+        route, millis[REQUEST_COUNT / 2], millis[REQUEST_COUNT - 1]);
   }
 }

@@ -227,6 +227,26 @@ class RestoreScenarioTest extends BaseHistoryScenarioTest {
     assertThat(gamma.getProgram().listMassDeletes()).isEmpty();
   }
 
+  @Test
+  void undoesAMassDeleteOfFilesThatWereSavedAfterItsFirstDelete() throws IOException {
+    writeAndSync(alpha, "first", "deleted first");
+    writeAndSync(alpha, "plan", "old");
+    alpha.getDisk().deleteRecursively("first");
+    cluster.awaitSynced();
+    writeAndSync(beta, "plan", "new");
+    Map<String, String> expected = new TreeMap<>(writeManyFiles("site"));
+    alpha.getDisk().deleteRecursively("site");
+    alpha.getDisk().deleteRecursively("plan");
+    cluster.awaitSynced();
+
+    MassDelete notice = beta.getProgram().listMassDeletes().getFirst();
+    restorePath(
+        beta, notice.directory(), new HistoryApi.Time(notice.restoreTimeMillis(), true, false));
+
+    expected.put("first", "deleted first");
+    assertEverywhere(expected);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
   void completesAfterAPowerLoss(int seed) throws IOException {
