@@ -1,0 +1,68 @@
+# The web page and monitoring
+
+## How the browser gets the token
+
+| Option | Why not |
+|---|---|
+| The token in the URL | It stays in the browser's history. |
+| A cookie | Cookies are not private to a port, so any other server on 127.0.0.1 would receive it. |
+| A single-use code as the browser's argument | Another user can read the argument and redeem the code first. |
+
+Chosen: a single-use code in the fragment, handed over in a redirect file with mode 0600, and the token in session
+storage. The cost is that a bookmark does not work, and that a sandboxed browser may be unable to read the file.
+
+## Staying fast in a large folder
+
+The status query walked the whole change queue twice and the install queue once, to find blocked paths, and the page polls
+it every second. Blocked paths are now kept in their own maps. Listings use the index's keys as cursors, 100 rows per loop
+task. Two walks remain: over the directories that have a blocked name, and over the segments that wait to be merged.
+
+`PageBenchmark` generates an index of 2 million files (100,000 per directory) and 10,000 conflicts on a paused device, with
+100,000 local files queued. The machine had 32 shared cores and a load average of 49 to 76.
+
+| Request, 21 times, right after the scan | Median ms | Max ms |
+|---|---|---|
+| `status` | 26 | 70 |
+| `folder/activity` | 28 | 105 |
+| `folder/conflicts`, one page | 26 | 129 |
+| `folder/directory`, one page | 14 | 24 |
+| `conflicts`, all 10,000 in one loop task | 354 | 672 |
+
+The last row is why that route now also reads one page per task; it was not timed again. A minute after a restart on the same
+home, with 30,102 blocked downloads, `curl` got the status in 3.2 to 5.6 ms.
+
+| Chromium, from navigation to the first rows, 7 times | Median ms | Max ms |
+|---|---|---|
+| Overview | 163 | 198 |
+| Conflicts | 202 | 296 |
+| A directory of 100,000 files | 203 | 272 |
+
+History is not in these figures. It reads from the servers and its cost grows with the log ([history.md](history.md)), so
+the page loads a directory's history only on request.
+
+## Resolving with one click
+
+`resolve` replaces whatever the working copy shows when the request arrives, which can be more than the page showed. The
+page therefore sends the version IDs that it showed, and the daemon refuses if they differ. For the same reason cards do not
+move while the list changes; a notice offers a refresh.
+
+## A wrong undo
+
+The browser test deleted one file, created 150, and deleted those a few seconds later. All deletes formed one burst, and the
+undo restored the state before the first, which had none of the 150. The notice then disappeared. Ending a burst at every
+save would split it in any busy folder. The undo now merges the whole log except the burst's deletes.
+
+## Metrics
+
+Every value is already in a node's status, so the text format is written directly, with no registry and no timer. A server
+pays for an idle HTTP listener. Five servers of each build were started alternately with their peers, and measured from 25
+to 45 s after the last start:
+
+| Median (range) | Without | With |
+|---|---|---|
+| Seconds until ready, including the launcher | 1.39 (1.24-1.45) | 1.31 (1.20-1.33) |
+| RSS, MiB | 119.0 (116.1-119.1) | 119.3 (117.0-119.8) |
+| CPU ms in 20 s | 80 (76-95) | 80 (77-127) |
+
+A fixed default port would collide between nodes on one machine, and would show folder names to its other users. So the
+listener without a token exists only if `metrics_listen` is set.
