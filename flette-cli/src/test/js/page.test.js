@@ -221,6 +221,7 @@ test("a change is shown as queued while paused, and as saved after resuming", as
   writeFile("d000", "notat.txt", "draft");
   await page.getByText("Waiting to be saved (1)").click();
   await page.getByRole("row", { name: "notat.txt Waiting until syncing resumes" }).waitFor();
+  assert.equal(await page.locator("main .notice").count(), 0);
   await saveScreenshot("paused");
   await page.getByRole("button", { name: "Resume syncing" }).click();
   await page.getByText("Recently saved from this computer (1)").click();

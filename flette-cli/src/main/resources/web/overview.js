@@ -25,6 +25,9 @@ import { SHARE_COUNT } from "./servers.js";
  * @property {{path: string, is_delete: boolean, time_millis: number}[]} saved
  */
 
+/** Every folder reports this, and the page's heading already says it. */
+const CONNECTIVITY_PROBLEM = /^\d+ of \d+ servers are reachable; writing requires \d+$/;
+
 const QUEUE_REASONS = {
   BACKLOG: "Waiting for other changes",
   UPLOAD: "Uploading",
@@ -220,7 +223,9 @@ function createFolderState(name, folder, badge, peakCount) {
         value: peakCount - countPending(folder),
         ariaLabel: "Sync progress",
       }),
-    ...folder.problems.map((problem) => createNotice("warning", problem)),
+    ...folder.problems
+      .filter((problem) => !CONNECTIVITY_PROBLEM.test(problem))
+      .map((problem) => createNotice("warning", problem)),
     folder.conflict_count > 0 &&
       createNotice(
         "warning",

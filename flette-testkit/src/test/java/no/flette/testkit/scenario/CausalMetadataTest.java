@@ -186,7 +186,7 @@ class CausalMetadataTest {
       if (WireTypes.fromProto(share.getRange()).packId().equals(body.range().packId())) {
         prepares.remove(index);
         byte[] bytes = share.getData().substring(body.range().offset()).toByteArray();
-        slices.add(new ShareSlice(preparingServers.remove(index), bytes));
+        slices.add(new ShareSlice(preparingServers.remove(/* index */ index), bytes));
       }
     }
     if (slices.isEmpty()) {
