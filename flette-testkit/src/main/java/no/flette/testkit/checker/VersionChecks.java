@@ -33,8 +33,7 @@ final class VersionChecks {
 
   void checkVersion(Version version) {
     for (Operation writer : version.writers) {
-      if (writer.isCertainWrite()
-          && writer.acknowledgedMillis() != Long.MAX_VALUE) {
+      if (writer.isCertainWrite() && writer.acknowledgedMillis() != Long.MAX_VALUE) {
         checkPresence(version, writer);
       }
     }

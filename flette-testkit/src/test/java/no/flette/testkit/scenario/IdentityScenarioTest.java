@@ -121,7 +121,11 @@ class IdentityScenarioTest extends BaseScenarioTest {
 
   private void runOnlyTenServers(int firstIndex) {
     for (int index = 0; index < cluster.getServers().size(); index++) {
-      cluster.getServers().get(index).getNode().setPaused(index < firstIndex || index >= firstIndex + 10);
+      cluster
+          .getServers()
+          .get(index)
+          .getNode()
+          .setPaused(index < firstIndex || index >= firstIndex + 10);
     }
   }
 }
