@@ -2,6 +2,7 @@ package no.flette.grid.client;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +12,7 @@ import no.flette.core.Hash;
 import no.flette.core.ServerSet;
 import no.flette.grid.coding.Pack;
 import no.flette.grid.coding.PackBuilder;
+import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.trust.Checkpoints;
@@ -19,6 +21,7 @@ import no.flette.grid.trust.Identity;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
+import org.slf4j.LoggerFactory;
 
 /** Writes one checkpoint. At most one pack of pages is in memory. */
 final class CheckpointUpload {
@@ -41,6 +44,7 @@ final class CheckpointUpload {
   private final CompletableFuture<Void> ownCommits;
   private final FolderKeys keys;
   private final String deviceName;
+  private final long startNanos;
   private final List<List<ChunkRef>> entryPages = new ArrayList<>();
   private final List<List<ChunkRef>> referencePages = new ArrayList<>();
   private final CompletableFuture<ParsedCheckpoint> result = new CompletableFuture<>();
@@ -58,6 +62,7 @@ final class CheckpointUpload {
       throws IOException {
     this.environment = environment;
     this.scheduler = environment.scheduler();
+    this.startNanos = environment.clock().getMonotonicNanos();
     this.identity = identity;
     this.permissions = permissions;
     this.transfer = transfer;
@@ -85,7 +90,7 @@ final class CheckpointUpload {
       view.close();
       scheduler.observe(
           uploadPages().thenCompose(_ -> ownCommits).thenCompose(_ -> publishCheckpoint()),
-          result::complete,
+          this::finish,
           this::fail);
     } else if (unsentPages.size() >= PAGE_COUNT_PER_PACK
         && lastPageBytes >= TARGET_PAGE_BYTES / 2) {
@@ -162,6 +167,17 @@ final class CheckpointUpload {
                             .createSteps(attempt, Lane.BULK, holders)
                             .putCheckpoint(checkpoint.checkpoint().signed(), header))
                 .thenApply(_ -> checkpoint));
+  }
+
+  private void finish(ParsedCheckpoint checkpoint) {
+    LoggerFactory.getLogger(CheckpointUpload.class)
+        .info(
+            "folder {}: wrote a checkpoint of {} entries and {} bytes per share in {} ms",
+            permissions.getFolderId(),
+            entryCount,
+            PackRanges.sumLengths(checkpoint.listPageRanges()),
+            Duration.ofNanos(environment.clock().getMonotonicNanos() - startNanos).toMillis());
+    result.complete(checkpoint);
   }
 
   private void fail(IOException error) {

@@ -152,6 +152,10 @@ class CausalMetadataTest {
       editFile(device, "shared0", "replica " + index);
       BaseScenarioTest.setPaused(device, true);
       BaseScenarioTest.setPaused(device, false);
+      if (index % 250 == 249) {
+        // No checkpoint completes while the connections are cut every few milliseconds.
+        cluster.getWorld().runFor(Duration.ofMinutes(1));
+      }
     }
     device.getNode().crash();
   }
