@@ -97,7 +97,7 @@ final class FolderSync implements Closeable {
         new ChangeMonitor(context, changes, installer::retryDirectory, this::reloadIgnoreFile);
     this.scanner = monitor.getScanner();
     this.search = search;
-    this.merger = new CheckpointMerger(context, this::matchEntry, this::requestBulkInstall);
+    this.merger = new CheckpointMerger(context, this::matchEntry, installer::requestAll);
     // A restart after the log was first read continues the matching. So does one with spooled
     // saves, which wait for the matching and would therefore keep the hashing from ending.
     this.adoptionPhase =

@@ -1,5 +1,6 @@
 package no.flette.device.checkpoint;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ import no.flette.grid.format.PageCodec;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Merges checkpoints into the index, in two phases. The download stages and verifies every page and
@@ -32,11 +34,12 @@ import org.jspecify.annotations.Nullable;
 public final class CheckpointMerger {
   private static final int SLICE_ENTRY_COUNT = 256;
 
+  private final FolderContext context;
   private final Scheduler scheduler;
   private final FolderIndex index;
   private final StagedCheckpoint staged;
   private final Consumer<CheckpointEntry> onEntry;
-  private final Consumer<String> onChange;
+  private final Runnable onMerged;
 
   // The progress of the latest download, which a retry of the same checkpoint continues.
   private @Nullable Hash stagedId;
@@ -48,15 +51,17 @@ public final class CheckpointMerger {
    * Creates an idle merger.
    *
    * @param onEntry receives each entry of a checkpoint before it is merged
-   * @param onChange receives each path whose projection may have changed, parents first
+   * @param onMerged runs after each merge. Installing during the application would compete with it
+   *     for the event loop, and so prolong the time in which nothing is sealed.
    */
   public CheckpointMerger(
-      FolderContext context, Consumer<CheckpointEntry> onEntry, Consumer<String> onChange) {
+      FolderContext context, Consumer<CheckpointEntry> onEntry, Runnable onMerged) {
+    this.context = context;
     this.scheduler = context.getScheduler();
     this.index = context.index();
     this.staged = index.getStagedCheckpoint();
     this.onEntry = onEntry;
-    this.onChange = onChange;
+    this.onMerged = onMerged;
   }
 
   /** Finishes the merge of an earlier run, or discards its incomplete download. */
@@ -106,6 +111,7 @@ public final class CheckpointMerger {
   private final class Application {
     private final DotSet vector = Objects.requireNonNull(staged.getVector());
     private final CompletableFuture<Void> result = new CompletableFuture<>();
+    private final long startNanos = context.getMonotonicNanos();
     private StagedCheckpoint.Cursor cursor = staged.getCursor();
 
     /** The entries of the cursor's page that follow the cursor. */
@@ -166,6 +172,13 @@ public final class CheckpointMerger {
       remainingEntryCount -= entryIndex;
       if (!hasPage() && hasAllRows) {
         index.finishCheckpointMerge();
+        LoggerFactory.getLogger(CheckpointMerger.class)
+            .info(
+                "folder {}: applied a checkpoint of {} pages in {} ms",
+                context.folderName(),
+                cursor.pageCount(),
+                Duration.ofNanos(context.getMonotonicNanos() - startNanos).toMillis());
+        onMerged.run();
         result.complete(null);
       } else {
         advanceCursor(path);
@@ -189,7 +202,7 @@ public final class CheckpointMerger {
       PathState remote = entry == null ? PathState.EMPTY : entry.state();
       PathState merged = Causality.mergeStates(local, index.getKnowledge(), remote, vector);
       if (!merged.equals(local)) {
-        index.setState(path, merged, onChange);
+        index.setState(path, merged);
       }
     }
   }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * conflict list and the release of pending dots.
  */
 public final class FolderIndex implements Closeable {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private static final List<Counter> COUNTERS = List.of(Counter.values());
 
@@ -97,12 +97,11 @@ public final class FolderIndex implements Closeable {
   }
 
   public ByteString getBaseVector() {
-    byte[] bytes = store.get(Table.BASE_VECTOR.getStartKey());
-    return bytes == null ? ByteString.EMPTY : ByteString.copyFrom(bytes);
+    return ByteString.copyFrom(LargeValues.getValue(store, Table.BASE_VECTOR.getStartKey()));
   }
 
   public void setBaseVector(ByteString bytes) {
-    store.put(Table.BASE_VECTOR.getStartKey(), bytes.toByteArray());
+    LargeValues.putValue(store, Table.BASE_VECTOR.getStartKey(), bytes.toByteArray());
     transactions.markDirty();
   }
 
@@ -179,10 +178,9 @@ public final class FolderIndex implements Closeable {
   }
 
   /** Stores the result of merging the staged checkpoint at {@code path}. */
-  public void setState(String path, PathState state, Consumer<String> onChange) {
+  public void setState(String path, PathState state) {
     Entry entry = getEntry(path);
-    put(entry, entry.withState(state), onChange);
-    onChange.accept(path);
+    put(entry, entry.withState(state), _ -> {});
   }
 
   /** Adds the staged checkpoint's vector to the knowledge, after every path was merged. */

@@ -61,7 +61,7 @@ final class PendingSets {
       store.delete(Table.PENDING_PATHS.getKey(id, path));
       if (listPaths(id, 1).isEmpty()) {
         store.delete(getAwaitKey(id, readSet(id)));
-        store.delete(Table.PENDING_SETS.getKey(id, ""));
+        LargeValues.deleteValue(store, Table.PENDING_SETS.getKey(id, ""));
       }
     }
     if (!after.isEmpty()) {
@@ -109,14 +109,14 @@ final class PendingSets {
             .setAwaitedReplicaId(awaited.replicaId())
             .setAwaitedCounter(awaited.last())
             .build();
-    store.put(Table.PENDING_SETS.getKey(id, ""), set.toByteArray());
+    LargeValues.putValue(store, Table.PENDING_SETS.getKey(id, ""), set.toByteArray());
     store.put(getAwaitKey(id, set), id.toBytes());
   }
 
   private PendingSetProto readSet(Hash id) {
-    byte[] bytes = store.get(Table.PENDING_SETS.getKey(id, ""));
+    byte[] bytes = LargeValues.getValue(store, Table.PENDING_SETS.getKey(id, ""));
     return RowCodec.parseRow(() -> {
-      if (bytes == null) {
+      if (bytes.length == 0) {
         throw new IOException("the pending set " + id + " is missing");
       }
       return PendingSetProto.parseFrom(bytes);

@@ -27,8 +27,9 @@ public final class StagedCheckpoint {
   StagedCheckpoint(KeyValueStore store, Transactions transactions) throws IOException {
     this.store = store;
     this.transactions = transactions;
-    byte[] bytes = store.get(VECTOR_KEY);
-    this.vector = bytes == null ? null : WireTypes.fromProto(DotSetProto.parseFrom(bytes));
+    byte[] bytes = LargeValues.getValue(store, VECTOR_KEY);
+    this.vector =
+        store.get(CURSOR_KEY) == null ? null : WireTypes.fromProto(DotSetProto.parseFrom(bytes));
   }
 
   /** Returns the vector of the merge that has started and not finished, if there is one. */
@@ -37,30 +38,30 @@ public final class StagedCheckpoint {
   }
 
   public void putPage(int pageIndex, byte[] bytes) {
-    store.put(Table.PAGES.getKey(pageIndex), bytes);
+    LargeValues.putValue(store, Table.PAGES.getKey(pageIndex), bytes);
     transactions.markDirty();
   }
 
   public byte[] getPage(int pageIndex) {
-    return Objects.requireNonNull(store.get(Table.PAGES.getKey(pageIndex)), "staged page");
+    return LargeValues.getValue(store, Table.PAGES.getKey(pageIndex));
   }
 
   public void removePage(int pageIndex) {
-    store.delete(Table.PAGES.getKey(pageIndex));
+    LargeValues.deleteValue(store, Table.PAGES.getKey(pageIndex));
     transactions.markDirty();
   }
 
   /** Removes the pages of an unfinished download, one at a time to bound memory. */
   public void removePages() {
-    for (int pageIndex = 0; store.get(Table.PAGES.getKey(pageIndex)) != null; pageIndex++) {
-      removePage(pageIndex);
+    for (int index = 0; LargeValues.deleteValue(store, Table.PAGES.getKey(index)); index++) {
+      transactions.markDirty();
     }
   }
 
   /** Starts the merge. All pages must be staged, so that it can always be finished. */
   public void startMerge(DotSet mergedVector, int pageCount) {
     vector = mergedVector;
-    store.put(VECTOR_KEY, WireTypes.toProto(mergedVector).toByteArray());
+    LargeValues.putValue(store, VECTOR_KEY, WireTypes.toProto(mergedVector).toByteArray());
     setCursor(new Cursor(0, pageCount, ""));
   }
 

@@ -86,7 +86,8 @@ class FolderIndexTest {
     index.getTransactions().commit();
 
     assertThat(index.getEntry(getPath(999)).state().pending()).isEqualTo(context);
-    assertThat(Table.PENDING_SETS.scanAll(store)).hasSize(1);
+    assertThat(Table.PENDING_SETS.scanAll(store).stream().mapToInt(row -> row.value().length).sum())
+        .isLessThan(11 * 1000);
     assertThat(Table.ENTRIES.scanAll(store)).allMatch(row -> row.value().length < 100);
   }
 

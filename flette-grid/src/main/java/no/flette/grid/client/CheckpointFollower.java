@@ -124,11 +124,6 @@ final class CheckpointFollower {
     scheduler.observe(
         listener.mergeCheckpoint(new CheckpointReader(scheduler, transfer, checkpoint)),
         _ -> {
-          LoggerFactory.getLogger(CheckpointFollower.class)
-              .info(
-                  "folder {}: merged a checkpoint of {} entries",
-                  folderId,
-                  checkpoint.checkpoint().entryCount());
           hasFailed = false;
           retryTimer.reset();
           inbox.acceptCheckpoint(checkpoint.vector());

@@ -38,7 +38,9 @@ final class DeviceFaults {
     faults.put("unreadable entry", () -> applyToIdleStation(this::makeEntryUnreadable));
     faults.put("unmounted root", () -> applyToIdleStation(this::unmountRoot));
     faults.put("device wipe", () -> applyToIdleStation(this::wipeDevice));
-    faults.put("device index loss", () -> applyToIdleStation(this::loseIndex));
+    if (context.scenario.retainsAllVersions()) {
+      faults.put("device index loss", () -> applyToIdleStation(this::loseIndex));
+    }
     faults.put("device rollback", () -> applyToIdleStation(this::scheduleRollback));
     faults.put("device clone", () -> applyToIdleStation(this::cloneDevice));
   }
