@@ -45,7 +45,7 @@ So the head of the log is never persisted, and the writer takes a new random rep
 **Cost.** Each replica that commits anything adds one interval to every device's knowledge, for ever: 24 bytes in
 memory. It is also in each later context and subscription. Replicas that never commit cost nothing. At 130 devices,
 3 writing runs or reconnects a day and 250 days, that is 97,500 replicas a year over all folders, if each run writes
-to one folder. Contexts must therefore be encoded against a base vector before a grid is that old.
+to one folder. Contexts are therefore encoded against a base vector: [checkpoints.md](checkpoints.md).
 
 **What remains.** A memory snapshot taken during Prepare can commit that segment a second time, but with the same
 records. Two live copies that each keep a different subset of the old connections working could
