@@ -1,6 +1,7 @@
 package no.flette.grid.client;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
+import no.flette.grid.format.ChunkSalts;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.ParsedCheckpoint;
@@ -59,7 +61,12 @@ public final class CheckpointReader {
         .thenCompose(bytes ->
             scheduler.offload(
                 Lane.BULK,
-                () -> new Page(bytes, PageCodec.decodeEntries(bytes.toByteArray(), getVector()))));
+                () -> {
+                  byte[] page = ChunkSalts.removeSalts(bytes.toByteArray());
+                  return new Page(
+                      UnsafeByteOperations.unsafeWrap(page),
+                      PageCodec.decodeEntries(page, getVector()));
+                }));
   }
 
   /**

@@ -12,6 +12,7 @@ import no.flette.core.Hash;
 import no.flette.core.ServerSet;
 import no.flette.grid.coding.Pack;
 import no.flette.grid.coding.PackBuilder;
+import no.flette.grid.format.ChunkSalts;
 import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.ParsedCheckpoint;
@@ -129,7 +130,8 @@ final class CheckpointUpload {
     List<List<ChunkRef>> entryChunks = new ArrayList<>();
     List<List<ChunkRef>> referenceChunks = new ArrayList<>();
     for (List<CheckpointEntry> page : pages) {
-      entryChunks.add(entryPack.appendSplit(PageCodec.encodeEntries(page)));
+      byte[] salted = ChunkSalts.insertSalts(PageCodec.encodeEntries(page), environment.random());
+      entryChunks.add(entryPack.appendSplit(salted));
       List<PageCodec.ReferenceGroup> groups = PageCodec.listReferences(page);
       if (!groups.isEmpty()) {
         referenceChunks.add(referencePack.appendSplit(PageCodec.encodeReferences(groups)));

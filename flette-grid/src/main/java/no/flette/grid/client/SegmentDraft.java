@@ -20,6 +20,7 @@ import no.flette.core.Segment;
 import no.flette.grid.coding.Pack;
 import no.flette.grid.coding.PackBuilder;
 import no.flette.grid.format.BaseVector;
+import no.flette.grid.format.ChunkSalts;
 import no.flette.grid.format.ContextCodec;
 import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.ParsedHeader;
@@ -55,7 +56,8 @@ record SegmentDraft(
       throws IOException {
     PackBuilder builder = new PackBuilder(random, keys);
     BaseVector base = chooseBase(segment.context(), bases, builder);
-    List<ChunkRef> body = builder.appendSplit(SegmentCodec.encode(segment, base));
+    List<ChunkRef> body =
+        builder.appendSplit(ChunkSalts.insertSalts(SegmentCodec.encode(segment, base), random));
     Pack bodyPack = builder.build();
 
     List<PackRange> ranges = new ArrayList<>(List.of(bodyPack.getRange()));

@@ -18,6 +18,7 @@ import no.flette.core.DotSet;
 import no.flette.grid.client.ShareDecoding.ReceivedShare;
 import no.flette.grid.coding.ChunkDecoder;
 import no.flette.grid.content.ChunkStore.ChunkRead;
+import no.flette.grid.format.ChunkSalts;
 import no.flette.grid.format.FactoredSegment;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.SegmentCodec;
@@ -165,7 +166,7 @@ final class SegmentLoader {
 
   /** Also decodes a segment without a base vector, which saves a second step on a worker. */
   private static Body parseBody(SignedCommit commit, byte[] bytes) throws FormatException {
-    SegmentCodec.Parsed parsed = SegmentCodec.parse(bytes);
+    SegmentCodec.Parsed parsed = SegmentCodec.parse(ChunkSalts.removeSalts(bytes));
     return new Body(
         parsed, parsed.baseChunks().isEmpty() ? decodeBody(commit, parsed, DotSet.EMPTY) : null);
   }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import no.flette.core.CheckpointEntry;
-import no.flette.core.Content;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
 import no.flette.core.PackRange;
@@ -25,7 +24,7 @@ import no.flette.grid.trust.FolderKeys;
 /** Encodes the plaintext of a checkpoint's pages. */
 public final class PageCodec {
   public static final int MAX_CHUNK_COUNT = 64;
-  public static final int MAX_ENCODED_BYTES = MAX_CHUNK_COUNT * Content.MAX_CHUNK_BYTES;
+  public static final int MAX_ENCODED_BYTES = MAX_CHUNK_COUNT * ChunkSalts.MAX_PAYLOAD_BYTES;
 
   /** The all-zero key of reference pages, which makes them ordinary chunks that a server reads. */
   public static final FolderKeys PUBLIC_KEYS =

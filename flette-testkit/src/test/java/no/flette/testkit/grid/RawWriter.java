@@ -15,6 +15,7 @@ import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
 import no.flette.grid.coding.Pack;
 import no.flette.grid.coding.PackBuilder;
+import no.flette.grid.format.ChunkSalts;
 import no.flette.grid.format.ShareMessages;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.Commit;
@@ -96,7 +97,8 @@ final class RawWriter implements ServerLink.Listener {
     FolderKeys keys =
         cluster.getInitialMembership().listFolders(host.getIdentity()).getFirst().keys();
     PackBuilder builder = new PackBuilder(host.getEnvironment().random(), keys);
-    List<ChunkRef> chunks = builder.appendSplit(body);
+    List<ChunkRef> chunks =
+        builder.appendSplit(ChunkSalts.insertSalts(body, host.getEnvironment().random()));
     Pack pack = builder.build();
     ByteString header =
         SegmentHeader.newBuilder()
