@@ -5,6 +5,7 @@ import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * Operations on path keys: case-sensitive NFC names joined by '/', relative to the folder root. The
@@ -23,6 +24,16 @@ public final class PathKeys {
 
   // U+0300 is the first code point that NFC can change or combine with its predecessor.
   private static final char FIRST_COMBINING_MARK = 0x300;
+
+  /** Includes every default ignorable code point; HFS+ and ext4 skip them in a comparison. */
+  private static final Pattern IGNORABLE_CODE_POINT =
+      Pattern.compile(
+          "[\\p{Cf}\\x{34f}\\x{115f}\\x{1160}\\x{17b4}\\x{17b5}\\x{180b}-\\x{180f}\\x{2065}"
+              + "\\x{3164}\\x{fe00}-\\x{fe0f}\\x{ffa0}\\x{fff0}-\\x{fff8}\\x{e0000}-\\x{e0fff}]");
+
+  /** The name or its 8.3 short name, with any suffix that Windows strips or reads as a stream. */
+  private static final Pattern METADATA_ALIAS =
+      Pattern.compile("(?s)(\\.FLETTE|FLETTE~\\d)[. ]*+([:\\\\].*)?");
 
   private PathKeys() {}
 
@@ -115,12 +126,25 @@ public final class PathKeys {
             "path has a component longer than " + MAX_NAME_BYTES + " bytes in UTF-8");
       }
     }
-    // toUpperCase expands the "fl" ligature U+FB02, as full Unicode case folding does.
-    if (path.startsWith(".")
-        && names[0].toUpperCase(Locale.ROOT).equalsIgnoreCase(METADATA_DIRECTORY)) {
-      return Optional.of("the top-level name \"" + METADATA_DIRECTORY + "\" is reserved");
+    if (isMetadataAlias(names[0])) {
+      return Optional.of(
+          "the top-level name \""
+              + METADATA_DIRECTORY
+              + "\" is reserved, also in the spelling \""
+              + names[0]
+              + "\"");
     }
     return Optional.empty();
+  }
+
+  /** Returns whether some file system resolves {@code name} to {@link #METADATA_DIRECTORY}. */
+  private static boolean isMetadataAlias(String name) {
+    if (name.indexOf('.') < 0 && name.indexOf('~') < 0) {
+      return false;
+    }
+    // toUpperCase expands the "fl" ligature U+FB02, as full Unicode case folding does.
+    String folded = IGNORABLE_CODE_POINT.matcher(name).replaceAll("").toUpperCase(Locale.ROOT);
+    return METADATA_ALIAS.matcher(folded).matches();
   }
 
   static int countUtf8Bytes(String text) {
