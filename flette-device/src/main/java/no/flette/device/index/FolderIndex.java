@@ -50,8 +50,8 @@ public final class FolderIndex implements Closeable {
   private boolean isAdopting = true;
   private Consumer<CommittedSegment> segmentObserver = _ -> {};
 
-  public FolderIndex(Scheduler scheduler, KeyValueStore store) throws IOException {
-    this.store = store;
+  public FolderIndex(Scheduler scheduler, KeyValueStore backingStore) throws IOException {
+    this.store = new ChecksummedStore(backingStore);
     this.pendingSets = new PendingSets(store);
     this.entries = new EntryTable(store, pendingSets);
     this.transactions = new Transactions(scheduler, store, this::flush, entries::clearCache);

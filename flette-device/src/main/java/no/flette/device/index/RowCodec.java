@@ -15,6 +15,7 @@ import no.flette.device.proto.IntentProto;
 import no.flette.device.proto.LocalFileProto;
 import no.flette.device.proto.SnapshotProto;
 import no.flette.device.proto.SpooledFileProto;
+import no.flette.grid.format.FormatException;
 import no.flette.grid.format.VersionCodec;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.VersionProto;
@@ -154,6 +155,7 @@ final class RowCodec {
     Version version;
     DotSet base;
     if (proto.getShowsLiveVersion()) {
+      FormatException.checkRange("live version count of the shown path", live.size(), 1, 1);
       version = live.getFirst();
       base = DotSet.of(version.dot());
     } else {

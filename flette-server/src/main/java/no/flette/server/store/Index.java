@@ -9,9 +9,9 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.zip.CRC32C;
 import no.flette.platform.store.KeyValueStore;
 import no.flette.platform.store.KeyValueStore.Row;
+import no.flette.platform.store.RowChecksums;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -185,27 +185,15 @@ public final class Index {
     if (failure != null) {
       return;
     }
-    int checksum = computeChecksum(key, payload, payload.length);
-    store.put(
-        key,
-        ByteBuffer.allocate(payload.length + Integer.BYTES).put(payload).putInt(checksum).array());
+    store.put(key, RowChecksums.appendChecksum(key, payload));
   }
 
   /** Returns the length of the payload. */
   private int verifyRow(Row row) {
-    int length = row.value().length - Integer.BYTES;
-    if (length < 0
-        || ByteBuffer.wrap(row.value()).getInt(length)
-            != computeChecksum(row.key(), row.value(), length)) {
+    int length = RowChecksums.findPayloadLength(row.key(), row.value());
+    if (length < 0) {
       throw invalidate(row.key());
     }
     return length;
-  }
-
-  private static int computeChecksum(byte[] key, byte[] payload, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(key);
-    checksum.update(payload, 0, length);
-    return (int) checksum.getValue();
   }
 }
