@@ -1,6 +1,7 @@
 package no.flette.server.repair;
 
 import com.google.protobuf.UnsafeByteOperations;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,12 +30,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Computes this server's share of ranges from its peers' shares, without keys. One wrong source
  * would make a wrong share with valid checksums, so a fourth share must confirm the other three
- * whenever one is reachable.
+ * whenever one is reachable and, if a save is waiting, answers in time.
  */
 public final class Rebuilder {
   private static final Logger LOGGER = LoggerFactory.getLogger(Rebuilder.class);
   private static final int DECODING_COUNT = ReedSolomon.FRAGMENT_COUNT;
   private static final int VERIFYING_COUNT = DECODING_COUNT + 1;
+  private static final Duration INTERACTIVE_READ_TIMEOUT = Duration.ofMillis(250);
 
   /** The attempts, in order. Each handles what the earlier ones could not rebuild. */
   private enum Attempt {
@@ -103,13 +105,13 @@ public final class Rebuilder {
                 RebuildPlan.createPlans(
                         missing, missingByPeer, attempt.minSourceCount, attempt.maxSourceCount)
                     .stream()
-                    .map(plan -> executePlan(lane, purpose, folderId, plan))
+                    .map(plan -> executePlan(attempt, lane, purpose, folderId, plan))
                     .toArray(CompletableFuture<?>[]::new)))
         .thenApply(_ -> store.getExtents().findMissingRanges(folderId, missing));
   }
 
   private CompletableFuture<Void> executePlan(
-      Lane lane, WritePurpose purpose, FolderId folderId, RebuildPlan plan) {
+      Attempt attempt, Lane lane, WritePurpose purpose, FolderId folderId, RebuildPlan plan) {
     Request.Builder request =
         Request.newBuilder()
             .setFolderId(folderId.value())
@@ -118,12 +120,49 @@ public final class Rebuilder {
     List<CompletableFuture<Shares>> reads =
         plan.sources().stream().map(source -> readShares(source, request)).toList();
     int self = peers.getSelfNumber();
-    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+    // Only the last attempt has asked every holder, so only it may do without a slow fourth share.
+    boolean isLast = attempt == Attempt.ALL_HOLDERS;
+    return awaitReads(lane, reads, isLast ? DECODING_COUNT : 0)
         .thenCompose(_ -> {
-          List<Shares> answers = reads.stream().map(CompletableFuture::resultNow).toList();
-          return scheduler.offload(lane, () -> computeShares(self, plan, answers));
+          List<Shares> answers =
+              reads.stream().map(read -> read.getNow(Shares.getDefaultInstance())).toList();
+          int requiredCount =
+              Math.min(VERIFYING_COUNT, isLast ? countCompleted(reads) : reads.size());
+          return scheduler.offload(lane, () -> computeShares(self, plan, answers, requiredCount));
         })
         .thenCompose(shares -> store.putShares(lane, purpose, folderId, shares));
+  }
+
+  /**
+   * Completes when all {@code reads} have. A save is waiting for an interactive rebuild, so there
+   * {@code minCount} reads suffice after a timeout.
+   */
+  private CompletableFuture<Void> awaitReads(
+      Lane lane, List<CompletableFuture<Shares>> reads, int minCount) {
+    CompletableFuture<Void> result =
+        CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
+    if (lane == Lane.BULK) {
+      return result;
+    }
+    Runnable checkCount =
+        () -> {
+          if (countCompleted(reads) >= minCount) {
+            result.complete(null);
+          }
+        };
+    Scheduler.Timer timer =
+        scheduler.schedule(
+            INTERACTIVE_READ_TIMEOUT,
+            () -> {
+              checkCount.run();
+              reads.forEach(
+                  read -> scheduler.observe(read, _ -> checkCount.run(), _ -> checkCount.run()));
+            });
+    return result.whenComplete((_, _) -> timer.cancel());
+  }
+
+  private static int countCompleted(List<CompletableFuture<Shares>> reads) {
+    return (int) reads.stream().filter(CompletableFuture::isDone).count();
   }
 
   /** A failed read has no shares. */
@@ -137,7 +176,8 @@ public final class Rebuilder {
         });
   }
 
-  private static List<ShareData> computeShares(int self, RebuildPlan plan, List<Shares> answers) {
+  private static List<ShareData> computeShares(
+      int self, RebuildPlan plan, List<Shares> answers, int requiredCount) {
     List<ShareData> result = new ArrayList<>();
     for (int index = 0; index < plan.ranges().size(); index++) {
       PackRange range = plan.ranges().get(index);
@@ -146,7 +186,7 @@ public final class Rebuilder {
       if (consistent.size() < slices.size()) {
         LOGGER.error("The shares of {} on servers {} are inconsistent", range, plan.sources());
       }
-      if (consistent.size() >= Math.min(VERIFYING_COUNT, plan.sources().size())) {
+      if (consistent.size() >= requiredCount) {
         byte[] share =
             ReedSolomon.rebuildShare(self, consistent.subList(0, DECODING_COUNT), range.length());
         result.add(new ShareData(range, UnsafeByteOperations.unsafeWrap(share)));

@@ -76,9 +76,8 @@ class SegmentWritingTest {
     assertReadable(cluster, segment);
   }
 
-  // A server waits for a fourth share to verify what it replicates, so slow holders are not outrun.
   @ParameterizedTest
-  @EnumSource(names = {"CRASH", "PAUSE", "FULL_DISK"})
+  @EnumSource
   void prepareReplicatesStoredRangesToSubstitutes(Fault fault) throws IOException {
     SimulatedCluster cluster = startServers(20);
     TestClient writer = new TestClient(cluster, 0);
