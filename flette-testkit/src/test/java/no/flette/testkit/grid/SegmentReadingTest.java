@@ -185,6 +185,26 @@ class SegmentReadingTest {
     assertThat(barrier).isCompleted();
   }
 
+  /** A restarted server may have been rolled back, so it counts only once 11 peers confirm it. */
+  @Test
+  void barrierCountsRestartedServersOnlyAfterTheirRecovery() throws IOException {
+    SimulatedCluster cluster = startServers(20);
+    TestClient reader = new TestClient(cluster, 1);
+    CommittedSegment segment = new TestClient(cluster, 0).save(FILE);
+    cluster.getServers().subList(0, 10).forEach(server -> server.getNode().crash());
+    CompletableFuture<Void> barrier = reader.log.awaitBarrier();
+
+    cluster.getServer(0).start();
+    cluster.getWorld().runFor(Duration.ofMinutes(1));
+    assertThat(reader.client.getReachableServerCount()).isEqualTo(11);
+    assertThat(barrier).isNotDone();
+
+    cluster.getServer(1).start();
+    reader.waitUntil(barrier::isDone);
+    assertThat(barrier).isCompleted();
+    assertThat(reader.delivered).containsExactly(segment);
+  }
+
   @Test
   void idleClientSendsOnlyHeartbeats() throws IOException {
     SimulatedCluster cluster = startServers(10);
@@ -205,5 +225,31 @@ class SegmentReadingTest {
     cluster.getWorld().runFor(Duration.ofMinutes(2));
 
     assertThat(sent).containsOnly(Frame.BodyCase.HEARTBEAT);
+  }
+
+  /** The checkpoint's writer sees a later segment of the same replica, but not the first. */
+  @Test
+  void segmentInAGapSurvivesACheckpointAndTheTruncationOfTheLog() throws IOException {
+    SimulatedCluster cluster = new SimulatedCluster(1, 10, 3, Duration.ofSeconds(8));
+    cluster.startServers();
+    cluster.getDevice(1).start();
+    TestClient writer = new TestClient(cluster, 0);
+    PreparedSegment first = writer.prepare(writer.upload(Lane.INTERACTIVE, FILE));
+    writer.commit(writer.prepare(List.of(createRecord("later", new Item.Directory())), List.of()));
+    cluster.getDevice(1).writeText("deleted", "deleted");
+    cluster.getDevice(1).awaitAcknowledged();
+    cluster.getDevice(1).getDisk().deleteFile("deleted");
+    cluster.getWorld().runFor(Duration.ofSeconds(150));
+    assertThat(writer.host.await(() -> writer.host.createInspector().readStatus()).servers())
+        .allMatch(server -> server.commitCount() == 0);
+
+    writer.commit(first);
+    cluster.getDevice(2).start();
+    cluster.awaitSynced();
+
+    for (int index = 1; index <= 2; index++) {
+      assertThat(cluster.getDevice(index).listEntries()).containsOnlyKeys("file0", "later");
+      assertThat(cluster.getDevice(index).getDisk().readFile("file0")).isEqualTo(FILE);
+    }
   }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import no.flette.device.DeviceApi;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.SimulatedDisk;
+import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedDevice;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.BeforeEach;
@@ -116,6 +117,21 @@ class AbsenceScenarioTest extends BaseScenarioTest {
     alpha.getNode().crash();
     alpha.getDisk().restoreSnapshot(backup);
     alpha.start();
+    assertEverywhere(Map.of("d/a", "changed", "d/e/b", "b", "new", "new"));
+  }
+
+  @Test
+  void rolledBackServersDeleteAndRevertNothing() throws IOException {
+    List<SimulatedNode.Snapshot> backups =
+        cluster.getServers().stream().map(server -> server.getNode().takeSnapshot()).toList();
+    alpha.writeText("new", "new");
+    writeAndSync(alpha, "d/a", "changed");
+    for (int number = 0; number < backups.size(); number++) {
+      cluster.getServer(number).getNode().restoreSnapshot(backups.get(number));
+    }
+    cluster.startServers();
+    beta.restart();
+    runFor(120);
     assertEverywhere(Map.of("d/a", "changed", "d/e/b", "b", "new", "new"));
   }
 }

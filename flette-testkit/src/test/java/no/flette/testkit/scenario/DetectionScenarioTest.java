@@ -149,6 +149,27 @@ class DetectionScenarioTest extends BaseScenarioTest {
     assertThat(beta.getFolderStatus().fileCount()).isLessThan(500);
   }
 
+  @Test
+  void smallSaveOvertakesQueuedDownloads() throws IOException {
+    beta.getNode().crash();
+    gamma.getNode().crash();
+    for (int index = 0; index < 600; index++) {
+      alpha
+          .getDisk()
+          .writeFile("import/d" + index / 25 + "/f" + index, createRandomBytes(100_000, index));
+    }
+    alpha.awaitAcknowledged();
+    cluster
+        .getServers()
+        .forEach(server -> cluster.getWorld().getNetwork().limitUplink(server.getNode(), 40_000));
+    beta.start();
+    runFor(15);
+
+    alpha.writeText("save", "urgent");
+    waitUntil(() -> beta.listEntries().containsKey("save"));
+    assertThat(beta.listEntries()).hasSizeLessThan(500);
+  }
+
   private static void overwriteKeepingMtime(SimulatedDevice device, String text)
       throws IOException {
     try (FileHandle file = device.getDisk().open("f", OpenMode.READ_WRITE)) {

@@ -165,4 +165,15 @@ class HistoryScenarioTest extends BaseHistoryScenarioTest {
     }
     return texts;
   }
+
+  @Test
+  void versionThatAStaleBufferReplacedWithoutALockFileStaysReadable() throws IOException {
+    writeAndSync(alpha, "poster.psd", "loaded by beta");
+    writeAndSync(alpha, "poster.psd", "never loaded by beta");
+    writeAndSync(beta, "poster.psd", "saved from memory");
+
+    assertThat(readVersion(gamma, listVersions(gamma, "poster.psd").get(1)))
+        .asString(UTF_8)
+        .isEqualTo("never loaded by beta");
+  }
 }

@@ -119,6 +119,32 @@ class IdentityScenarioTest extends BaseScenarioTest {
     assertEverywhere(alpha.readAllTexts());
   }
 
+  @Test
+  void revokedDeviceKeepsItsDeletesAndItsConcurrentEdit() throws IOException {
+    alpha.writeText("d/deleted", "deleted");
+    writeAndSync(alpha, "f", "original");
+    beta.setIsolated(true);
+    beta.writeText("f", "offline edit");
+    gamma.writeText("f", "edit of the revoked device");
+    gamma.getDisk().deleteRecursively("d");
+    gamma.awaitAcknowledged();
+    gamma.getNode().wipe();
+    alpha.await(() ->
+        cluster.changeMembership(alpha, edit -> edit.revokeDevice("d002")).thenApply(_ -> true));
+    runFor(200);
+    alpha.getNode().wipe();
+    alpha.start();
+    beta.setIsolated(false);
+    cluster.awaitSynced();
+
+    for (SimulatedDevice device : List.of(alpha, beta)) {
+      assertThat(device.readAllTexts().values())
+          .containsExactlyInAnyOrder("offline edit", "edit of the revoked device");
+      assertThat(device.getFolderStatus().conflictCount()).isOne();
+      assertThat(device.listEntries()).doesNotContainKey("d");
+    }
+  }
+
   private void runOnlyTenServers(int firstIndex) {
     for (int index = 0; index < cluster.getServers().size(); index++) {
       cluster

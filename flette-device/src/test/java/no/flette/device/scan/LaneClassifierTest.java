@@ -1,0 +1,41 @@
+package no.flette.device.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import no.flette.platform.Lane;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LaneClassifierTest {
+  private final LaneClassifier classifier = new LaneClassifier();
+
+  @ParameterizedTest
+  @CsvSource({
+    "47, import/next, 0, INTERACTIVE",
+    "48, import/next, 0, BULK",
+    "500, other/save, 0, INTERACTIVE",
+    "500, import/next, 900, BULK",
+    "500, import/next, 1000, INTERACTIVE"
+  })
+  void burstMakesOnlyItsDirectoryBulkUntilTheBucketIsFull(
+      int burstCount, String path, long delayMillis, Lane expected) {
+    for (int index = 0; index < burstCount; index++) {
+      classifier.classify("import/f" + index, 0);
+    }
+    assertThat(classifier.classify(path, Duration.ofMillis(delayMillis).toNanos()))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void directoriesOfANewTreeShareOneBucket() {
+    classifier.addTree("import", 0);
+    for (int index = 0; index < 48; index++) {
+      classifier.addTree("import/d" + index, 0);
+      assertThat(classifier.classify("import/d" + index + "/f", 0)).isEqualTo(Lane.INTERACTIVE);
+    }
+    assertThat(classifier.classify("import/d0/next", 0)).isEqualTo(Lane.BULK);
+    assertThat(classifier.classify("save", 0)).isEqualTo(Lane.INTERACTIVE);
+  }
+}

@@ -1,0 +1,50 @@
+package no.flette.device.work;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.simulation.SimulatedWorld;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WorkTrackerTest {
+  private final SimulatedWorld world = new SimulatedWorld(1);
+  private final WorkTracker tracker =
+      new WorkTracker(world.addNode("device").getEnvironment().scheduler());
+
+  /** Steps: open a ticket, fork the first, close the first or last, merge both, or wait. */
+  @ParameterizedTest
+  @CsvSource({
+    "wait, true",
+    "open wait, false",
+    "open wait closeFirst, true",
+    "wait open, true",
+    "open wait open closeFirst, true",
+    "open wait open closeLast, false",
+    "open wait fork closeFirst, false",
+    "open wait fork closeFirst closeFirst, true",
+    "open wait open merge, false",
+    "open wait open merge closeFirst, true",
+    "open wait open wait closeFirst, false",
+    "open wait open wait closeLast, false"
+  })
+  void lastWaitCoversOlderTicketsAndTheirForks(String steps, boolean isComplete) {
+    List<Ticket> tickets = new ArrayList<>();
+    List<CompletableFuture<Void>> waits = new ArrayList<>();
+    for (String step : steps.split(" ", -1)) {
+      switch (step) {
+        case "open" -> tickets.add(tracker.openTicket());
+        case "fork" -> tickets.add(tickets.getFirst().fork());
+        case "closeFirst" -> tickets.removeFirst().close();
+        case "closeLast" -> tickets.removeLast().close();
+        case "merge" -> tickets.add(Ticket.merge(tickets.removeLast(), tickets.removeFirst()));
+        default -> waits.add(tracker.awaitOpenTickets());
+      }
+    }
+    assertThat(world.runUntil(waits.getLast()::isDone, Duration.ofSeconds(1)))
+        .isEqualTo(isComplete);
+  }
+}
