@@ -92,7 +92,7 @@ final class SimulatedConnection implements Connection, SimulatedProcess.Resource
     }
     network.recordFrame(frame.length);
     if (peer.closeCause == null) {
-      peer.enqueue(frame);
+      peer.enqueue(network.frameRewriter.rewriteFrame(getNode(), message, frame));
     } else {
       // The peer's host answers data for an unknown connection with a reset.
       enqueue(null);

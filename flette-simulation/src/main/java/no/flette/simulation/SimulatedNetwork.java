@@ -29,6 +29,12 @@ public final class SimulatedNetwork {
         SimulatedNode sender, SimulatedNode receiver, int connectionId, MessageLite message);
   }
 
+  /** Replaces the bytes of each frame that is sent. */
+  @FunctionalInterface
+  public interface FrameRewriter {
+    byte[] rewriteFrame(SimulatedNode sender, MessageLite message, byte[] frame);
+  }
+
   private record Link(SimulatedNode sender, SimulatedNode receiver) {}
 
   private static final class Uplink {
@@ -44,6 +50,7 @@ public final class SimulatedNetwork {
   final Map<Address, ProcessNetwork.Acceptor> acceptors = new HashMap<>();
   final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   final List<FrameObserver> frameObservers = new ArrayList<>();
+  FrameRewriter frameRewriter = (_, _, frame) -> frame;
   int connectionCount;
   private final SimulatedWorld world;
   private final Set<Link> blockedLinks = new HashSet<>();
@@ -59,6 +66,10 @@ public final class SimulatedNetwork {
 
   public void addFrameObserver(FrameObserver observer) {
     frameObservers.add(observer);
+  }
+
+  public void setFrameRewriter(FrameRewriter frameRewriter) {
+    this.frameRewriter = frameRewriter;
   }
 
   /** Sets the one-way delay of each frame. Frames of different connections overtake each other. */
