@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
 import no.flette.core.Hash;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.proto.Fact;
 import no.flette.grid.proto.Signed;
 import no.flette.grid.proto.Statement;
 
@@ -22,7 +24,21 @@ record SignedStatement(Signed signed, Hash digest, Statement statement) {
       throw new IOException(
           "membership statement has unsupported format version " + statement.getFormatVersion());
     }
+    for (Fact fact : statement.getFactsList()) {
+      checkWrappedValues(fact);
+    }
     return new SignedStatement(signed, digest, statement);
+  }
+
+  private static void checkWrappedValues(Fact fact) throws FormatException {
+    if (fact.hasKey()) {
+      Secrets.checkKeyLength("wrapped folder key", fact.getKey().getWrappedKey());
+    } else if (fact.hasEpoch()) {
+      Secrets.checkKeyLength("wrapped previous key", fact.getEpoch().getWrappedPreviousKey());
+    } else if (fact.hasFolder()) {
+      int nameBytes = fact.getFolder().getEncryptedName().size();
+      FormatException.checkRange("folder name length", nameBytes, 1, Names.MAX_FOLDER_NAME_BYTES);
+    }
   }
 
   /** Returns a short name for gossip. Only the administrator could construct a collision. */
