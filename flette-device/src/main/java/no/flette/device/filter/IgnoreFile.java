@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.eclipse.jgit.ignore.FastIgnoreRule;
@@ -16,6 +17,11 @@ final class IgnoreFile {
 
   /** Matching backtracks, so its time is exponential in this number. */
   private static final int MAX_WILDCARDS_PER_RULE = 6;
+
+  /**
+   * Each wildcard that is not last multiplies the worst matching time by up to the name's length.
+   */
+  private static final int MAX_BACKTRACKING_WILDCARDS = 3;
 
   private final IgnoreNode rules;
 
@@ -36,6 +42,12 @@ final class IgnoreFile {
         throw new IOException(
             "line " + (index + 1) + " has more than " + MAX_WILDCARDS_PER_RULE + " wildcards");
       }
+      if (Arrays.stream(line.split("/", -1))
+          .anyMatch(IgnoreFile::hasTooManyBacktrackingWildcards)) {
+        throw new IOException(
+            "line %d has more than %d wildcards before the end of one name"
+                .formatted(index + 1, MAX_BACKTRACKING_WILDCARDS));
+      }
       // In gitignore syntax this is an escape, but as typed on Windows it is a separator.
       if (line.matches("(?U)(.*[^\\\\])?\\\\(\\w.*)?")) {
         throw new IOException(
@@ -53,6 +65,11 @@ final class IgnoreFile {
   /** Returns whether the rules match {@code path} itself; the caller checks its ancestors. */
   boolean matches(String path, boolean isDirectory) {
     return Objects.equals(rules.checkIgnored(Selection.foldPath(path), isDirectory), true);
+  }
+
+  private static boolean hasTooManyBacktrackingWildcards(String name) {
+    long wildcardCount = name.chars().filter(character -> character == '*').count();
+    return wildcardCount - (name.endsWith("*") ? 1 : 0) > MAX_BACKTRACKING_WILDCARDS;
   }
 
   private static String decodeText(byte[] bytes) throws IOException {

@@ -31,6 +31,8 @@ class SegmentFuzzTest {
   private static final Envelope ENVELOPE = new Envelope("segment", 1, 1 << 26);
   private static final List<String> PATHS = List.of("a", "A", "a/b", "A/b", "a/b/c", "f.dwg");
 
+  private static final List<FileSystemProfile> PROFILES = List.of(FileSystemProfile.values());
+
   private SimulatedCluster cluster;
   private SimulatedDevice reader;
   private RawWriter writer;
@@ -41,8 +43,7 @@ class SegmentFuzzTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("no.flette.simulation.fuzz.Fuzzer#listSeeds")
   void mutatedRecordsStopNoDevice(long seed) throws IOException {
-    startCluster(
-        seed, FileSystemProfile.values()[Math.floorMod(seed, FileSystemProfile.values().length)]);
+    startCluster(seed, PROFILES.get(Math.floorMod(seed, PROFILES.size())));
     Content large =
         new TestClient(cluster, 2)
             .upload(Lane.BULK, generateBytes(50_000))

@@ -120,7 +120,7 @@ class FilterScenarioTest extends BaseScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"P\\Scans", "s\0e\0", "*a*a*a*a*a*a*a"})
+  @ValueSource(strings = {"P\\Scans", "s\0e\0", "*a*a*a*a*a*a*a", "*a*a*a*b"})
   void invalidIgnoreFileIsReportedAndHoldsBackNewFiles(String rules) throws IOException {
     alpha.writeText(".fletteignore", rules);
     alpha.writeText("top", "edited");
