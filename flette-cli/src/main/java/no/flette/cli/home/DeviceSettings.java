@@ -165,6 +165,11 @@ public record DeviceSettings(
   }
 
   private static Path parseRoot(Home home, String value) {
+    // Resolving the links in a root takes time quadratic in its depth.
+    if (Path.of(value).getNameCount() > PathKeys.MAX_DEPTH) {
+      throw new IllegalArgumentException(
+          "the path has more than " + PathKeys.MAX_DEPTH + " components");
+    }
     if (value.contains(" #") && !Files.isDirectory(home.directory().resolve(value))) {
       throw new IllegalArgumentException(
           "no directory '%s' exists; a comment needs a space after its '#'".formatted(value));
