@@ -14,6 +14,7 @@ import no.flette.core.ChunkRef;
 import no.flette.device.DeviceApi;
 import no.flette.grid.coding.ChunkDecoder;
 import no.flette.grid.coding.ShareSlice;
+import no.flette.grid.format.ChunkSalts;
 import no.flette.grid.format.SegmentCodec;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.Frame;
@@ -197,7 +198,9 @@ class CausalMetadataTest {
       return;
     }
     SegmentProto segment =
-        SegmentCodec.parse(new ChunkDecoder(keys).decode(body, slices.subList(0, 3))).proto();
+        SegmentCodec.parse(
+                ChunkSalts.removeSalts(new ChunkDecoder(keys).decode(body, slices.subList(0, 3))))
+            .proto();
     contextBytes.accept(segment.toBuilder().clearRecords().build().getSerializedSize());
     bodyBytes.accept(3 * body.range().length());
     if (body.range().offset() > 0) {
