@@ -2,11 +2,14 @@ package no.flette.device.publish;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.Causality;
 import no.flette.core.CommittedSegment;
@@ -155,11 +158,12 @@ final class Sealer {
                 index.getEntry(path).state(),
                 knowledge,
                 wallMillis)));
+    // By identity: an upload's hash code covers all of its files, so distinct() would be quadratic.
+    Set<Upload> seenUploads = Collections.newSetFromMap(new IdentityHashMap<>());
     List<Upload> uploads =
         changes.stream()
             .map(change -> change.getDraft().upload())
-            .filter(Objects::nonNull)
-            .distinct()
+            .filter(upload -> upload != null && seenUploads.add(upload))
             .toList();
     context
         .getScheduler()
