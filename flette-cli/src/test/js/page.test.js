@@ -11,10 +11,9 @@ import path from "node:path";
 import { after, afterEach, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { pathToFileURL } from "node:url";
-import { chromium } from "playwright-core";
+import { launchBrowser, TIMEOUT_SECONDS } from "./browser.js";
 
 const LAUNCHER = path.resolve(import.meta.dirname, "../../../../bin/flette");
-const TIMEOUT_SECONDS = 120;
 const FOLDER = "Prosjekter";
 const DEVICES = ["d000", "d001"];
 
@@ -111,9 +110,7 @@ async function requestStatusCode(method, target, headers) {
 before(async () => {
   runFlette("cluster", "init", cluster, "--servers=11", "--devices=2", `--folders=${FOLDER},Maler`);
   runFlette("cluster", "up", cluster);
-  browser = await chromium.launch({
-    executablePath: execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim(),
-  });
+  browser = await launchBrowser();
   page = await browser.newPage({ viewport: { width: 1000, height: 680 }, locale: "en-GB" });
   page.setDefaultTimeout(TIMEOUT_SECONDS * 1000);
   page.on("pageerror", (error) => browserErrors.push(error.message));

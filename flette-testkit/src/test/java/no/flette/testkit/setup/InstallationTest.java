@@ -3,10 +3,6 @@ package no.flette.testkit.setup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.Proxy;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +21,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Follows the manual outside the checkout, with each way to install Flette. */
+/**
+ * Follows the manual outside the checkout, with each way to install Flette. Needs Chromium, Node.js
+ * and {@code npm --prefix flette-cli ci}.
+ */
 @Tag("long")
 class InstallationTest {
   private static final Path CHECKOUT =
@@ -86,8 +85,8 @@ class InstallationTest {
       for (int index = 0; index < 20; index++) {
         saveFile("desk-1", "sheet-" + index + ".txt", "sheet " + index);
       }
-      loadWebPage();
-      resolveConflict();
+      grid.waitForOutput("flette_", "s0", "metrics");
+      resolveConflictInBrowser();
       restoreFile();
       recoverAdministratorKey();
       replaceLostServer();
@@ -96,15 +95,7 @@ class InstallationTest {
     }
   }
 
-  private void loadWebPage() throws IOException {
-    URI link = URI.create(grid.run("desk-1", "ui", "--no-browser").strip());
-    try (InputStream page = link.toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {
-      assertThat(page).asString(StandardCharsets.UTF_8).contains("<title>Flette");
-    }
-    grid.waitForOutput("flette_", "s0", "metrics");
-  }
-
-  private void resolveConflict() throws IOException {
+  private void resolveConflictInBrowser() throws IOException {
     grid.run("laptop-1", "pause");
     Files.writeString(getFile("laptop-1", "plan.txt"), "edited on site");
     saveFile("desk-1", "plan.txt", "edited in the office");
@@ -112,7 +103,13 @@ class InstallationTest {
     grid.syncDevices(DEVICES);
     assertThat(grid.run("laptop-2", "conflicts")).contains("plan.txt", "desk-1", "laptop-1");
 
-    grid.run("laptop-1", "resolve", FOLDER + "/plan.txt", "--keep", "plan.txt");
+    // The page is that of a third device, so the choice must reach both authors.
+    runProgram(
+        "node",
+        CHECKOUT + "/flette-cli/src/test/js/resolve-conflict.js",
+        grid.run("laptop-2", "ui", "--no-browser").strip(),
+        FOLDER + "/plan.txt",
+        "laptop-1");
     assertContentEverywhere("plan.txt", "edited on site");
     assertThat(grid.run("desk-1", "status")).contains("conflicts 0");
   }
