@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.grid.client.FeedSet.Feed;
+import no.flette.platform.RetryTimer;
 import no.flette.platform.Scheduler;
 
 /**
@@ -64,7 +65,7 @@ final class Barriers {
     this.scheduler = pool.getEnvironment().scheduler();
     this.feeds = feeds;
     this.inbox = inbox;
-    this.retryTimer = new RetryTimer(scheduler, this::advanceAll);
+    this.retryTimer = new RetryTimer(scheduler, ServerPool.RETRY_DELAYS, this::advanceAll);
   }
 
   /** Implements {@link FolderLog#awaitBarrier}. */

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import no.flette.core.DotSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.platform.RetryTimer;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -49,7 +50,7 @@ final class CheckpointFollower {
     this.listener = listener;
     this.inbox = inbox;
     this.onGap = onGap;
-    this.retryTimer = new RetryTimer(scheduler, this::mergeUncovered);
+    this.retryTimer = new RetryTimer(scheduler, ServerPool.RETRY_DELAYS, this::mergeUncovered);
   }
 
   /**

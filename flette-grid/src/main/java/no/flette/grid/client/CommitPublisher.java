@@ -9,6 +9,7 @@ import no.flette.grid.client.AttemptGroup.Attempt;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.trust.SignedCommit;
 import no.flette.platform.Lane;
+import no.flette.platform.RetryTimer;
 import no.flette.platform.Scheduler;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +35,7 @@ final class CommitPublisher {
     this.pool = pool;
     this.scheduler = pool.getEnvironment().scheduler();
     this.transfer = transfer;
-    this.retryTimer = new RetryTimer(scheduler, this::retryFailed);
+    this.retryTimer = new RetryTimer(scheduler, ServerPool.RETRY_DELAYS, this::retryFailed);
   }
 
   /** Implements {@link FolderLog#commit}. Fails only if {@code bytes} are corrupt. */

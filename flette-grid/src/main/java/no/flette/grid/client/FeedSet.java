@@ -19,6 +19,7 @@ import no.flette.grid.proto.Response;
 import no.flette.grid.proto.Subscribe;
 import no.flette.grid.rpc.RpcChannel;
 import no.flette.platform.Lane;
+import no.flette.platform.RetryTimer;
 import no.flette.platform.Scheduler;
 
 /** One folder's subscriptions, one per reachable server, with credit-based flow control. */
@@ -35,7 +36,8 @@ final class FeedSet {
   final class Feed {
     private final GridServer server;
     private final RpcChannel channel;
-    private final RetryTimer retryTimer = new RetryTimer(scheduler, this::open);
+    private final RetryTimer retryTimer =
+        new RetryTimer(scheduler, ServerPool.RETRY_DELAYS, this::open);
 
     /** Completes when the checkpoints announced so far are in the catalog. */
     private CompletableFuture<Void> announcements = CompletableFuture.completedFuture(null);

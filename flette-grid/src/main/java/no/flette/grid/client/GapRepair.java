@@ -8,6 +8,7 @@ import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.FeedBatch;
 import no.flette.grid.proto.GetCommits;
 import no.flette.grid.proto.Request;
+import no.flette.platform.RetryTimer;
 import no.flette.platform.Scheduler;
 
 /**
@@ -26,7 +27,7 @@ final class GapRepair {
     this.scheduler = scheduler;
     this.feeds = feeds;
     this.inbox = inbox;
-    this.retryTimer = new RetryTimer(scheduler, this::queryFeeds);
+    this.retryTimer = new RetryTimer(scheduler, ServerPool.RETRY_DELAYS, this::queryFeeds);
   }
 
   void addMissingDots(DotSet dots) {

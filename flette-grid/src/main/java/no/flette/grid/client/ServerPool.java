@@ -20,11 +20,15 @@ import no.flette.grid.trust.MembershipStore;
 import no.flette.grid.trust.ServerInfo;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
+import no.flette.platform.RetryTimer;
 import no.flette.platform.net.Fingerprint;
 import no.flette.platform.net.Network;
 
 /** The servers of the current membership, as one device sees them. */
 final class ServerPool {
+  static final RetryTimer.Delays RETRY_DELAYS =
+      new RetryTimer.Delays(Duration.ofMillis(100), Duration.ofSeconds(20));
+
   /** Receives the pool's events on the event loop. */
   interface Listener {
     /** Reports a change of the connections or the membership. */

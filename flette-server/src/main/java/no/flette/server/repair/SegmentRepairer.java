@@ -9,6 +9,7 @@ import no.flette.core.ServerSet;
 import no.flette.grid.format.PackRanges;
 import no.flette.grid.proto.SegmentKey;
 import no.flette.platform.Lane;
+import no.flette.platform.RetryTimer;
 import no.flette.platform.Scheduler;
 import no.flette.server.store.Pin;
 import no.flette.server.store.RepairQueue;
@@ -54,6 +55,7 @@ final class SegmentRepairer {
     this.retryTimer =
         new RetryTimer(
             scheduler,
+            SelfHealing.RETRY_DELAYS,
             () -> {
               isRetryDue = true;
               resume();
@@ -62,7 +64,7 @@ final class SegmentRepairer {
 
   /** Retries failed repairs soon, because more sources may be reachable. */
   void expediteRetry() {
-    retryTimer.expedite();
+    retryTimer.resetDelay();
   }
 
   /** Starts the next step, if there is one and none is running. */
@@ -85,7 +87,7 @@ final class SegmentRepairer {
     if (rank == RepairQueue.UNRANKED) {
       runStep(rankTasks(batch));
     } else if (rank == RepairQueue.DEFERRED) {
-      retryTimer.start();
+      retryTimer.schedule();
     } else {
       runStep(
           CompletableFuture.allOf(

@@ -1,5 +1,6 @@
 package no.flette.server.repair;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +8,7 @@ import java.util.TreeMap;
 import no.flette.core.ServerSet;
 import no.flette.grid.trust.SignedCommit;
 import no.flette.platform.Clock;
+import no.flette.platform.RetryTimer;
 import no.flette.platform.Scheduler;
 import no.flette.server.ServerConfig;
 import no.flette.server.feed.CheckpointLog;
@@ -23,6 +25,9 @@ import no.flette.server.store.Table;
  * Connects recovery, anti-entropy, repair, trimming and scrubbing to the events that drive them.
  */
 public final class SelfHealing {
+  static final RetryTimer.Delays RETRY_DELAYS =
+      new RetryTimer.Delays(Duration.ofSeconds(2), Duration.ofMinutes(2));
+
   private static final int MAX_REPORTED_REPAIR_COUNT = 1000;
 
   private final Scheduler scheduler;

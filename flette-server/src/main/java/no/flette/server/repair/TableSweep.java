@@ -2,6 +2,7 @@ package no.flette.server.repair;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import no.flette.platform.RetryTimer;
 import no.flette.platform.Scheduler;
 import no.flette.server.store.Index;
 import no.flette.server.store.Table;
@@ -34,19 +35,19 @@ final class TableSweep {
     this.index = index;
     this.prefix = table.encodeKey();
     this.step = step;
-    this.retryTimer = new RetryTimer(scheduler, this::startPass);
+    this.retryTimer = new RetryTimer(scheduler, SelfHealing.RETRY_DELAYS, this::startPass);
   }
 
   /** Schedules a pass with the shortest delay. */
   void requestPass() {
     needsPass = true;
-    retryTimer.expedite();
+    retryTimer.resetDelay();
     schedulePass();
   }
 
   private void schedulePass() {
     if (needsPass && !isRunning && hasRows(prefix)) {
-      retryTimer.start();
+      retryTimer.schedule();
     }
   }
 
