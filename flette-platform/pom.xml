@@ -10,6 +10,11 @@
   <description>Scheduler, clock, network, file system and key-value store, behind interfaces.</description>
   <dependencies>
     <dependency>
+      <groupId>no.flette</groupId>
+      <artifactId>flette-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java</artifactId>
     </dependency>

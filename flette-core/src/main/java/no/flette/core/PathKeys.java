@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
 
 /**
  * Operations on path keys: case-sensitive NFC names joined by '/', relative to the folder root. The
- * root is the empty string. A valid key can still be illegal on a particular file system.
+ * root is the empty string. A valid key can still be illegal on a particular file system. {@link
+ * #getParent}, {@link #getName} and {@link #join} apply to any relative path.
  */
 public final class PathKeys {
   /** The top-level directory of a working copy that holds Flette's own files. */

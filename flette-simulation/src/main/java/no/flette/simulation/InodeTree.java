@@ -8,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import no.flette.core.PathKeys;
 import no.flette.platform.Clock;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.Watcher;
@@ -91,10 +92,9 @@ final class InodeTree {
 
   /** Returns the entry for {@code path}, which must be unused or belong to {@code owner}. */
   Location requireVacant(String path, @Nullable Inode owner) throws IOException {
-    int slash = path.lastIndexOf('/');
-    String name = path.substring(slash + 1);
+    String name = PathKeys.getName(path);
     requireValidComponent(path, name);
-    Inode directory = require(path.substring(0, Math.max(0, slash)), FileStat.Type.DIRECTORY);
+    Inode directory = require(PathKeys.getParent(path), FileStat.Type.DIRECTORY);
     Optional<String> problem = profile.findNameProblem(name);
     if (problem.isPresent()) {
       throw new FileSystemException(path, null, problem.get());

@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import no.flette.core.PathKeys;
 import no.flette.platform.Clock;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.DirectoryEntry;
@@ -193,7 +194,7 @@ public final class SimulatedDisk implements FileSystem {
 
   /** Creates or overwrites a file in place, without a sync. Creates missing parent directories. */
   public void writeFile(String path, byte[] content) throws IOException {
-    createDirectories(path.substring(0, Math.max(0, path.lastIndexOf('/'))));
+    createDirectories(PathKeys.getParent(path));
     OpenMode mode = tree.find(path, false) == null ? OpenMode.CREATE_NEW : OpenMode.READ_WRITE;
     try (FileHandle handle = open(path, mode)) {
       handle.truncate(0);
@@ -207,7 +208,7 @@ public final class SimulatedDisk implements FileSystem {
 
   public void createDirectories(String path) throws IOException {
     if (tree.find(path, false) == null) {
-      createDirectories(path.substring(0, Math.max(0, path.lastIndexOf('/'))));
+      createDirectories(PathKeys.getParent(path));
       createDirectory(path);
     }
   }

@@ -7,6 +7,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
+import no.flette.core.PathKeys;
 import no.flette.platform.fs.FileSystem.OpenMode;
 
 /** Whole-file operations on top of {@link FileSystem}. All of them block. */
@@ -53,7 +54,7 @@ public final class FileOperations {
       deleteIfExists(fileSystem, displaced);
       fileSystem.replace(temporary, path, displaced);
     }
-    fileSystem.sync(List.of(getParent(path)));
+    fileSystem.sync(List.of(PathKeys.getParent(path)));
     deleteIfExists(fileSystem, displaced);
   }
 
@@ -66,7 +67,7 @@ public final class FileOperations {
     if (path.isEmpty()) {
       throw new NoSuchFileException(path, null, "the root directory does not exist");
     }
-    ensureDirectory(fileSystem, getParent(path));
+    ensureDirectory(fileSystem, PathKeys.getParent(path));
     try {
       fileSystem.createDirectory(path);
     } catch (FileAlreadyExistsException exists) {
@@ -75,7 +76,7 @@ public final class FileOperations {
         throw exists;
       }
     }
-    fileSystem.sync(List.of(path, getParent(path)));
+    fileSystem.sync(List.of(path, PathKeys.getParent(path)));
   }
 
   /** Deletes a file or a symbolic link, and returns whether it existed. */
@@ -86,21 +87,6 @@ public final class FileOperations {
     } catch (NoSuchFileException _) {
       return false;
     }
-  }
-
-  /** Returns the parent of {@code path}. The parent of a top-level entry is the empty string. */
-  public static String getParent(String path) {
-    return path.substring(0, Math.max(0, path.lastIndexOf('/')));
-  }
-
-  /** Returns the last component of {@code path}. */
-  public static String getName(String path) {
-    return path.substring(path.lastIndexOf('/') + 1);
-  }
-
-  /** Returns the path of the child {@code name} of {@code directory}. */
-  public static String joinPath(String directory, String name) {
-    return directory.isEmpty() ? name : directory + "/" + name;
   }
 
   private static byte[] readFile(FileSystem fileSystem, String path) throws IOException {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.ArrayList;
 import java.util.List;
+import no.flette.core.PathKeys;
 import no.flette.platform.fs.NativeBuffers.Region;
 import org.slf4j.LoggerFactory;
 
@@ -153,7 +154,7 @@ final class InotifyWatcher implements Watcher {
     } else if (directory != null && (mask & IN_MOVE_SELF) != 0) {
       watches.removeMovedWatches(directory);
     } else if (directory != null && !name.isEmpty()) {
-      String path = FileOperations.joinPath(directory, name);
+      String path = PathKeys.join(directory, name);
       if ((mask & IN_ISDIR) != 0 && (mask & (IN_MOVED_FROM | IN_MOVED_TO)) != 0) {
         watches.removeMovedWatches(path);
       }

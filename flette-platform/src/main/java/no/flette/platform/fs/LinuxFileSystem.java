@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import no.flette.core.PathKeys;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,7 @@ final class LinuxFileSystem implements FileSystem {
       return entry == null ? null : entry.toFileStat(false);
     }
     try (var parent = Descriptor.openIfPresent(root.resolveParent(path), Descriptor.LIST_FLAGS)) {
-      Statx entry = parent == null ? null : parent.statChild(FileOperations.getName(path));
+      Statx entry = parent == null ? null : parent.statChild(PathKeys.getName(path));
       if (parent == null || entry == null) {
         return null;
       }
@@ -218,7 +219,7 @@ final class LinuxFileSystem implements FileSystem {
   }
 
   private long callInParent(String path, EntryCall call) throws IOException {
-    String name = FileOperations.getName(path);
+    String name = PathKeys.getName(path);
     try (Descriptor parent = root.openParent(path)) {
       long nameAddress = NativeBuffers.getForThread().firstPath.putString(name);
       return Errno.checkResult(

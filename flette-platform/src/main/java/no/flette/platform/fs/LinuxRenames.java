@@ -3,6 +3,7 @@ package no.flette.platform.fs;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.text.Normalizer;
+import no.flette.core.PathKeys;
 
 /** Renames that never destroy an entry. */
 final class LinuxRenames {
@@ -13,7 +14,7 @@ final class LinuxRenames {
   /** A name in an open directory. */
   private record Location(Descriptor directory, String name) implements AutoCloseable {
     static Location open(LinuxRoot root, String path) throws IOException {
-      return new Location(root.openParent(path), FileOperations.getName(path));
+      return new Location(root.openParent(path), PathKeys.getName(path));
     }
 
     String getPath() {

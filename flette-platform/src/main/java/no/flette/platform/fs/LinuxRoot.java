@@ -2,6 +2,7 @@ package no.flette.platform.fs;
 
 import java.io.IOException;
 import java.nio.file.FileSystemException;
+import no.flette.core.PathKeys;
 import org.jspecify.annotations.Nullable;
 
 /** The canonical root path of a Linux tree, and the cached properties of its mount. */
@@ -53,7 +54,7 @@ final class LinuxRoot {
     if (PathRules.splitPath(path).isEmpty()) {
       throw new FileSystemException(rootPath, null, FileErrors.ROOT_NOT_ALLOWED);
     }
-    String parent = FileOperations.getParent(path);
+    String parent = PathKeys.getParent(path);
     return parent.isEmpty() ? rootPath : rootPath + "/" + parent;
   }
 
@@ -71,7 +72,7 @@ final class LinuxRoot {
       return Statx.readPath(rootPath);
     }
     try (var parent = Descriptor.openIfPresent(resolveParent(path), Descriptor.LOOKUP_FLAGS)) {
-      return parent == null ? null : parent.statChild(FileOperations.getName(path));
+      return parent == null ? null : parent.statChild(PathKeys.getName(path));
     }
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Locale;
+import no.flette.core.PathKeys;
 
 /** Checks the stored spelling of a path on a mount whose lookups may fold names. */
 final class LinuxSpelling {
@@ -19,7 +20,7 @@ final class LinuxSpelling {
           return false;
         }
       }
-      parent = FileOperations.joinPath(parent, name);
+      parent = PathKeys.join(parent, name);
     }
     return true;
   }

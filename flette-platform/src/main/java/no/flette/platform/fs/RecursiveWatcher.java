@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.PathKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +58,7 @@ final class RecursiveWatcher implements Watcher, DirectoryChangeListener {
     String separator = root.getFileSystem().getSeparator();
     String path = root.relativize(event.path()).toString().replace(separator, "/");
     boolean isRemoved = event.eventType() == DirectoryChangeEvent.EventType.DELETE;
-    if (!path.isEmpty() && directories.contains(FileOperations.getParent(path))) {
+    if (!path.isEmpty() && directories.contains(PathKeys.getParent(path))) {
       batcher.addEvents(List.of(new Event(isRemoved ? Kind.REMOVED : Kind.CHANGED, path)));
     }
     // Events lag, so the registration may already belong to a new directory with the same path.

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import no.flette.core.PathKeys;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.FileSystems;
 import no.flette.testkit.checker.Event.OperationStarted;
@@ -66,7 +67,7 @@ final class Editor {
       case DELETE_DIRECTORY -> deleteDirectory();
       case RESOLVE -> throw new IllegalArgumentException("RESOLVE is not a file operation");
     }
-    fileSystem.sync(List.of(FileNames.getParent(path), FileNames.getParent(operation.target())));
+    fileSystem.sync(List.of(PathKeys.getParent(path), PathKeys.getParent(operation.target())));
   }
 
   private byte[] generateBytes() {
@@ -77,7 +78,7 @@ final class Editor {
   private Path writeFile(String file, byte[] bytes) throws IOException {
     while (true) {
       try {
-        Files.createDirectories(root.resolve(FileNames.getParent(file)));
+        Files.createDirectories(root.resolve(PathKeys.getParent(file)));
         return Files.write(root.resolve(file), bytes);
       } catch (NoSuchFileException | FileAlreadyExistsException _) {
         Thread.onSpinWait();

@@ -44,8 +44,4 @@ final class FileNames {
   static boolean isWithin(String file, String path) {
     return file.startsWith(path + "/") || getOriginalPath(file).equals(getOriginalPath(path));
   }
-
-  static String getParent(String file) {
-    return file.substring(0, Math.max(0, file.lastIndexOf('/')));
-  }
 }

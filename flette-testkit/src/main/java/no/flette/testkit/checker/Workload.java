@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import no.flette.core.PathKeys;
 import no.flette.testkit.checker.Event.OperationStarted;
 import no.flette.testkit.process.TestFiles;
 
@@ -67,7 +68,7 @@ final class Workload {
         String target =
             switch (kind) {
               case RENAME ->
-                  FileNames.getParent(path.get()) + "/renamed-" + id + FileNames.DOCUMENT_EXTENSION;
+                  PathKeys.getParent(path.get()) + "/renamed-" + id + FileNames.DOCUMENT_EXTENSION;
               case RENAME_DIRECTORY -> FileNames.SHARED_DIRECTORY + "/renamed-" + id;
               case RESOLVE -> shownFiles.getOrDefault(path.get(), "");
               default -> "";
@@ -94,7 +95,7 @@ final class Workload {
       case RENAME_DIRECTORY -> drawFile(files, _ -> true).map(FileNames::getParent);
       case DELETE_DIRECTORY -> {
         String part = random.nextInt(3) > 0 ? "/renamed-" : "/";
-        yield drawFile(files, file -> FileNames.getParent(file).contains(part))
+        yield drawFile(files, file -> PathKeys.getParent(file).contains(part))
             .map(FileNames::getParent);
       }
       case RESOLVE ->

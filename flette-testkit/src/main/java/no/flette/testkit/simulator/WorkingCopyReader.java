@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import no.flette.core.PathKeys;
 import no.flette.platform.fs.FileStat;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.Violation.Invariant;
@@ -120,8 +121,7 @@ final class WorkingCopyReader {
               disk.readSymlink(diskPath), ContentRegistry.SYMLINK_TARGET_PREFIX);
       case DIRECTORY, OTHER ->
           ContentRegistry.parseId(
-              diskPath.substring(diskPath.lastIndexOf('/') + 1),
-              ContentRegistry.EMPTY_DIRECTORY_PREFIX);
+              PathKeys.getName(diskPath), ContentRegistry.EMPTY_DIRECTORY_PREFIX);
     };
   }
 }
