@@ -27,7 +27,6 @@ public final class SimulatedWorld {
   private @Nullable Consumer<String> traceSink;
   private long nanos;
   private long nextSequence;
-  private long eventCount;
   private int eventCountAtInstant;
   private long digest;
 
@@ -52,10 +51,6 @@ public final class SimulatedWorld {
   /** Returns the virtual time since the start of the run. */
   public long getNanos() {
     return nanos;
-  }
-
-  public long getEventCount() {
-    return eventCount;
   }
 
   /** Schedules a task that belongs to no node, so no crash or pause affects it. */
@@ -146,7 +141,6 @@ public final class SimulatedWorld {
       throw new AssertionError("livelock: " + eventCountAtInstant + " events at " + nanos + " ns");
     }
     nanos = event.dueNanos;
-    eventCount++;
     updateDigest(nanos);
     task.run();
   }

@@ -2,6 +2,7 @@ package no.flette.device.disk;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
@@ -113,8 +114,7 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, String markerPath)
   /** Returns the cause of a failure as text for the status report. */
   public static String describe(IOException error) {
     boolean hasOnlyPath =
-        error instanceof java.nio.file.FileSystemException fileError
-            && fileError.getReason() == null;
+        error instanceof FileSystemException fileError && fileError.getReason() == null;
     return hasOnlyPath || error.getMessage() == null ? error.toString() : error.getMessage();
   }
 

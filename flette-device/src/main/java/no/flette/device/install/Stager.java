@@ -2,6 +2,7 @@ package no.flette.device.install;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -128,7 +129,7 @@ final class Stager {
         error ->
             slot.failure =
                 Outcome.of(
-                    error instanceof java.nio.file.FileSystemException
+                    error instanceof FileSystemException
                         ? Outcome.Kind.FAILED
                         : Outcome.Kind.UNAVAILABLE,
                     error));

@@ -2,6 +2,7 @@ package no.flette.device.publish;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -147,7 +148,7 @@ final class UploadBatch {
 
   private void retry(List<Source> sources, IOException error) {
     for (Source source : sources) {
-      if (error instanceof java.nio.file.FileSystemException) {
+      if (error instanceof FileSystemException) {
         queue.block(source.change(), WorkingCopy.describe(error));
       } else {
         queue.retry(source.change(), error);

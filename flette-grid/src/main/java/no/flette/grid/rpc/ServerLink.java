@@ -90,10 +90,6 @@ public final class ServerLink {
     }
   }
 
-  public int getServerNumber() {
-    return serverNumber;
-  }
-
   public boolean isUp() {
     return findChannel().isPresent();
   }

@@ -6,7 +6,7 @@ import no.flette.grid.FolderId;
 /**
  * A folder as one of its devices sees it.
  *
- * @param keys the keys in one membership; {@link MembershipStore#followKeys} tracks rotations
+ * @param keys the keys in one membership; they do not follow later rotations
  */
 public record FolderAccess(
     FolderId id, String name, boolean canWrite, FolderKeys keys, Duration retention) {}

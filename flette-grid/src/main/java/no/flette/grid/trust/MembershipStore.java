@@ -8,7 +8,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.Hash;
-import no.flette.grid.FolderId;
 import no.flette.grid.proto.Signed;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -102,14 +101,6 @@ public final class MembershipStore {
     return merge.result();
   }
 
-  /** Returns keys that start as those of {@code folder} and follow each later rotation. */
-  public FolderKeys followKeys(Identity identity, FolderAccess folder) {
-    RotatingKeys keys = new RotatingKeys(identity, folder);
-    keys.refreshKeys();
-    addListener(keys::refreshKeys);
-    return keys;
-  }
-
   private static Membership load(FileSystem home, SignatureVerifier verifier) throws IOException {
     return Membership.parse(FileOperations.readAll(home, FILE_NAME), verifier);
   }
@@ -156,40 +147,6 @@ public final class MembershipStore {
       result.complete(null);
     } else {
       result.completeExceptionally(error);
-    }
-  }
-
-  /** Keeps the last known keys after access ends, so that transfers in progress fail normally. */
-  private final class RotatingKeys implements FolderKeys {
-    private final Identity identity;
-    private final FolderId folderId;
-    private volatile FolderKeys keys;
-
-    RotatingKeys(Identity identity, FolderAccess folder) {
-      this.identity = identity;
-      this.folderId = folder.id();
-      this.keys = folder.keys();
-    }
-
-    void refreshKeys() {
-      if (current
-          .findFolder(folderId)
-          .filter(folder -> folder.keyEpoch() > keys.getCurrentEpoch())
-          .isPresent()) {
-        current.listFolders(identity).stream()
-            .filter(folder -> folder.id().equals(folderId))
-            .forEach(folder -> keys = folder.keys());
-      }
-    }
-
-    @Override
-    public int getCurrentEpoch() {
-      return keys.getCurrentEpoch();
-    }
-
-    @Override
-    public byte[] getKey(int epoch) throws IOException {
-      return keys.getKey(epoch);
     }
   }
 }

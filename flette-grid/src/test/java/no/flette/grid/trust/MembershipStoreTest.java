@@ -62,14 +62,4 @@ class MembershipStoreTest {
     assertThat(MembershipStore.load(node.getFileSystem("home")).getDigest())
         .isEqualTo(revoked.getDigest());
   }
-
-  @Test
-  void followedKeysTrackRotations() throws IOException {
-    FolderKeys keys = store.followKeys(grid.alice, store.get().listFolders(grid.alice).getFirst());
-    world.await(store.merge(revoked.listStatements()));
-
-    assertThat(keys.getCurrentEpoch()).isOne();
-    assertThat(keys.getKey(1))
-        .isEqualTo(grid.administrator.listFolders(revoked).getFirst().keys().getKey(1));
-  }
 }
