@@ -49,6 +49,7 @@ public final class Daemon implements Closeable {
   /** Runs {@code node} until a signal or a defect ends the process. Returns only by throwing. */
   public static void runNode(Home home, Node node, Consumer<String> output) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, defect) -> haltAfterDefect(defect));
+    HeapTrimmer.startThread();
     Daemon daemon = start(home, node);
     Runtime.getRuntime().addShutdownHook(new Thread(daemon::stopProcess, "shutdown"));
     for (Node current = node; ; current = daemon.replaceNode(current.awaitSuccessor().join())) {
