@@ -97,7 +97,7 @@ public final class StorageServer implements Closeable {
             new NoticeRelay());
     this.rpcServer =
         new RpcServer(
-            environment.scheduler(),
+            environment,
             network,
             self.address(),
             membership,

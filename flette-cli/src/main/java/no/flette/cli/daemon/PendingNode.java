@@ -60,7 +60,7 @@ public final class PendingNode implements Node {
     if (listenAddress.isPresent()) {
       service =
           new RpcServer(
-              context.environment().scheduler(),
+              context.environment(),
               context.network(),
               listenAddress.get(),
               context.membership(),
@@ -86,7 +86,7 @@ public final class PendingNode implements Node {
     Scheduler scheduler = context.environment().scheduler();
     MembershipExchange exchange =
         new MembershipExchange(
-            scheduler,
+            context.environment(),
             context.network(),
             context.identity().getFingerprint(),
             context.membership());

@@ -66,7 +66,8 @@ public final class GridConnection implements Closeable {
   public MembershipExchange.Result exchangeStatements(Map<ServerInfo, String> knownFailures)
       throws IOException {
     MembershipExchange exchange =
-        new MembershipExchange(eventLoop, network, identity.getFingerprint(), store);
+        new MembershipExchange(
+            eventLoop.createEnvironment(), network, identity.getFingerprint(), store);
     return runOperation(() -> exchange.exchangeStatements(knownFailures));
   }
 

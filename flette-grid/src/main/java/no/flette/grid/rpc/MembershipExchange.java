@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.grid.trust.ServerInfo;
+import no.flette.platform.Environment;
 import no.flette.platform.Scheduler;
 import no.flette.platform.net.Fingerprint;
 import no.flette.platform.net.Network;
@@ -29,14 +30,16 @@ public final class MembershipExchange {
    */
   public record Result(List<ServerInfo> reachedServers, Map<ServerInfo, String> failures) {}
 
+  private final Environment environment;
   private final Scheduler scheduler;
   private final Network network;
   private final Fingerprint self;
   private final MembershipStore store;
 
   public MembershipExchange(
-      Scheduler scheduler, Network network, Fingerprint self, MembershipStore store) {
-    this.scheduler = scheduler;
+      Environment environment, Network network, Fingerprint self, MembershipStore store) {
+    this.environment = environment;
+    this.scheduler = environment.scheduler();
     this.network = network;
     this.self = self;
     this.store = store;
@@ -90,7 +93,7 @@ public final class MembershipExchange {
         connection -> {
           RpcChannel channel =
               new RpcChannel(
-                  scheduler, connection, new RefusingHandler("a client serves no requests"));
+                  environment, connection, new RefusingHandler("a client serves no requests"));
           channel.start();
           if (!connected.complete(channel)) {
             channel.close(new IOException("the connection opened after its timeout"));

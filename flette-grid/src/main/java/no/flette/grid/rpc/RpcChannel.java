@@ -13,6 +13,7 @@ import no.flette.grid.proto.Heartbeat;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
+import no.flette.platform.Environment;
 import no.flette.platform.Scheduler;
 import no.flette.platform.net.Connection;
 import no.flette.platform.net.Fingerprint;
@@ -58,12 +59,12 @@ public final class RpcChannel {
   private boolean isRequestAnnounced;
   private @Nullable IOException closeCause;
 
-  public RpcChannel(Scheduler scheduler, Connection connection, Handler handler) {
-    this.scheduler = scheduler;
+  public RpcChannel(Environment environment, Connection connection, Handler handler) {
+    this.scheduler = environment.scheduler();
     this.connection = connection;
     this.handler = handler;
     this.inbound = new InboundRequests(scheduler, connection, handler);
-    this.stallDetector = new StallDetector(scheduler, new Monitor());
+    this.stallDetector = new StallDetector(environment, new Monitor());
   }
 
   /** Returns the result with which a handler refuses a request. */

@@ -17,6 +17,7 @@ import no.flette.grid.proto.Response;
 import no.flette.grid.trust.Member;
 import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.MembershipStore;
+import no.flette.platform.Environment;
 import no.flette.platform.Scheduler;
 import no.flette.platform.net.Address;
 import no.flette.platform.net.Connection;
@@ -50,6 +51,7 @@ public final class RpcServer implements Closeable {
     RpcChannel.Handler accept(Member peer, RpcChannel channel);
   }
 
+  private final Environment environment;
   private final Scheduler scheduler;
   private final MembershipStore store;
   private final Acceptor acceptor;
@@ -60,13 +62,14 @@ public final class RpcServer implements Closeable {
 
   /** Starts listening on {@code address}. */
   public RpcServer(
-      Scheduler scheduler,
+      Environment environment,
       Network network,
       Address address,
       MembershipStore store,
       Acceptor acceptor)
       throws IOException {
-    this.scheduler = scheduler;
+    this.environment = environment;
+    this.scheduler = environment.scheduler();
     this.store = store;
     this.acceptor = acceptor;
     this.listener = network.listen(address, this::acceptConnection);
@@ -141,7 +144,7 @@ public final class RpcServer implements Closeable {
 
     Session(Connection connection) {
       this.connection = connection;
-      channel = new RpcChannel(scheduler, connection, this);
+      channel = new RpcChannel(environment, connection, this);
       admissionTimer =
           scheduler.schedule(
               ADMISSION_TIMEOUT,

@@ -196,7 +196,7 @@ public final class ServerLink {
     }
 
     void openChannel(Connection connection) {
-      channel = new RpcChannel(environment.scheduler(), connection, this);
+      channel = new RpcChannel(environment, connection, this);
       channel.start();
       if (isEnded) {
         channel.close(lastFailure);

@@ -1,6 +1,7 @@
 package no.flette.grid.rpc;
 
 import java.time.Duration;
+import no.flette.platform.Environment;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ final class StallDetector {
   /** Applies while reading is suspended, when the peer's heartbeats cannot arrive. */
   static final Duration SUSPENDED_TIMEOUT = Duration.ofMinutes(10);
 
+  /** Keeps a timer that fires just before its wall-clock time from firing twice. */
+  private static final Duration MIN_IDLE_DELAY = Duration.ofMillis(100);
+
   /** The monitored channel. */
   interface Target {
     /** Returns a value that changes whenever the peer shows progress. */
@@ -33,15 +37,15 @@ final class StallDetector {
     void reportStall(Duration silence);
   }
 
-  private final Scheduler scheduler;
+  private final Environment environment;
   private final Target target;
   private Scheduler.@Nullable Timer timer;
   private Duration interval = IDLE_INTERVAL;
   private Duration silence = Duration.ZERO;
   private long progress;
 
-  StallDetector(Scheduler scheduler, Target target) {
-    this.scheduler = scheduler;
+  StallDetector(Environment environment, Target target) {
+    this.environment = environment;
     this.target = target;
   }
 
@@ -65,9 +69,19 @@ final class StallDetector {
     }
   }
 
-  private void scheduleTick(Duration delay) {
-    interval = delay;
-    timer = scheduler.schedule(delay, this::checkProgress);
+  private void scheduleTick(Duration tickInterval) {
+    interval = tickInterval;
+    Duration delay = interval.equals(IDLE_INTERVAL) ? computeIdleDelay() : interval;
+    timer = environment.scheduler().schedule(delay, this::checkProgress);
+  }
+
+  /**
+   * Aligns idle ticks with the wall clock, so that a node sends and receives all heartbeats in one
+   * wake-up, which is most of their cost. A wrong clock only shifts the phase.
+   */
+  private Duration computeIdleDelay() {
+    long earliestMillis = environment.clock().getWallMillis() + MIN_IDLE_DELAY.toMillis();
+    return MIN_IDLE_DELAY.plusMillis(Math.floorMod(-earliestMillis, IDLE_INTERVAL.toMillis()));
   }
 
   private void checkProgress() {

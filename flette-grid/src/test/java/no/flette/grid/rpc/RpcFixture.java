@@ -86,7 +86,7 @@ final class RpcFixture {
     serverStore = createStore(serverNode, membership);
     server =
         new RpcServer(
-            serverNode.getEnvironment().scheduler(),
+            serverNode.getEnvironment(),
             serverNode.getNetwork(identity.getFingerprint()),
             address,
             serverStore,
@@ -110,7 +110,7 @@ final class RpcFixture {
   /** Starts a channel that has not sent Hello. */
   RpcChannel startChannel(Connection connection) {
     RpcChannel channel =
-        new RpcChannel(clientNode.getEnvironment().scheduler(), connection, new RecordingHandler());
+        new RpcChannel(clientNode.getEnvironment(), connection, new RecordingHandler());
     channel.start();
     return channel;
   }

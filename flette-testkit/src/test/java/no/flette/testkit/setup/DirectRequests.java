@@ -32,7 +32,10 @@ final class DirectRequests {
                   .connect(server.address(), server.fingerprint())
                   .thenCompose(connection -> {
                     RpcChannel channel =
-                        new RpcChannel(loop, connection, new RefusingHandler("not a server"));
+                        new RpcChannel(
+                            loop.createEnvironment(),
+                            connection,
+                            new RefusingHandler("not a server"));
                     channel.start();
                     return channel
                         .sendRequest(hello)
