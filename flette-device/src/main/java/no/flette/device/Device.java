@@ -13,6 +13,7 @@ import no.flette.core.PathKeys;
 import no.flette.device.DeviceApi.Conflict;
 import no.flette.device.DeviceApi.Status;
 import no.flette.device.history.HistoryApi;
+import no.flette.device.work.QueueBudgets;
 import no.flette.device.work.TransferLimits;
 import no.flette.device.work.Workers;
 import no.flette.grid.FolderId;
@@ -81,7 +82,8 @@ public final class Device implements DeviceApi, Closeable {
             deviceName,
             grid,
             new TransferLimits(scheduler),
-            new TransferLimits(scheduler));
+            new TransferLimits(scheduler),
+            QueueBudgets.createDefault());
     KeyValueStore settings = stores.open(SETTINGS_STORE_NAME);
     FolderTable folders = new FolderTable(shared, identity, membership, stores, settings);
     Device device = new Device(scheduler, membership, grid, settings, folders);

@@ -18,6 +18,7 @@ import no.flette.device.history.MassDeletes;
 import no.flette.device.index.Counter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.QueueBudgets;
 import no.flette.device.work.SwapLocks;
 import no.flette.device.work.TransferLimits;
 import no.flette.device.work.WorkTracker;
@@ -38,7 +39,8 @@ final class Folder implements Closeable {
       String deviceName,
       GridClient grid,
       TransferLimits uploadLimits,
-      TransferLimits downloadLimits) {}
+      TransferLimits downloadLimits,
+      QueueBudgets budgets) {}
 
   private final Shared shared;
   private final FolderAccess access;
@@ -161,7 +163,8 @@ final class Folder implements Closeable {
             shared.grid().openContent(access.id()),
             shared.grid().openNotices(access.id()),
             new WorkTracker(environment.scheduler()),
-            new WorkTracker(environment.scheduler()));
+            new WorkTracker(environment.scheduler()),
+            shared.budgets());
     try {
       sync =
           new FolderSync(

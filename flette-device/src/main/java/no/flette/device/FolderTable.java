@@ -124,7 +124,9 @@ final class FolderTable {
   private void openFolder(FolderAccess access, PendingFolder pending) throws IOException {
     FolderIndex index =
         new FolderIndex(
-            shared.environment().scheduler(), stores.open(Device.getStoreName(access.id())));
+            shared.environment().scheduler(),
+            stores.open(Device.getStoreName(access.id())),
+            shared.budgets().cachedEntries());
     MassDeletes massDeletes =
         new MassDeletes(
             access,

@@ -45,6 +45,11 @@ final class ChecksummedStore implements KeyValueStore {
   }
 
   @Override
+  public void releaseMemory() {
+    store.releaseMemory();
+  }
+
+  @Override
   public void sync() throws IOException {
     store.sync();
   }

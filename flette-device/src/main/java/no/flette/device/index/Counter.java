@@ -14,7 +14,7 @@ public enum Counter {
     return switch (this) {
       case FILES -> entry.hasLiveFile();
       case CONFLICTS -> entry.isConflict();
-      case UNSETTLED -> !entry.isSettled() && !entry.isConflict();
+      case UNSETTLED -> !entry.isSettled() && !entry.isConflict() && !entry.isLocalOnly();
       case UNPUBLISHED -> local != null && local.isUnpublished();
       case NON_NFC_NAMES -> local != null && local.diskName() != null;
       case PENDING -> !entry.state().pending().isEmpty();

@@ -75,6 +75,18 @@ public record Entry(
     return main.base().equals(dots) && (!live.isEmpty() || main.isDirectory());
   }
 
+  /**
+   * Returns whether this is a new local file that the grid lacks, so nothing is to be installed.
+   */
+  public boolean isLocalOnly() {
+    LocalFile main = getMain();
+    return main != null
+        && main.isUnpublished()
+        && main.base().isEmpty()
+        && !exists()
+        && copyPaths.isEmpty();
+  }
+
   boolean isEmpty() {
     return !exists() && state.pending().isEmpty() && local == null && copyPaths.isEmpty();
   }

@@ -7,20 +7,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import no.flette.core.PathKeys;
+import no.flette.core.SharedBudget;
 import no.flette.platform.store.KeyValueStore;
 
 /** Stores entries by path, behind a write-back cache. The children of a directory are adjacent. */
 final class EntryTable {
-  private static final int MAX_CACHED_COUNT = 8192;
   private static final int MAX_DIRTY_COUNT = 2048;
   private static final char NAME_SEPARATOR = '\0';
 
   private final KeyValueStore store;
   private final PendingSets pendingSets;
+  private final SharedBudget.Account cachedEntries;
   private final SequencedMap<String, Entry> cache = new LinkedHashMap<>();
   private final Map<String, Entry> dirty = new LinkedHashMap<>();
 
-  EntryTable(KeyValueStore store, PendingSets pendingSets) {
+  EntryTable(KeyValueStore store, PendingSets pendingSets, SharedBudget cacheBudget) {
+    this.cachedEntries = cacheBudget.openAccount();
     this.pendingSets = pendingSets;
     this.store = store;
   }
@@ -72,6 +74,7 @@ final class EntryTable {
 
   void clearCache() {
     cache.clear();
+    cachedEntries.setUsage(0);
   }
 
   private List<Entry> scan(byte[] fromKey, byte[] toKey, int limit) {
@@ -89,8 +92,10 @@ final class EntryTable {
 
   private void addToCache(Entry entry) {
     cache.putLast(entry.path(), entry);
-    if (cache.size() > MAX_CACHED_COUNT) {
+    cachedEntries.setUsage(cache.size());
+    while (cachedEntries.isExhausted()) {
       cache.pollFirstEntry();
+      cachedEntries.addUsage(-1);
     }
   }
 

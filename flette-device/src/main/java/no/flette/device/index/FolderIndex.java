@@ -17,6 +17,7 @@ import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
 import no.flette.core.SegmentMerge;
+import no.flette.core.SharedBudget;
 import no.flette.device.proto.MetadataProto;
 import no.flette.grid.client.CheckpointSource;
 import no.flette.grid.format.WireTypes;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * conflict list and the release of pending dots.
  */
 public final class FolderIndex implements Closeable {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   private static final List<Counter> COUNTERS = List.of(Counter.values());
 
@@ -50,11 +51,12 @@ public final class FolderIndex implements Closeable {
   private boolean isAdopting = true;
   private Consumer<CommittedSegment> segmentObserver = _ -> {};
 
-  public FolderIndex(Scheduler scheduler, KeyValueStore backingStore) throws IOException {
+  public FolderIndex(Scheduler scheduler, KeyValueStore backingStore, SharedBudget cacheBudget)
+      throws IOException {
     this.store = new ChecksummedStore(backingStore);
     this.pendingSets = new PendingSets(store);
-    this.entries = new EntryTable(store, pendingSets);
-    this.transactions = new Transactions(scheduler, store, this::flush, entries::clearCache);
+    this.entries = new EntryTable(store, pendingSets, cacheBudget);
+    this.transactions = new Transactions(scheduler, store, this::flush, this::releaseMemory);
     this.journal = new Journal(store, transactions);
     byte[] metadataBytes = store.get(Table.METADATA.getStartKey());
     if (metadataBytes != null) {
@@ -334,6 +336,11 @@ public final class FolderIndex implements Closeable {
     } else {
       store.delete(key);
     }
+  }
+
+  private void releaseMemory() {
+    entries.clearCache();
+    store.releaseMemory();
   }
 
   private void flush() {

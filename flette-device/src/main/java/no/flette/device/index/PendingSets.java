@@ -59,14 +59,14 @@ final class PendingSets {
     if (!before.isEmpty()) {
       Hash id = computeId(before);
       store.delete(Table.PENDING_PATHS.getKey(id, path));
-      if (listPaths(id, 1).isEmpty()) {
+      if (addPathCount(id, -1) == 0) {
         store.delete(getAwaitKey(id, readSet(id)));
         LargeValues.deleteValue(store, Table.PENDING_SETS.getKey(id, ""));
       }
     }
     if (!after.isEmpty()) {
       Hash id = computeId(after);
-      if (listPaths(id, 1).isEmpty()) {
+      if (addPathCount(id, 1) == 1) {
         writeSet(id, after, after.minus(knowledge));
       }
       store.put(Table.PENDING_PATHS.getKey(id, path), new byte[0]);
@@ -90,7 +90,7 @@ final class PendingSets {
         DotSet dots = getDots(id);
         DotSet missing = dots.minus(knowledge);
         if (missing.isEmpty()) {
-          paths.addAll(listPaths(id, Integer.MAX_VALUE));
+          paths.addAll(listPaths(id));
         } else {
           store.delete(row.key());
           writeSet(id, dots, missing);
@@ -98,6 +98,22 @@ final class PendingSets {
       }
     }
     return paths;
+  }
+
+  /**
+   * Returns the set's new number of paths. A scan for a remaining path would pass every deleted row
+   * in the store's write buffer, which makes the release of a set quadratic.
+   */
+  private long addPathCount(Hash id, int delta) {
+    byte[] key = Table.PENDING_PATH_COUNTS.getKey(id, "");
+    byte[] stored = store.get(key);
+    long pathCount = (stored == null ? 0 : ByteBuffer.wrap(stored).getLong()) + delta;
+    if (pathCount == 0) {
+      store.delete(key);
+    } else {
+      store.put(key, ByteBuffer.allocate(Long.BYTES).putLong(pathCount).array());
+    }
+    return pathCount;
   }
 
   /** Lists the set under one missing dot, whose arrival revisits it. */
@@ -123,12 +139,12 @@ final class PendingSets {
     });
   }
 
-  private List<String> listPaths(Hash id, int limit) {
+  private List<String> listPaths(Hash id) {
     byte[] prefix = Table.PENDING_PATHS.getKey(id, "");
     byte[] end = Arrays.copyOf(prefix, prefix.length + 1);
     // No UTF-8 text has this byte.
     end[prefix.length] = (byte) 0xff;
-    return store.scan(prefix, end, limit).stream()
+    return store.scan(prefix, end, Integer.MAX_VALUE).stream()
         .map(row -> Table.readText(row.key(), prefix.length))
         .toList();
   }

@@ -14,6 +14,7 @@ enum Table {
   KNOWLEDGE('k'),
   PENDING_SETS('p'),
   PENDING_PATHS('q'),
+  PENDING_PATH_COUNTS('n'),
   AWAITED_DOTS('a'),
   PAGES('g'),
   MERGE('r'),

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
+import no.flette.core.SharedBudget;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.work.BlockedPaths;
@@ -29,25 +30,21 @@ import org.jspecify.annotations.Nullable;
  * a sweep of the index finds them later.
  */
 final class TaskTable {
-  private static final int MAX_AWAITED_TASK_COUNT = 60_000;
   private static final int MAX_INTERACTIVE_TASK_COUNT = 512;
-
-  /** Planning pauses at this many bulk jobs, which are much larger than tasks. */
-  private static final int MAX_BULK_JOB_COUNT = 8192;
 
   /** The work per loop task, so that a backlog does not delay a save. */
   private static final int SLICE_SIZE = 256;
 
   private final FolderContext context;
   private final Consumer<Task> planTask;
-  private final Map<String, Task> tasksByPath = new LinkedHashMap<>();
   private final Deque<Task> interactiveQueue = new ArrayDeque<>();
-  private final Deque<Task> bulkQueue = new ArrayDeque<>();
   private final Map<String, Set<Task>> suspendedByDirectory = new HashMap<>();
   private final BlockedPaths blocked = new BlockedPaths();
-  private int awaitedCount;
+  private final SharedBudget.Account awaitedTasks;
+  private final SharedBudget.Account bulkJobs;
+  private Map<String, Task> tasksByPath = new LinkedHashMap<>();
+  private Deque<Task> bulkQueue = new ArrayDeque<>();
   private int interactiveJobCount;
-  private int bulkJobCount;
   private boolean isPumpScheduled;
   private boolean isPaused;
   private String sweepCursor = "";
@@ -57,6 +54,8 @@ final class TaskTable {
   TaskTable(FolderContext context, Consumer<Task> planTask) {
     this.context = context;
     this.planTask = planTask;
+    this.awaitedTasks = context.budgets().tasks().openAccount();
+    this.bulkJobs = context.budgets().bulkJobs().openAccount();
   }
 
   @Nullable Task find(String path) {
@@ -73,8 +72,8 @@ final class TaskTable {
 
   long getBacklogCount() {
     return sweepTicket == null
-        ? awaitedCount
-        : Math.max(awaitedCount, context.index().getCount(Counter.UNSETTLED));
+        ? awaitedTasks.getUsage()
+        : Math.max(awaitedTasks.getUsage(), context.index().getCount(Counter.UNSETTLED));
   }
 
   /** Plans {@code path} again, unless it is settled. */
@@ -85,7 +84,7 @@ final class TaskTable {
     boolean isInteractive =
         lane == Lane.INTERACTIVE
             && interactiveQueue.size() + interactiveJobCount < MAX_INTERACTIVE_TASK_COUNT;
-    if (isInteractive || awaitedCount < MAX_AWAITED_TASK_COUNT || tasksByPath.containsKey(path)) {
+    if (isInteractive || !awaitedTasks.isExhausted() || tasksByPath.containsKey(path)) {
       require(
           path, isInteractive ? Lane.INTERACTIVE : Lane.BULK, context.remoteWork().openTicket());
     } else {
@@ -96,7 +95,7 @@ final class TaskTable {
   /** Plans {@code path} again whatever the backlog, and takes ownership of {@code ticket}. */
   Task require(String path, Lane lane, Ticket ticket) {
     Task task = tasksByPath.computeIfAbsent(path, _ -> new Task(path, lane));
-    awaitedCount += task.ticket == null ? 1 : 0;
+    awaitedTasks.addUsage(task.ticket == null ? 1 : 0);
     task.ticket = Ticket.merge(task.ticket, ticket);
     boolean isPromoted = lane == Lane.INTERACTIVE && task.lane == Lane.BULK;
     task.lane = isPromoted ? lane : task.lane;
@@ -138,7 +137,7 @@ final class TaskTable {
   void enqueue(Task task) {
     setState(task, Task.State.QUEUED);
     if (task.ticket == null) {
-      awaitedCount++;
+      awaitedTasks.addUsage(1);
       task.ticket = context.remoteWork().openTicket();
     }
     (task.lane == Lane.INTERACTIVE ? interactiveQueue : bulkQueue).add(task);
@@ -173,6 +172,11 @@ final class TaskTable {
   void remove(Task task) {
     setState(task, Task.State.WAITING);
     tasksByPath.remove(task.path);
+    if (tasksByPath.isEmpty() && bulkQueue.isEmpty()) {
+      // Their arrays never shrink.
+      tasksByPath = new LinkedHashMap<>();
+      bulkQueue = new ArrayDeque<>();
+    }
     blocked.setReason(task.path, null);
     release(task);
   }
@@ -192,7 +196,7 @@ final class TaskTable {
     if (lane == Lane.INTERACTIVE) {
       interactiveJobCount += delta;
     } else {
-      bulkJobCount += delta;
+      bulkJobs.addUsage(delta);
       schedulePump();
     }
   }
@@ -212,7 +216,7 @@ final class TaskTable {
   private void release(Task task) {
     wakeDependents(task);
     if (task.ticket != null) {
-      awaitedCount--;
+      awaitedTasks.addUsage(-1);
       task.ticket.close();
       task.ticket = null;
     }
@@ -221,7 +225,7 @@ final class TaskTable {
 
   private boolean needsPlanning(Entry entry) {
     return switch (context.filter().classify(entry)) {
-      case SYNCED -> !entry.isSettled();
+      case SYNCED -> !entry.isSettled() && !entry.isLocalOnly();
       case IGNORED -> false;
       case UNSELECTED -> entry.local() != null || !entry.copyPaths().isEmpty();
     };
@@ -237,11 +241,11 @@ final class TaskTable {
   }
 
   private boolean canPlanBulk() {
-    return !bulkQueue.isEmpty() && bulkJobCount < MAX_BULK_JOB_COUNT;
+    return !bulkQueue.isEmpty() && !bulkJobs.isExhausted();
   }
 
   private boolean canSweep() {
-    return sweepTicket != null && awaitedCount < MAX_AWAITED_TASK_COUNT / 2;
+    return sweepTicket != null && awaitedTasks.isMostlyUnused();
   }
 
   private void pump() {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
+import no.flette.core.SharedBudget;
 import no.flette.device.FolderView;
 import no.flette.device.FolderView.QueuedPath;
 import no.flette.device.disk.WorkingCopy;
@@ -38,9 +39,6 @@ import org.jspecify.annotations.Nullable;
  * base, so a scan after a restart finds every change again with the same base (P6).
  */
 public final class ChangeQueue {
-  /** Scans pause at this many changes. Those not yet found stay in the working copy. */
-  private static final int MAX_CHANGE_COUNT = 120_000;
-
   /** Read failures are reported, and no longer awaited, after this many attempts. */
   private static final int BLOCKED_FAILURE_COUNT = 4;
 
@@ -68,16 +66,17 @@ public final class ChangeQueue {
   private final Sealer sealer;
   private final TransferLimits.TransferQueue<Change> captures;
   private final RenameTracker renames = new RenameTracker();
-  private final Map<String, Change> changesByPath = new LinkedHashMap<>();
   private final Map<String, Set<String>> pathsByDirectory = new HashMap<>();
   private final BlockedPaths blocked = new BlockedPaths();
-  private int parkedCount;
+  private final SharedBudget.Account unparkedChanges;
+  private Map<String, Change> changesByPath = new LinkedHashMap<>();
   private @Nullable String lastFailure;
 
   public ChangeQueue(FolderContext context, TransferLimits limits, Spool spool, Listener listener) {
     this.context = context;
     this.listener = listener;
     this.spool = spool;
+    this.unparkedChanges = context.budgets().changes().openAccount();
     this.sealer = new Sealer(context, this, spool, listener);
     this.captures = limits.createQueue(new Capturer(context, this, spool, listener)::processBatch);
   }
@@ -112,6 +111,7 @@ public final class ChangeQueue {
     if (change == null) {
       change = new Change(entry.path(), lane, context.getMonotonicNanos());
       changesByPath.put(change.path, change);
+      unparkedChanges.addUsage(1);
       SaveTrace.DETECTED.record(context, change.path);
       pathsByDirectory
           .computeIfAbsent(PathKeys.getParent(change.path), _ -> new LinkedHashSet<>())
@@ -171,8 +171,9 @@ public final class ChangeQueue {
     return sealer.awaitCommits();
   }
 
+  /** Returns whether scans must pause. Changes not yet found stay in the working copy. */
   public boolean isFull() {
-    return changesByPath.size() - parkedCount >= MAX_CHANGE_COUNT;
+    return unparkedChanges.isExhausted();
   }
 
   /** Returns the number of changes that are not acknowledged, excluding blocked ones. */
@@ -302,8 +303,12 @@ public final class ChangeQueue {
   /** Ends a change, once the index describes what was captured. */
   void finish(Change change) {
     separate(change);
-    boolean wasFull = isFull();
+    boolean mayHaveBeenFull = unparkedChanges.hasUsedReserve();
     changesByPath.remove(change.path);
+    unparkedChanges.addUsage(-1);
+    if (changesByPath.isEmpty()) {
+      changesByPath = new LinkedHashMap<>(); // A hash table never shrinks.
+    }
     unblock(change);
     lastFailure = null;
     String parentPath = PathKeys.getParent(change.path);
@@ -321,7 +326,7 @@ public final class ChangeQueue {
     }
     listener.onPathReleased(change.path, change.lane);
     closeTicket(change);
-    if (wasFull) {
+    if (mayHaveBeenFull && !isFull()) {
       listener.onCapacityAvailable();
     }
     if (changesByPath.isEmpty() && !listener.isScanning()) {
@@ -379,8 +384,8 @@ public final class ChangeQueue {
       change.timer.cancel();
       change.timer = null;
     }
-    parkedCount +=
-        Boolean.compare(state == Change.State.PARKED, change.state == Change.State.PARKED);
+    unparkedChanges.addUsage(
+        Boolean.compare(change.state == Change.State.PARKED, state == Change.State.PARKED));
     change.state = state;
     if (state == Change.State.PARKED) {
       listener.onCapacityAvailable();

@@ -20,7 +20,7 @@ public final class BatchQueue<T> {
   private final Permits permits;
   private final int maxCount;
   private final Function<List<T>, CompletableFuture<Void>> processor;
-  private final Deque<Element<T>> elements = new ArrayDeque<>();
+  private Deque<Element<T>> elements = new ArrayDeque<>();
   private boolean isAwaitingPermit;
 
   /** Creates a queue whose {@code processor} handles its own I/O failures. */
@@ -58,6 +58,9 @@ public final class BatchQueue<T> {
     } while (!elements.isEmpty()
         && batch.size() < maxCount
         && batchBytes + elements.element().bytes() <= FolderContent.MAX_BATCH_BYTES);
+    if (elements.isEmpty()) {
+      elements = new ArrayDeque<>(); // Its array never shrinks.
+    }
     isAwaitingPermit = false;
     requestPermit();
     scheduler.observe(processor.apply(batch), _ -> permits.release());

@@ -41,7 +41,8 @@ public record FolderContext(
     FolderContent content,
     OpenNotices notices,
     WorkTracker localWork,
-    WorkTracker remoteWork) {
+    WorkTracker remoteWork,
+    QueueBudgets budgets) {
   public Scheduler getScheduler() {
     return environment.scheduler();
   }

@@ -23,6 +23,7 @@ import no.flette.core.PathState;
 import no.flette.core.Segment;
 import no.flette.core.SegmentMerge;
 import no.flette.core.ServerSet;
+import no.flette.device.work.QueueBudgets;
 import no.flette.grid.client.CheckpointSource;
 import no.flette.platform.store.KeyValueStore;
 import no.flette.simulation.SimulatedNode;
@@ -43,7 +44,9 @@ class FolderIndexTest {
   @BeforeEach
   void openIndex() throws IOException {
     store = node.getStores().open("index");
-    index = new FolderIndex(node.getEnvironment().scheduler(), store);
+    index =
+        new FolderIndex(
+            node.getEnvironment().scheduler(), store, QueueBudgets.createDefault().cachedEntries());
   }
 
   @Test
@@ -72,7 +75,12 @@ class FolderIndexTest {
 
     assertThat(pendingViewCount).isGreaterThan(10);
     assertThat(index.getCount(Counter.PENDING)).isZero();
-    for (Table table : List.of(Table.PENDING_SETS, Table.PENDING_PATHS, Table.AWAITED_DOTS)) {
+    for (Table table :
+        List.of(
+            Table.PENDING_SETS,
+            Table.PENDING_PATHS,
+            Table.PENDING_PATH_COUNTS,
+            Table.AWAITED_DOTS)) {
       assertThat(table.scanAll(store)).as("rows of %s", table).isEmpty();
     }
   }

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import no.flette.core.SharedBudget;
 import no.flette.grid.FolderId;
 import no.flette.grid.content.GridFolderContent;
 import no.flette.grid.content.TransferBudget;
@@ -23,6 +24,7 @@ public final class GridClient implements Closeable {
   private final MembershipStore membershipStore;
   private final ServerPool pool;
   private final TransferBudget budget;
+  private final SharedBudget backlogBudget = SegmentLoader.createBacklogBudget();
   private final Map<FolderId, OpenFolder> folders = new LinkedHashMap<>();
 
   /** Creates a client that is offline. */
@@ -81,7 +83,7 @@ public final class GridClient implements Closeable {
 
   private OpenFolder openFolder(FolderId folderId) {
     FolderPermissions permissions = new FolderPermissions(identity, membershipStore, folderId);
-    ShareTransfer transfer = new ShareTransfer(pool, permissions);
+    ShareTransfer transfer = new ShareTransfer(pool, permissions, backlogBudget);
     GridFolderLog log = new GridFolderLog(pool, identity, permissions, transfer);
     pool.addListener(log);
     return new OpenFolder(

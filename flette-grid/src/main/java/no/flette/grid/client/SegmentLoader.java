@@ -4,17 +4,16 @@ import static no.flette.grid.coding.ReedSolomon.FRAGMENT_COUNT;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
+import no.flette.core.SharedBudget;
 import no.flette.grid.client.ShareDecoding.ReceivedShare;
 import no.flette.grid.coding.ChunkDecoder;
 import no.flette.grid.content.ChunkStore.ChunkRead;
@@ -36,8 +35,9 @@ final class SegmentLoader {
   /** The holders announce a commit at nearly the same time, so a third share is prompt or lost. */
   private static final Duration INLINE_SHARE_TIMEOUT = Duration.ofMillis(15);
 
-  /** The limit on the encoded size of the backlog bodies that are being read or await delivery. */
-  private static final int BACKLOG_BUDGET_BYTES = 16 << 20;
+  // The limits on the encoded size of the backlog bodies that are being read or await delivery.
+  private static final int DEVICE_BACKLOG_BYTES = 16 << 20;
+  private static final int RESERVED_BACKLOG_BYTES = 1 << 20;
 
   private static final int MAX_BATCH_COUNT = 512;
 
@@ -55,14 +55,20 @@ final class SegmentLoader {
   private final ShareTransfer transfer;
   private final Listener listener;
   private final Map<AnnouncedSegment, Scheduler.Timer> awaitingShares = new LinkedHashMap<>();
-  private final Queue<AnnouncedSegment> backlog = new ArrayDeque<>();
+  private final SegmentBacklog backlog = new SegmentBacklog();
   private final Set<AnnouncedSegment> charged = new LinkedHashSet<>();
-  private long chargedBytes;
+  private final SharedBudget.Account chargedBytes;
 
   SegmentLoader(Scheduler scheduler, ShareTransfer transfer, Listener listener) {
     this.scheduler = scheduler;
     this.transfer = transfer;
     this.listener = listener;
+    this.chargedBytes = transfer.getBacklogBudget().openAccount();
+  }
+
+  /** Creates the budget that all loaders of a device share. */
+  static SharedBudget createBacklogBudget() {
+    return new SharedBudget(DEVICE_BACKLOG_BYTES, RESERVED_BACKLOG_BYTES);
   }
 
   void loadSegments(List<AnnouncedSegment> segments) {
@@ -102,23 +108,21 @@ final class SegmentLoader {
   /** Returns the memory of a segment that was merged or dropped to the budget. */
   void releaseSegment(AnnouncedSegment segment) {
     if (charged.remove(segment)) {
-      chargedBytes -= segment.getBodyBytes();
+      chargedBytes.addUsage(-segment.getBodyBytes());
       // Refilling only a half-empty budget keeps the batches large.
-      if (chargedBytes <= BACKLOG_BUDGET_BYTES / 2) {
+      if (chargedBytes.isMostlyUnused()) {
         readBacklog();
       }
     }
   }
 
   private void readBacklog() {
-    while (!backlog.isEmpty() && chargedBytes < BACKLOG_BUDGET_BYTES) {
+    while (!backlog.isEmpty() && !chargedBytes.isExhausted()) {
       List<AnnouncedSegment> batch = new ArrayList<>();
-      while (!backlog.isEmpty()
-          && chargedBytes < BACKLOG_BUDGET_BYTES
-          && batch.size() < MAX_BATCH_COUNT) {
+      while (!backlog.isEmpty() && !chargedBytes.isExhausted() && batch.size() < MAX_BATCH_COUNT) {
         AnnouncedSegment segment = backlog.remove();
         charged.add(segment);
-        chargedBytes += segment.getBodyBytes();
+        chargedBytes.addUsage(segment.getBodyBytes());
         batch.add(segment);
       }
       readBodies(Lane.BULK, batch);

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import no.flette.core.ChunkRef;
 import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
+import no.flette.core.SharedBudget;
 import no.flette.grid.FolderId;
 import no.flette.grid.client.AttemptGroup.Attempt;
 import no.flette.grid.client.ChunkFetch.Target;
@@ -43,12 +44,14 @@ final class ShareTransfer implements ChunkStore {
   private final FolderPermissions permissions;
   private final FolderId folderId;
   private final BaseVectors baseVectors;
+  private final SharedBudget backlogBudget;
   private int group;
   private long groupEndNanos = Long.MIN_VALUE;
   private long groupShareBytes;
 
-  ShareTransfer(ServerPool pool, FolderPermissions permissions) {
+  ShareTransfer(ServerPool pool, FolderPermissions permissions, SharedBudget backlogBudget) {
     this.pool = pool;
+    this.backlogBudget = backlogBudget;
     this.environment = pool.getEnvironment();
     this.permissions = permissions;
     this.folderId = permissions.getFolderId();
@@ -58,6 +61,10 @@ final class ShareTransfer implements ChunkStore {
   @Override
   public FolderKeys getKeys() throws IOException {
     return permissions.getKeys();
+  }
+
+  SharedBudget getBacklogBudget() {
+    return backlogBudget;
   }
 
   /** Returns why nothing can be written now, if there is a reason. */

@@ -34,6 +34,9 @@ public interface KeyValueStore extends Closeable {
   /** Ends the current transaction without waiting for the disk. */
   void commit();
 
+  /** Hints that the store is idle. Does not block, and changes neither content nor durability. */
+  default void releaseMemory() {}
+
   /** Blocks until earlier commits are durable. Thread-safe; call it on a worker thread. */
   void sync() throws IOException;
 }

@@ -83,6 +83,12 @@ final class SqliteDatabase implements AutoCloseable {
     }
   }
 
+  synchronized void clearReadCache() throws SQLException {
+    try (Statement statement = reader.createStatement()) {
+      statement.execute("PRAGMA shrink_memory");
+    }
+  }
+
   /** Applies {@code buffer} in one durable transaction, which later reads see. */
   void flushBuffer(WriteBuffer buffer, long lastCommit) throws SQLException {
     executeSql("BEGIN IMMEDIATE");

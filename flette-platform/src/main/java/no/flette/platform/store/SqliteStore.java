@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class SqliteStore implements KeyValueStore {
   private static final long FLUSH_THRESHOLD_BYTES = 1 << 20;
 
+  /** A smaller buffer is not worth the fsyncs of a flush. */
+  private static final long IDLE_FLUSH_THRESHOLD_BYTES = 64 << 10;
+
   /**
    * Above this size a commit is delayed in proportion to its own size. A bulk writer then yields in
    * short steps, where reaching the maximum would stall every save until the flush ends.
@@ -128,6 +131,21 @@ public final class SqliteStore implements KeyValueStore {
       startFlush();
     } else if (bufferBytes >= THROTTLE_THRESHOLD_BYTES) {
       LockSupport.parkNanos(record.limit() * THROTTLE_NANOS_PER_BYTE);
+    }
+  }
+
+  @Override
+  public void releaseMemory() {
+    // A flush must not contain uncommitted writes.
+    if (transaction == null
+        && activeBuffer.getWrittenBytes() >= IDLE_FLUSH_THRESHOLD_BYTES
+        && flushPermit.tryAcquire()) {
+      startFlush();
+    }
+    try {
+      database.clearReadCache();
+    } catch (SQLException e) {
+      throw toUnchecked(describeFailure(path, e));
     }
   }
 

@@ -63,6 +63,23 @@ class SqliteStoreTest extends KeyValueStoreContract {
   }
 
   @Test
+  void releasingMemoryFlushesOnlyCommittedWrites() throws IOException {
+    try (KeyValueStore idle = getFactory().open("idle")) {
+      idle.put(new byte[] {1}, new byte[100 << 10]);
+      idle.commit();
+      idle.releaseMemory();
+      assertThat(idle.get(new byte[] {1})).hasSize(100 << 10);
+      idle.put(new byte[] {2}, new byte[100 << 10]);
+      idle.releaseMemory();
+    }
+    assertThat(getStoreDirectory().resolve("idle.db-log0")).isEmptyFile();
+    try (KeyValueStore reopened = getFactory().open("idle")) {
+      assertThat(reopened.get(new byte[] {1})).hasSize(100 << 10);
+      assertThat(reopened.get(new byte[] {2})).isNull();
+    }
+  }
+
+  @Test
   void rejectsSecondOpenUnknownVersionAndForeignFile() throws Exception {
     assertThatIOException()
         .isThrownBy(() -> getFactory().open("store"))

@@ -23,6 +23,7 @@ import no.flette.core.Segment;
 import no.flette.core.ServerSet;
 import no.flette.device.Device;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.work.QueueBudgets;
 import no.flette.grid.FolderId;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.EventLoop;
@@ -92,7 +93,8 @@ public final class PageBenchmark {
               new FolderIndex(
                   eventLoop,
                   SqliteStore.createFactory(device.getStorageDirectory())
-                      .open(Device.getStoreName(folderId))));
+                      .open(Device.getStoreName(folderId)),
+                  QueueBudgets.createDefault().cachedEntries()));
       for (int fileCount : List.of(FILE_COUNT, CONFLICT_COUNT)) {
         for (int first = 0; first < fileCount; first += SEGMENT_RECORD_COUNT) {
           CommittedSegment segment = createSegment(fileCount, first);

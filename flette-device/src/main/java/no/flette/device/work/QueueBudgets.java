@@ -1,0 +1,23 @@
+package no.flette.device.work;
+
+import no.flette.core.SharedBudget;
+
+/**
+ * The limits on the objects that all folders of a device hold in memory. Work beyond a limit stays
+ * in the working copy or the index. journal/footprint.md has the measurements.
+ *
+ * @param changes local changes; a scan pauses at the limit, which fits a renamed import tree
+ * @param tasks paths that await installation; a sweep of the index finds the others later
+ * @param bulkJobs planned installations, which are much larger than tasks
+ * @param cachedEntries decoded index rows
+ */
+public record QueueBudgets(
+    SharedBudget changes, SharedBudget tasks, SharedBudget bulkJobs, SharedBudget cachedEntries) {
+  public static QueueBudgets createDefault() {
+    return new QueueBudgets(
+        new SharedBudget(120_000, 4096),
+        new SharedBudget(60_000, 4096),
+        new SharedBudget(8192, 1024),
+        new SharedBudget(8192, 2048));
+  }
+}
