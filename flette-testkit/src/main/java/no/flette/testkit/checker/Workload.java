@@ -92,11 +92,11 @@ final class Workload {
       case CREATE -> Optional.of("%s/%s/%s.bin".formatted(FileNames.ARCHIVE_DIRECTORY, device, id));
       case DELETE_CONFLICT_COPY -> drawFile(files, FileNames::isCopy);
       case RENAME -> drawFile(files, _ -> true);
-      case RENAME_DIRECTORY -> drawFile(files, _ -> true).map(FileNames::getParent);
+      case RENAME_DIRECTORY -> drawFile(files, _ -> true).map(PathKeys::getParent);
       case DELETE_DIRECTORY -> {
         String part = random.nextInt(3) > 0 ? "/renamed-" : "/";
         yield drawFile(files, file -> PathKeys.getParent(file).contains(part))
-            .map(FileNames::getParent);
+            .map(PathKeys::getParent);
       }
       case RESOLVE ->
           drawFile(files, file -> FileNames.isCopy(file) && file.contains(RESOLVABLE_PREFIX));
