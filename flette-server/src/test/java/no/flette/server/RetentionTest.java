@@ -169,7 +169,7 @@ class RetentionTest {
     grid.prepareSegment(committed, FIRST_TEN);
     grid.writer.call(1, committed.createPutCommit());
     grid.crashServers(List.of(1));
-    grid.changeMembership(edit -> edit.revokeAccess("writer", grid.folderId));
+    grid.changeMembership(edit -> edit.revokeDevice("writer"));
     grid.runForSeconds(100);
     assertThat(grid.hasShare(0, abandoned)).isTrue();
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.Hash;
 import no.flette.grid.client.FeedSet.Feed;
+import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.proto.CheckpointStatus;
@@ -19,7 +20,7 @@ import no.flette.platform.Futures;
 
 /** Finds the checkpoints at which the servers' retained logs start. */
 final class BaseCheckpoints {
-  private record Report(SignedCheckpoint checkpoint, long ageMillis, Feed feed) {}
+  private record Report(SignedCheckpoint checkpoint, CheckpointStatus status, Feed feed) {}
 
   private BaseCheckpoints() {}
 
@@ -29,6 +30,35 @@ final class BaseCheckpoints {
    */
   static CompletableFuture<List<ParsedCheckpoint>> listBases(
       List<Feed> feeds, CheckpointCatalog catalog) {
+    return collectReports(feeds).thenCompose(reports -> fetchBases(reports, catalog));
+  }
+
+  /**
+   * Returns the bases to merge instead of {@code checkpoint}, oldest first. The result is empty if
+   * 3 servers have its pages, so a failed download of a readable checkpoint resumes instead.
+   */
+  static CompletableFuture<List<ParsedCheckpoint>> listFallbacks(
+      List<Feed> feeds, CheckpointCatalog catalog, ParsedCheckpoint checkpoint) {
+    return collectReports(feeds)
+        .thenCompose(reports ->
+            isReadable(checkpoint.getId(), reports)
+                ? CompletableFuture.completedFuture(List.of())
+                : fetchBases(
+                    reports.stream()
+                        .filter(report -> isReadable(report.checkpoint().id(), reports))
+                        .toList(),
+                    catalog));
+  }
+
+  private static boolean isReadable(Hash checkpointId, List<Report> reports) {
+    return reports.stream()
+            .filter(report ->
+                report.status().getHasPages() && report.checkpoint().id().equals(checkpointId))
+            .count()
+        >= ReedSolomon.FRAGMENT_COUNT;
+  }
+
+  private static CompletableFuture<List<Report>> collectReports(List<Feed> feeds) {
     List<Report> reports = new ArrayList<>();
     List<Feed> answered = new ArrayList<>();
     CompletableFuture<?>[] queries =
@@ -49,27 +79,30 @@ final class BaseCheckpoints {
             answered.isEmpty()
                 ? CompletableFuture.failedFuture(
                     new IOException("no server has listed its checkpoints"))
-                : fetchHeaders(reports, catalog));
+                : CompletableFuture.completedFuture(reports));
   }
 
   private static void addReports(List<CheckpointStatus> statuses, Feed feed, List<Report> reports) {
     try {
       for (CheckpointStatus status : statuses) {
-        if (status.getIsBase()) {
-          reports.add(
-              new Report(Checkpoints.parse(status.getCheckpoint()), status.getAgeMillis(), feed));
-        }
+        reports.add(new Report(Checkpoints.parse(status.getCheckpoint()), status, feed));
       }
     } catch (FormatException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static CompletableFuture<List<ParsedCheckpoint>> fetchHeaders(
+  private static CompletableFuture<List<ParsedCheckpoint>> fetchBases(
       List<Report> reports, CheckpointCatalog catalog) {
-    reports.sort(Comparator.comparingLong(Report::ageMillis).reversed());
+    List<Report> bases =
+        reports.stream()
+            .filter(report -> report.status().getIsBase())
+            .sorted(
+                Comparator.comparingLong((Report report) -> report.status().getAgeMillis())
+                    .reversed())
+            .toList();
     Map<Hash, CompletableFuture<ParsedCheckpoint>> headers = new LinkedHashMap<>();
-    for (Report report : reports) {
+    for (Report report : bases) {
       headers.computeIfAbsent(
           report.checkpoint().id(),
           _ -> catalog.fetchHeader(report.checkpoint(), report.feed()::send));

@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import no.flette.core.DotSet;
 import no.flette.grid.FolderId;
+import no.flette.grid.client.FeedSet.Feed;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.platform.RetryTimer;
 import no.flette.platform.Scheduler;
@@ -14,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes the knowledge cover every checkpoint in the catalog. The missing dots are requested from
- * the log, and the checkpoint is merged if they are many or stop arriving.
+ * the log, and the checkpoint is merged if they are many or stop arriving. If too few servers have
+ * its pages, a base is merged instead, and the log supplies the remaining dots.
  */
 final class CheckpointFollower {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
@@ -26,6 +29,7 @@ final class CheckpointFollower {
   private final FolderLog.Listener listener;
   private final SegmentInbox inbox;
   private final Consumer<DotSet> onGap;
+  private final Supplier<List<Feed>> subscribedFeeds;
   private final RetryTimer retryTimer;
 
   /** Completes when the running merge ends, with or without success. */
@@ -42,7 +46,8 @@ final class CheckpointFollower {
       CheckpointCatalog catalog,
       FolderLog.Listener listener,
       SegmentInbox inbox,
-      Consumer<DotSet> onGap) {
+      Consumer<DotSet> onGap,
+      Supplier<List<Feed>> subscribedFeeds) {
     this.scheduler = scheduler;
     this.folderId = folderId;
     this.transfer = transfer;
@@ -51,6 +56,7 @@ final class CheckpointFollower {
     this.inbox = inbox;
     this.onGap = onGap;
     this.retryTimer = new RetryTimer(scheduler, ServerPool.RETRY_DELAYS, this::mergeUncovered);
+    this.subscribedFeeds = subscribedFeeds;
   }
 
   /**
@@ -123,11 +129,15 @@ final class CheckpointFollower {
     CompletableFuture<Void> started = new CompletableFuture<>();
     merge = started;
     scheduler.observe(
-        listener.mergeCheckpoint(new CheckpointReader(scheduler, transfer, checkpoint)),
-        _ -> {
+        chooseSource(checkpoint)
+            .thenCompose(source ->
+                listener
+                    .mergeCheckpoint(new CheckpointReader(scheduler, transfer, source))
+                    .thenApply(_ -> source)),
+        source -> {
           hasFailed = false;
           retryTimer.reset();
-          inbox.acceptCheckpoint(checkpoint.vector());
+          inbox.acceptCheckpoint(source.vector());
           finishMerge(started);
         },
         error -> {
@@ -144,6 +154,19 @@ final class CheckpointFollower {
           finishMerge(started);
         });
     return started;
+  }
+
+  /** Only a base is confirmed by every server, so a newer checkpoint may never become readable. */
+  private CompletableFuture<ParsedCheckpoint> chooseSource(ParsedCheckpoint checkpoint) {
+    if (!hasFailed) {
+      return CompletableFuture.completedFuture(checkpoint);
+    }
+    return BaseCheckpoints.listFallbacks(subscribedFeeds.get(), catalog, checkpoint)
+        .thenApply(bases ->
+            bases.reversed().stream()
+                .filter(base -> !listener.getKnowledge().containsAll(base.vector()))
+                .findFirst()
+                .orElse(checkpoint));
   }
 
   private void finishMerge(CompletableFuture<Void> finished) {

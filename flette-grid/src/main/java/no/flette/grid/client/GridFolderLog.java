@@ -72,7 +72,8 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             catalog,
             listener,
             inbox,
-            onGap);
+            onGap,
+            () -> getReader().feeds().listSubscribedFeeds());
     FeedSet feeds =
         new FeedSet(
             pool,

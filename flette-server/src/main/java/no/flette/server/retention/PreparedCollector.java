@@ -11,6 +11,7 @@ import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.GetCommits;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
+import no.flette.grid.trust.DeviceInfo;
 import no.flette.grid.trust.Membership;
 import no.flette.platform.Clock;
 import no.flette.server.repair.Peers;
@@ -21,9 +22,9 @@ import no.flette.server.store.ShareStore;
 import no.flette.server.store.Table;
 
 /**
- * Releases one folder's prepared segments of devices that may no longer write it. A commit that any
- * server accepted, or that a reader merged, stays valid, so release needs evidence that none
- * exists.
+ * Releases one folder's prepared segments of revoked devices. A device that only lost its access
+ * may get it back and send a persisted commit. A commit that any server accepted, or that a reader
+ * merged, stays valid, so release needs evidence that none exists.
  */
 final class PreparedCollector implements Job.Step {
   private static final int BATCH_COUNT = 64;
@@ -57,15 +58,15 @@ final class PreparedCollector implements Job.Step {
       return Job.continueAfter(delayMillis);
     }
     Membership membership = peers.getMembership();
-    Set<String> formerWriters =
+    Set<String> revokedOwners =
         membership.listDevices().stream()
-            .filter(device -> !membership.canWrite(device.name(), folderId))
+            .filter(DeviceInfo::isRevoked)
             .map(device -> device.fingerprint().hex())
             .collect(Collectors.toCollection(TreeSet::new));
     RetentionPolicy policy = RetentionPolicy.of(membership, folderId);
     for (PreparedIndex.Segment segment : segments) {
       byte[] followingKey = Index.getSuccessor(segment.encodeKey());
-      if (formerWriters.contains(segment.record().getOwner())) {
+      if (revokedOwners.contains(segment.record().getOwner())) {
         long deadline = segment.record().getTimeMillis() + policy.retentionMillis();
         if (deadline <= clock.getWallMillis()) {
           return releaseUncommitted(segment.header())

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import no.flette.device.history.HistoryApi.HistoryEntry;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,20 @@ class ThreeServersScenarioTest extends BaseHistoryScenarioTest {
     }
     byte[] content = createRandomBytes(5000, 5);
     saveFile("plan.dwg", content);
+
+    assertReadableFromAnyThree("plan.dwg", content);
+  }
+
+  @Test
+  void servesAVersionWhoseSegmentIsTruncated() throws IOException {
+    startCluster(new SimulatedCluster(1, 16, 3, Duration.ofSeconds(8)), FileSystemProfile.LINUX);
+    byte[] content = createRandomBytes(200_000, 6);
+    alpha.getDisk().writeFile("deleted.dwg", createRandomBytes(5000, 7));
+    saveFile("plan.dwg", content);
+    alpha.getDisk().deleteFile("deleted.dwg");
+    runFor(90);
+    assertThat(alpha.await(() -> alpha.createInspector().readStatus()).servers())
+        .allMatch(server -> server.commitCount() == 0);
 
     assertReadableFromAnyThree("plan.dwg", content);
   }

@@ -1,0 +1,266 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import no.flette.device.DeviceConfig;
+import no.flette.device.filter.Selection;
+import no.flette.grid.FolderId;
+import no.flette.grid.proto.Frame;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.SimulatedNetwork;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedServer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults and configuration changes that race with log truncation and garbage collection. */
+class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
+  private static final Duration RETENTION = Duration.ofSeconds(8);
+
+  /** Exceeds the retention period and the orphan grace period of 1 minute. */
+  private static final int COLLECTION_SECONDS = 90;
+
+  @BeforeEach
+  @Override
+  void startDefaultCluster() throws IOException {
+    startCluster(new SimulatedCluster(1, 10, 3, RETENTION), FileSystemProfile.LINUX);
+    gamma.getNode().wipe();
+  }
+
+  @Test
+  void newDeviceReadsTheBaseIfTheNewestCheckpointHasLostItsPages() throws IOException {
+    beta.getNode().crash();
+    writeAndSync(alpha, "in base", "1");
+    awaitTruncation();
+    SimulatedNetwork network = cluster.getWorld().getNetwork();
+    SimulatedServer onlyHolder = cluster.getServer(0);
+    for (SimulatedServer peer : cluster.getServers().subList(1, 10)) {
+      network.partition(onlyHolder.getNode(), peer.getNode());
+    }
+    AtomicBoolean isCheckpointSent = new AtomicBoolean();
+    network.addFrameObserver((sender, receiver, _, message) -> {
+      if (((Frame) message).getRequest().hasPutCheckpoint()) {
+        isCheckpointSent.set(true);
+        if (!receiver.equals(onlyHolder.getNode())) {
+          network.block(sender, receiver);
+        }
+      }
+    });
+    writeAndSync(alpha, "in log", "2");
+    waitUntil(isCheckpointSent::get);
+    runFor(1);
+    alpha.getNode().losePower();
+    runFor(COLLECTION_SECONDS);
+    for (SimulatedServer peer : cluster.getServers().subList(1, 10)) {
+      network.unblock(onlyHolder.getNode(), peer.getNode());
+      network.unblock(peer.getNode(), onlyHolder.getNode());
+    }
+    runFor(60);
+
+    gamma.start();
+
+    waitUntil(() -> containsText(gamma, "1") && containsText(gamma, "2"));
+    gamma.awaitSynced();
+  }
+
+  @Test
+  void persistedCommitIsPublishedAfterTheRetentionPeriod() throws IOException {
+    writeAndSync(alpha, "f", "original");
+    crashAlphaBeforeCommit("f", "from alpha");
+    writeAndSync(beta, "f", "from beta");
+    awaitTruncation();
+
+    alpha.start();
+    cluster.awaitSynced();
+    awaitTruncation();
+    gamma.start();
+
+    assertConflictEverywhere("f", "from alpha", "from beta");
+  }
+
+  @Test
+  void persistedCommitIsPublishedAfterWriteAccessIsGrantedAgain() throws IOException {
+    crashAlphaBeforeCommit("f", "text");
+    changeMembership(edit -> edit.grantAccess(alpha.getDeviceName(), getFolderId(), false));
+    runFor(2 * COLLECTION_SECONDS);
+    changeMembership(edit -> edit.grantAccess(alpha.getDeviceName(), getFolderId(), true));
+
+    cluster.startAll();
+
+    assertEverywhere(Map.of("f", "text"));
+  }
+
+  @Test
+  void onlyCheckpointStaysReadableAfterItsWriterIsRevoked() throws IOException {
+    beta.getNode().crash();
+    writeAndSync(alpha, "f", "text");
+    awaitTruncation();
+    alpha.getNode().crash();
+    changeMembership(edit -> edit.revokeDevice(alpha.getDeviceName()));
+    cluster.getServers().subList(3, 10).forEach(server -> server.getNode().wipe());
+    cluster.startServers();
+    runFor(COLLECTION_SECONDS);
+    cluster.getServers().subList(0, 7).forEach(server -> server.getNode().crash());
+
+    gamma.start();
+
+    waitUntil(() -> containsText(gamma, "text"));
+  }
+
+  @Test
+  void checkpointOfADeviceWithASelectionKeepsTheExcludedFiles() throws IOException {
+    Selection selection = new Selection(List.of(), List.of("excluded"));
+    beta.setConfig(new DeviceConfig(Map.of(SimulatedCluster.FOLDER, selection)));
+    beta.restart();
+    alpha.writeText("excluded/f", "1");
+    alpha.awaitAcknowledged();
+    alpha.getNode().wipe();
+    writeAndSync(beta, "g", "2");
+    awaitTruncation();
+    beta.getNode().crash();
+
+    gamma.start();
+    gamma.awaitSynced();
+
+    assertThat(gamma.readAllTexts()).isEqualTo(Map.of("excluded/f", "1", "g", "2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-400, 400})
+  void clockJumpOnAllServersKeepsLiveVersionsAndTruncationContinues(int dayCount)
+      throws IOException {
+    alpha.writeText("deleted", "0");
+    writeAndSync(alpha, "before", "1");
+    runFor(4);
+    for (int sign : List.of(1, -1)) {
+      Duration offset = Duration.ofDays((long) sign * dayCount);
+      cluster.getServers().forEach(server -> server.getNode().shiftWallClock(offset));
+      writeAndSync(beta, "after " + sign, "2");
+      runFor(4);
+    }
+    alpha.getDisk().deleteFile("deleted");
+    awaitTruncation();
+
+    gamma.start();
+
+    assertEverywhere(Map.of("before", "1", "after 1", "2", "after -1", "2"));
+  }
+
+  @Test
+  void clockJumpOnAMinorityOfServersKeepsRetainedVersions() throws IOException {
+    changeMembership(edit -> edit.setRetention(getFolderId(), Duration.ofHours(1)));
+    writeAndSync(alpha, "f", "replaced");
+    writeAndSync(alpha, "f", "live");
+    runFor(200);
+    for (SimulatedServer server : cluster.getServers().subList(0, 4)) {
+      server.getNode().shiftWallClock(Duration.ofDays(400));
+      server.restart();
+    }
+    runFor(COLLECTION_SECONDS);
+
+    assertOldestVersion("f", "replaced");
+  }
+
+  @Test
+  void serverThatMissedALongerRetentionKeepsRetainedVersions() throws IOException {
+    writeAndSync(alpha, "f", "replaced");
+    writeAndSync(alpha, "f", "live");
+    runFor(4);
+    cluster.getServer(9).getNode().crash();
+    changeMembership(edit -> edit.setRetention(getFolderId(), Duration.ofDays(30)));
+    runFor(COLLECTION_SECONDS);
+
+    cluster.startServers();
+    runFor(COLLECTION_SECONDS);
+
+    assertOldestVersion("f", "replaced");
+  }
+
+  @Test
+  void serversRolledBackBelowTheBaseResurrectNothing() throws IOException {
+    writeAndSync(alpha, "deleted", "1");
+    List<SimulatedServer> restored = cluster.getServers().subList(0, 7);
+    restored.forEach(server -> server.getNode().losePower());
+    var snapshots = restored.stream().map(server -> server.getNode().takeSnapshot()).toList();
+    cluster.startServers();
+    alpha.getDisk().deleteFile("deleted");
+    writeAndSync(alpha, "live", "2");
+    awaitTruncation();
+    alpha.getNode().crash();
+    beta.getNode().crash();
+    for (int index = 0; index < restored.size(); index++) {
+      restored.get(index).getNode().crash();
+      restored.get(index).getNode().restoreSnapshot(snapshots.get(index));
+    }
+    cluster.startServers();
+    awaitTruncation();
+    cluster.getServers().subList(3, 10).forEach(server -> server.getNode().crash());
+
+    gamma.start();
+    gamma.awaitSynced();
+
+    assertThat(gamma.readAllTexts()).isEqualTo(Map.of("live", "2"));
+  }
+
+  @Test
+  void uploadSlowerThanTheOrphanGracePeriodIsNotRepeated() throws IOException {
+    byte[] content = createRandomBytes(24 << 20, 1);
+    SimulatedNetwork network = cluster.getWorld().getNetwork();
+    beta.getNode().crash();
+    // The shares take 280 s at this rate.
+    network.limitUplink(alpha.getNode(), 300_000);
+    alpha.getDisk().writeFile("large", content);
+    runFor(330);
+    alpha.getNode().crash();
+
+    gamma.start();
+    gamma.awaitSynced();
+
+    assertThat(gamma.getDisk().readFile("large")).isEqualTo(content);
+  }
+
+  /** Returns with the segment prepared, and its commit only in the index of {@code alpha}. */
+  private void crashAlphaBeforeCommit(String path, String text) throws IOException {
+    AtomicBoolean hasCrashed = new AtomicBoolean();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((sender, _, _, message) -> {
+          if (((Frame) message).getRequest().hasPutCommit() && !hasCrashed.getAndSet(true)) {
+            sender.crash();
+          }
+        });
+    alpha.writeText(path, text);
+    waitUntil(hasCrashed::get);
+  }
+
+  private void awaitTruncation() throws IOException {
+    runFor(COLLECTION_SECONDS);
+    SimulatedServer host = cluster.getServer(0);
+    assertThat(host.await(() -> host.createInspector().readStatus()).servers())
+        .allMatch(server -> server.commitCount() == 0);
+  }
+
+  private void assertOldestVersion(String path, String expectedText) throws IOException {
+    assertThat(readVersion(beta, listVersions(beta, path).getLast()))
+        .asString()
+        .isEqualTo(expectedText);
+  }
+
+  private void changeMembership(SimulatedCluster.MembershipChange change) throws IOException {
+    SimulatedServer host = cluster.getServer(0);
+    host.await(() -> cluster.changeMembership(host, change).thenApply(_ -> true));
+    runFor(1);
+  }
+
+  private FolderId getFolderId() {
+    return cluster.getInitialMembership().listFolders().getFirst().id();
+  }
+}
