@@ -2,6 +2,7 @@ package no.flette.testkit.simulator;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +16,7 @@ import no.flette.simulation.WatcherFaults;
 final class DeviceFaults {
   private static final int MAX_WORKSTATION_COUNT = 6;
   private static final long FREE_DISK_BYTES = 1L << 40;
+  private static final Duration ADOPTION_POLL_INTERVAL = Duration.ofMillis(100);
 
   private interface StationAction {
     void run(Workstation station) throws IOException;
@@ -127,14 +129,34 @@ final class DeviceFaults {
       write.isOptional |= write.possibleChildren.isEmpty() && !shown.contains(write.getKey());
     }
     if (context.scenario.hasShortRetention()) {
-      // A new index cannot recognize a version that is already collected, and publishes it again.
-      shown.forEach(
-          key -> context.history.findVersions(key).forEach(write -> write.isRepeatable = true));
+      List<Write> versions = new ArrayList<>();
+      shown.forEach(key -> versions.addAll(context.history.findVersions(key)));
+      excuseCollectedVersions(station, versions);
     }
     context.history.listUnacknowledged(station.name).forEach(context.history::forgetBase);
     station.inheritedWrites.forEach(write -> write.certainParents.clear());
     recordIndexReset(station, true);
     station.device.getNode().wipeStores();
+  }
+
+  /**
+   * A new index cannot recognize a collected version, and publishes it again. That excuses only the
+   * versions whose retention expires before the adoption ends.
+   */
+  private void excuseCollectedVersions(Workstation station, List<Write> versions) {
+    context.schedule(
+        ADOPTION_POLL_INTERVAL,
+        () -> {
+          for (Write version : versions) {
+            version.isRepeatable |=
+                context.history.mayBeCollected(version, context.scenario.retention());
+          }
+          // A running adoption is one of the folder's problems.
+          if (!station.device.isRunning()
+              || !station.device.getFolderStatus().problems().isEmpty()) {
+            excuseCollectedVersions(station, versions);
+          }
+        });
   }
 
   private void scheduleRollback(Workstation station) {

@@ -1,11 +1,13 @@
 package no.flette.testkit.simulator;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -17,7 +19,12 @@ import java.util.function.Predicate;
 final class History {
   private final List<Write> writes = new ArrayList<>();
   private final Map<String, List<Write>> writesByPath = new TreeMap<>();
+  private final LongSupplier getNanos;
   private long nextSequence = 1;
+
+  History(LongSupplier getNanos) {
+    this.getNanos = getNanos;
+  }
 
   /** Returns a logical time that is later than all earlier writes and acknowledgements. */
   long advanceSequence() {
@@ -38,7 +45,8 @@ final class History {
 
   /** Records a write whose user saw {@code seen}. An edge is certain if its key is unambiguous. */
   Write addWrite(String machine, VersionKey key, Collection<VersionKey> seen) {
-    Write write = new Write(advanceSequence(), machine, key.path(), key.contentId());
+    Write write =
+        new Write(advanceSequence(), getNanos.getAsLong(), machine, key.path(), key.contentId());
     for (VersionKey seenKey : seen) {
       addPossibleParents(write, seenKey);
       List<Write> candidates = findVersions(seenKey);
@@ -90,6 +98,12 @@ final class History {
     if (write.isOptional) {
       markOverwrittenOptional(write);
     }
+  }
+
+  /** Returns whether a write may have replaced {@code version} at least {@code retention} ago. */
+  boolean mayBeCollected(Write version, Duration retention) {
+    return version.possibleChildren.stream()
+        .anyMatch(child -> getNanos.getAsLong() - child.timeNanos >= retention.toNanos());
   }
 
   /** The saves that {@code write} overwrote before any acknowledgement can vanish with it. */

@@ -17,9 +17,9 @@ final class RunContext {
   final SimulatedCluster cluster;
   final SimulatedWorld world;
   final SplittableRandom random;
-  final History history = new History();
-  final Oracle oracle = new Oracle(history);
-  final WireMonitor wire = new WireMonitor(history);
+  final History history;
+  final Oracle oracle;
+  final WireMonitor wire;
   final ContentRegistry contents;
   final List<Workstation> workstations = new ArrayList<>();
 
@@ -36,6 +36,9 @@ final class RunContext {
         new SimulatedCluster(
             seed, scenario.serverCount(), scenario.profiles().size() + 1, scenario.retention());
     world = cluster.getWorld();
+    history = new History(world::getNanos);
+    oracle = new Oracle(history);
+    wire = new WireMonitor(history);
     random = world.forkRandom();
     contents = new ContentRegistry(world.forkRandom());
     world.getNetwork().addFrameObserver(wire);

@@ -11,6 +11,7 @@ final class Write {
   static final long NOT_ACKNOWLEDGED = Long.MAX_VALUE;
 
   final long sequence;
+  final long timeNanos;
   final String machine;
   final String path;
   final int contentId;
@@ -32,9 +33,10 @@ final class Write {
   /** Whether a restored or cloned device may publish the write a second time. */
   boolean isRepeatable;
 
-  Write(long sequence, String machine, String path, int contentId) {
+  Write(long sequence, long timeNanos, String machine, String path, int contentId) {
     this.sequence = sequence;
     completedSequence = sequence;
+    this.timeNanos = timeNanos;
     this.machine = machine;
     this.path = path;
     this.contentId = contentId;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -12,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 /** Feeds the oracle good and bad outcomes of small histories of one path. */
 class OracleTest {
-  private final History history = new History();
+  private long timeNanos;
+  private final History history = new History(() -> timeNanos);
   private final Oracle oracle = new Oracle(history);
 
   @Test
@@ -101,6 +103,19 @@ class OracleTest {
     oracle.checkLocalBytesKept("a", 0, _ -> true);
     assertViolation(
         Invariant.I8_LOCAL_BYTES_KEPT, () -> oracle.checkLocalBytesKept("a", 0, _ -> false));
+  }
+
+  @Test
+  void versionIsCollectableOnlyOneRetentionAfterItsReplacement() {
+    Duration retention = Duration.ofNanos(10);
+    Write first = addWrite("x", 1);
+    timeNanos = 100;
+    Write second = addWrite("y", 2, 1);
+    timeNanos = 109;
+    assertThat(history.mayBeCollected(first, retention)).isFalse();
+    timeNanos = 110;
+    assertThat(history.mayBeCollected(first, retention)).isTrue();
+    assertThat(history.mayBeCollected(second, retention)).isFalse();
   }
 
   static void assertViolation(Invariant expected, Runnable check) {

@@ -15,7 +15,7 @@ import no.flette.testkit.simulator.Violation.Invariant;
 import org.junit.jupiter.api.Test;
 
 class WireMonitorTest {
-  private final WireMonitor monitor = new WireMonitor(new History());
+  private final WireMonitor monitor = new WireMonitor(new History(() -> 0));
 
   @Test
   void commitAfterRepeatedPreparesOnNineServersIsRejected() {
