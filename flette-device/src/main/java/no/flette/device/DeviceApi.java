@@ -70,12 +70,16 @@ public interface DeviceApi {
 
   Status getStatus();
 
-  /** Completes when every change made before the call is acknowledged. The caller may cancel it. */
+  /**
+   * Completes when every change made before the call is acknowledged, except at paths that can
+   * never be synced. If a read error blocks a path, fails with {@link UnreadableChangesException}
+   * once the other changes are acknowledged. The caller may cancel it.
+   */
   CompletableFuture<Void> awaitAcknowledged();
 
   /**
    * Completes when, in addition, everything acknowledged anywhere before the call is in the working
-   * copy. Open and blocked files are not awaited. The caller may cancel it.
+   * copy. Open files and blocked downloads are reported, not awaited. The caller may cancel it.
    */
   CompletableFuture<Void> awaitSynced();
 

@@ -184,7 +184,7 @@ final class Folder implements Closeable {
             shared.grid().openSearch(access.id()),
             sync.createRestorations(),
             massDeletes,
-            sync::awaitSynced);
+            sync::awaitReadableSynced);
     sync.start();
     started.complete(sync);
   }

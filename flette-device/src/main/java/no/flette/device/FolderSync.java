@@ -14,6 +14,7 @@ import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.Segment;
+import no.flette.device.DeviceApi.BlockedPath;
 import no.flette.device.checkpoint.CheckpointMerger;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Counter;
@@ -30,6 +31,7 @@ import no.flette.device.scan.ChangeDetector;
 import no.flette.device.scan.ChangeMonitor;
 import no.flette.device.scan.Scanner;
 import no.flette.device.work.Backoff;
+import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Ticket;
@@ -137,7 +139,7 @@ final class FolderSync implements Closeable {
                 findAdoptionProblem())
             .flatMap(Optional::stream)
             .toList();
-    List<DeviceApi.BlockedPath> blocked =
+    List<BlockedPath> blocked =
         Stream.of(
                 scanner.getDetector().streamBlocked(),
                 changes.getBlocked().streamPaths(),
@@ -172,23 +174,26 @@ final class FolderSync implements Closeable {
 
   /** Cancelling the result withdraws its waiter. */
   CompletableFuture<Void> awaitAcknowledged() {
-    return Futures.composeCancellable(
-        adopted.thenCompose(_ -> monitor.flushEvents()),
-        _ -> {
-          changes.retryWaiting();
-          return changes.awaitAcknowledged();
-        });
+    return Futures.composeCancellable(awaitReadableChanges(), this::requireNoUnreadable);
   }
 
   /** Cancelling the result withdraws its waiters and its barrier. */
   CompletableFuture<Void> awaitSynced() {
+    return Futures.composeCancellable(awaitReadableSynced(), this::requireNoUnreadable);
+  }
+
+  /** Like {@link #awaitSynced}, but returns the unreadable local paths instead of failing. */
+  CompletableFuture<List<BlockedPath>> awaitReadableSynced() {
     CompletableFuture<Void> barrier =
         Futures.composeCancellable(subscribed.copy(), _ -> context.log().awaitBarrier());
+    CompletableFuture<List<BlockedPath>> unreadable = awaitReadableChanges();
+    CompletableFuture<Void> acknowledged =
+        Futures.composeCancellable(unreadable, _ -> CompletableFuture.completedFuture(null));
     return Futures.composeCancellable(
-        Futures.awaitAll(List.of(barrier, awaitAcknowledged())),
+        Futures.awaitAll(List.of(barrier, acknowledged)),
         _ -> {
           installer.retryAll();
-          return context.remoteWork().awaitOpenTickets();
+          return Futures.composeCancellable(awaitInstalls(), _ -> unreadable);
         });
   }
 
@@ -203,6 +208,59 @@ final class FolderSync implements Closeable {
   @Override
   public void close() throws IOException {
     monitor.close();
+  }
+
+  private CompletableFuture<List<BlockedPath>> awaitReadableChanges() {
+    return Futures.composeCancellable(
+        adopted.thenCompose(_ -> monitor.flushEvents()),
+        _ -> {
+          if (context.filter().getProblem().isPresent()) {
+            reloadIgnoreFile();
+          }
+          changes.retryWaiting();
+          return awaitQueuedChanges();
+        });
+  }
+
+  /**
+   * A blocked path closes its ticket, and its retry opens a newer one. The wait therefore repeats
+   * after a recovery, so that each path is either complete or still reported.
+   */
+  private CompletableFuture<List<BlockedPath>> awaitQueuedChanges() {
+    List<BlockedPaths> sources =
+        List.of(changes.getUnreadable(), scanner.getDetector().getUnreadable());
+    long recoveryCount = sumRecoveryCounts(sources);
+    return Futures.composeCancellable(
+        changes.awaitAcknowledged(),
+        _ -> {
+          List<BlockedPath> unreadable =
+              sources.stream().flatMap(BlockedPaths::streamPaths).toList();
+          return unreadable.isEmpty() && sumRecoveryCounts(sources) != recoveryCount
+              ? awaitQueuedChanges()
+              : CompletableFuture.completedFuture(unreadable);
+        });
+  }
+
+  private static long sumRecoveryCounts(List<BlockedPaths> sources) {
+    return sources.stream().mapToLong(BlockedPaths::getRecoveryCount).sum();
+  }
+
+  /** Repeats after a recovery, like {@link #awaitQueuedChanges}. */
+  private CompletableFuture<Void> awaitInstalls() {
+    long recoveryCount = installer.getBlocked().getRecoveryCount();
+    return Futures.composeCancellable(
+        context.remoteWork().awaitOpenTickets(),
+        _ ->
+            installer.getBlocked().getRecoveryCount() != recoveryCount
+                ? awaitInstalls()
+                : CompletableFuture.completedFuture(null));
+  }
+
+  private CompletableFuture<Void> requireNoUnreadable(List<BlockedPath> unreadable) {
+    return unreadable.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.failedFuture(
+            new UnreadableChangesException(context.folderName(), unreadable));
   }
 
   private Optional<String> findAdoptionProblem() {

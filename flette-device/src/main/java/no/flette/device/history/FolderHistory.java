@@ -50,7 +50,7 @@ public final class FolderHistory implements HistoryApi {
   private final LogSearch search;
   private final Restorations restorations;
   private final MassDeletes massDeletes;
-  private final Supplier<CompletableFuture<Void>> awaitSynced;
+  private final Supplier<CompletableFuture<?>> awaitSynced;
   private final Map<String, RestoreRun> restoresById = new LinkedHashMap<>();
   private int runningQueryCount;
 
@@ -61,7 +61,7 @@ public final class FolderHistory implements HistoryApi {
       LogSearch search,
       Restorations restorations,
       MassDeletes massDeletes,
-      Supplier<CompletableFuture<Void>> awaitSynced) {
+      Supplier<CompletableFuture<?>> awaitSynced) {
     this.context = context;
     this.folderName = folderName;
     this.findWriteProblem = findWriteProblem;

@@ -291,17 +291,16 @@ public final class Installer {
     if (!isShown && local != null && local.copy() != null) {
       request(local.copy().ownerPath(), task.lane);
     }
-    tasks
-        .getBlocked()
-        .setReason(
-            task.path,
-            task.isOpen
-                ? "the file is open on this device; it is updated when it is closed"
-                : null);
-    tasks.suspend(
-        task,
-        Backoff.getDelay(task.failureCount++),
-        !isShown && task.failureCount < 2 * BLOCKED_FAILURE_COUNT);
+    Duration delay = Backoff.getDelay(task.failureCount++);
+    boolean isAwaited = !isShown && task.failureCount < 2 * BLOCKED_FAILURE_COUNT;
+    String reason = null;
+    if (task.isOpen) {
+      reason = "the file is open on this device; it is updated when it is closed";
+    } else if (!isShown && !isAwaited) {
+      reason = "the update waits until a local change is published";
+    }
+    tasks.getBlocked().setReason(task.path, reason);
+    tasks.suspend(task, delay, isAwaited);
   }
 
   /** Returns true if the operations can start; otherwise makes the task wait or end. */

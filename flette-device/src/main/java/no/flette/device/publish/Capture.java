@@ -18,7 +18,8 @@ sealed interface Capture {
   /** Some process has the file open for writing. */
   record OpenForWriting(FileStat stat) implements Capture {}
 
-  record Unreadable(String reason) implements Capture {}
+  /** The path cannot be captured. If {@code isReadError}, a later attempt may succeed. */
+  record Unreadable(String reason, boolean isReadError) implements Capture {}
 
   /**
    * A consistent state of the entry.

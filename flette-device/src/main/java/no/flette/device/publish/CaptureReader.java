@@ -63,7 +63,7 @@ final class CaptureReader {
       } catch (NoSuchFileException _) {
         captures.add(new Capture.Unsettled(RACE_RETRY_DELAY));
       } catch (IOException e) {
-        captures.add(new Capture.Unreadable(WorkingCopy.describe(e)));
+        captures.add(new Capture.Unreadable(WorkingCopy.describe(e), true));
       }
     }
     workingCopy.verifyRoot();
@@ -80,7 +80,9 @@ final class CaptureReader {
     }
     Optional<String> problem = WorkingCopy.findTypeProblem(stat);
     if (problem.isPresent()) {
-      return request.local() == null ? new Capture.Absent() : new Capture.Unreadable(problem.get());
+      return request.local() == null
+          ? new Capture.Absent()
+          : new Capture.Unreadable(problem.get(), false);
     }
     LocalFile local = request.local();
     if (local != null && !local.isUnpublished() && local.snapshot().isCurrent(stat)) {
@@ -105,7 +107,7 @@ final class CaptureReader {
     }
     workingCopy.verifyRoot();
     return ancestor != null && ancestor.type() == FileStat.Type.DIRECTORY && ancestor.isMountPoint()
-        ? new Capture.Unreadable("the path is hidden by a mount point")
+        ? new Capture.Unreadable("the path is hidden by a mount point", false)
         : new Capture.Absent();
   }
 
@@ -117,7 +119,8 @@ final class CaptureReader {
           "the link target has "
               + bytes.length
               + " bytes; the limit is "
-              + VersionCodec.MAX_SYMLINK_TARGET_BYTES);
+              + VersionCodec.MAX_SYMLINK_TARGET_BYTES,
+          false);
     }
     return new Capture.Present(stat, Snapshot.hashSymlink(target), isRacy, bytes);
   }

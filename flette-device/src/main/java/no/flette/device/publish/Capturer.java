@@ -144,8 +144,8 @@ final class Capturer {
     if (!(capture instanceof Capture.Unreadable)) {
       queue.unblock(change);
     }
-    if (capture instanceof Capture.Unreadable(String reason)) {
-      queue.block(change, reason);
+    if (capture instanceof Capture.Unreadable(String reason, boolean isReadError)) {
+      queue.block(change, reason, isReadError);
     } else if (capture instanceof Capture.Unsettled(Duration delay)) {
       awaitSettling(change, delay);
     } else if (capture instanceof Capture.OpenForWriting(FileStat stat)) {

@@ -68,6 +68,7 @@ public final class ChangeQueue {
   private final RenameTracker renames = new RenameTracker();
   private final Map<String, Set<String>> pathsByDirectory = new HashMap<>();
   private final BlockedPaths blocked = new BlockedPaths();
+  private final BlockedPaths unreadable = new BlockedPaths();
   private final SharedBudget.Account unparkedChanges;
   private Map<String, Change> changesByPath = new LinkedHashMap<>();
   private @Nullable String lastFailure;
@@ -185,6 +186,11 @@ public final class ChangeQueue {
     return blocked;
   }
 
+  /** Returns the subset of the blocked paths that a read error blocks. */
+  public BlockedPaths getUnreadable() {
+    return unreadable;
+  }
+
   /** Returns the oldest changes that are neither acknowledged nor blocked, and the latest saves. */
   public FolderView.Activity getActivity() {
     List<QueuedPath> queued = new ArrayList<>(sealer.getRecentSaves().listUnacknowledged());
@@ -258,18 +264,20 @@ public final class ChangeQueue {
   }
 
   /** Retries after a failure to read the path. */
-  void block(Change change, String reason) {
+  void block(Change change, String reason, boolean isReadError) {
     separate(change);
     delay(change, Backoff.getDelay(change.failureCount++));
     if (++change.readFailureCount >= BLOCKED_FAILURE_COUNT
         && change.state == Change.State.DELAYED) {
       blocked.setReason(change.path, reason);
+      unreadable.setReason(change.path, isReadError ? reason : null);
       closeTicket(change);
     }
   }
 
   void unblock(Change change) {
     blocked.setReason(change.path, null);
+    unreadable.setReason(change.path, null);
   }
 
   /** Passes a change with a draft to the sealer, together with the other half of its rename. */

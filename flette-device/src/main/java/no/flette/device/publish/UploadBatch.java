@@ -149,7 +149,7 @@ final class UploadBatch {
   private void retry(List<Source> sources, IOException error) {
     for (Source source : sources) {
       if (error instanceof FileSystemException) {
-        queue.block(source.change(), WorkingCopy.describe(error));
+        queue.block(source.change(), WorkingCopy.describe(error), true);
       } else {
         queue.retry(source.change(), error);
       }

@@ -23,9 +23,11 @@ import no.flette.device.index.Snapshot;
 import no.flette.device.publish.ChangeQueue;
 import no.flette.device.scan.ScanQueue.Request;
 import no.flette.device.scan.ScanQueue.Scope;
+import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Ticket;
 import no.flette.platform.Lane;
+import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangeDetector {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(10);
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
   private final FolderContext context;
   private final FolderIndex index;
@@ -47,6 +50,9 @@ public final class ChangeDetector {
 
   /** By directory, the children that cannot be synced. Each listing replaces its directory's. */
   private final NavigableMap<String, Map<String, String>> blockedByDirectory = new TreeMap<>();
+
+  /** The subset of those paths that may hide a local change until a read error ends. */
+  private final BlockedPaths unreadable = new BlockedPaths();
 
   /** The directories that no event reports on, because they are unreadable or have no watch. */
   private final Set<String> polledDirectories = new TreeSet<>();
@@ -76,6 +82,10 @@ public final class ChangeDetector {
     return blockedByDirectory.values().stream()
         .flatMap(reasons -> reasons.entrySet().stream())
         .map(entry -> new DeviceApi.BlockedPath(entry.getKey(), entry.getValue()));
+  }
+
+  public BlockedPaths getUnreadable() {
+    return unreadable;
   }
 
   public Optional<String> getWatchProblem() {
@@ -111,7 +121,9 @@ public final class ChangeDetector {
             scanner.scanTree(path, lane, request.ticket().fork());
           }
         } else {
+          forgetDirectory(path);
           blockedByDirectory.put(path, Map.of(path, reason));
+          markUnreadable(path, true, reason);
           startPolling(path);
         }
       }
@@ -193,6 +205,7 @@ public final class ChangeDetector {
                 .ifPresent(problem -> listing.blockedReasons().put(path, problem)));
     if (!listing.blockedReasons().isEmpty()) {
       blockedByDirectory.put(directory, listing.blockedReasons());
+      markUnreadableChildren(directory, observation.entries(), listing.blockedReasons());
     }
     if (observation.watchProblem() != null) {
       watchProblem = observation.watchProblem();
@@ -300,8 +313,46 @@ public final class ChangeDetector {
         : context.filter().findPublishProblem(entry.path(), isDirectory);
   }
 
+  /** Marks the entries whose metadata is unreadable, and those that wait for the ignore file. */
+  private void markUnreadableChildren(
+      String directory, List<DirectoryEntry> entries, Map<String, String> blockedReasons) {
+    for (DirectoryEntry entry : entries) {
+      String path = PathKeys.join(directory, entry.name());
+      String reason = blockedReasons.get(path);
+      if (reason != null && entry.stat() == null && isValidName(entry.name())) {
+        markUnreadable(path, false, reason);
+        startPolling(directory);
+      }
+    }
+    context
+        .filter()
+        .getProblem()
+        .ifPresent(problem ->
+            blockedReasons.forEach((path, reason) -> {
+              if (reason.equals(problem)) {
+                unreadable.setReason(path, reason);
+              }
+            }));
+  }
+
+  /** A listing shows the invalid bytes of a name as replacement characters. */
+  private boolean isValidName(String name) {
+    return name.indexOf(REPLACEMENT_CHARACTER) < 0
+        && context.getFileSystem().findNameProblem(name).isEmpty();
+  }
+
+  private void markUnreadable(String path, boolean isDirectory, String reason) {
+    if (path.isEmpty()
+        || context.filter().classify(path, isDirectory) != PathFilter.Verdict.IGNORED) {
+      unreadable.setReason(path, reason);
+    }
+  }
+
   private void forgetDirectory(String directory) {
-    blockedByDirectory.remove(directory);
+    Map<String, String> blockedReasons = blockedByDirectory.remove(directory);
+    if (blockedReasons != null) {
+      blockedReasons.keySet().forEach(path -> unreadable.setReason(path, null));
+    }
     polledDirectories.remove(directory);
   }
 

@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import no.flette.device.DeviceApi;
+import no.flette.device.UnreadableChangesException;
 import no.flette.platform.fs.FileStat;
 import no.flette.testkit.simulator.Violation.Invariant;
 import no.flette.testkit.simulator.WorkingCopyReader.Role;
@@ -31,6 +33,11 @@ final class DeviceChecks {
       context.world.trace(label + callSequence + " starts");
       DeviceApi api = station.device.getProgram();
       CompletableFuture<Void> wait = isSynced ? api.awaitSynced() : api.awaitAcknowledged();
+      Consumer<List<DeviceApi.BlockedPath>> complete =
+          unreadable -> {
+            context.world.trace(label + callSequence + " completes; unreadable " + unreadable);
+            RunContext.runAction(() -> completeWait(callSequence, isSynced, unreadable));
+          };
       station
           .device
           .getEnvironment()
@@ -38,11 +45,16 @@ final class DeviceChecks {
           .observe(
               wait,
               _ -> {
-                context.world.trace(label + callSequence + " completes");
-                RunContext.runAction(() -> completeWait(callSequence, isSynced));
+                complete.accept(List.of());
                 onCompletion.run();
               },
-              error -> context.world.trace(label + callSequence + " fails: " + error));
+              error -> {
+                if (error instanceof UnreadableChangesException failure) {
+                  complete.accept(failure.getPaths());
+                } else {
+                  context.world.trace(label + callSequence + " fails: " + error);
+                }
+              });
     });
   }
 
@@ -93,7 +105,9 @@ final class DeviceChecks {
     return summary;
   }
 
-  private void completeWait(long callSequence, boolean isSynced) throws IOException {
+  private void completeWait(
+      long callSequence, boolean isSynced, List<DeviceApi.BlockedPath> unreadable)
+      throws IOException {
     if (station.inaccessibleSequence > callSequence) {
       // A wait reports what the device cannot read as blocked, and does not cover it.
       return;
@@ -104,20 +118,19 @@ final class DeviceChecks {
             ? callSequence
             : Long.MAX_VALUE;
     context.wire.checkAcknowledged(station.name, station.indexResetSequence, coveredSequence);
-    List<DeviceApi.BlockedPath> blocked = station.device.getFolderStatus().blocked();
     context.acknowledgedCount +=
         context.history.acknowledge(
             station.name,
             write ->
                 write.completedSequence < callSequence
                     && !station.wasOpenSince(write.path, callSequence)
-                    && blocked.stream()
+                    && unreadable.stream()
                         .noneMatch(
                             b -> b.path().isEmpty() || Oracle.areRelated(b.path(), write.path)));
     if (context.history.listUnacknowledged(station.name).isEmpty()) {
       station.acknowledgedSequence = Math.max(station.acknowledgedSequence, callSequence);
     }
-    if (isSynced && station.device.getFolderStatus().blockedCount() == 0) {
+    if (isSynced && unreadable.isEmpty() && station.device.getFolderStatus().blockedCount() == 0) {
       context.oracle.checkSynced(
           station.name,
           WorkingCopyReader.collectKeys(listIdleVersions()),

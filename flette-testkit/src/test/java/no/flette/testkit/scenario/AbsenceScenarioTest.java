@@ -1,6 +1,7 @@
 package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -77,7 +78,7 @@ class AbsenceScenarioTest extends BaseScenarioTest {
     alpha.writeText("d/e/b", "changed");
     alpha.getDisk().makeUnreadable("d");
     alpha.start();
-    cluster.awaitSynced();
+    assertWaitsFail("d");
     assertThat(beta.readAllTexts()).isEqualTo(FILES);
     assertThat(alpha.getFolderStatus().blockedCount()).isOne();
     alpha.getDisk().makeAllReadable();
@@ -88,11 +89,27 @@ class AbsenceScenarioTest extends BaseScenarioTest {
   void unreadableFileIsKeptElsewhereAndRetried() throws IOException {
     alpha.writeText("d/a", "changed");
     alpha.getDisk().makeUnreadable("d/a");
-    cluster.awaitSynced();
+    assertWaitsFail("d/a");
     assertThat(beta.readAllTexts()).isEqualTo(FILES);
     assertThat(alpha.getFolderStatus().blockedCount()).isOne();
     alpha.getDisk().makeAllReadable();
     assertEverywhere(Map.of("d/a", "changed", "d/e/b", "b"));
+  }
+
+  @Test
+  void ignoredUnreadableDirectoryFailsNoWait() throws IOException {
+    alpha.getDisk().makeUnreadable("d");
+    assertWaitsFail("d");
+    alpha.writeText(".fletteignore", "d/\n");
+    alpha.awaitAcknowledged();
+    beta.awaitSynced();
+    assertThat(beta.readAllTexts()).containsKeys(".fletteignore", "d/a");
+  }
+
+  private void assertWaitsFail(String unreadablePath) throws IOException {
+    assertThatThrownBy(alpha::awaitAcknowledged).hasMessageContaining("'" + unreadablePath + "'");
+    assertThatThrownBy(alpha::awaitSynced).hasMessageContaining("'" + unreadablePath + "'");
+    beta.awaitSynced();
   }
 
   @Test

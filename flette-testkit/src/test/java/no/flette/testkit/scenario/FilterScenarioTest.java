@@ -1,6 +1,7 @@
 package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -124,7 +125,9 @@ class FilterScenarioTest extends BaseScenarioTest {
   void invalidIgnoreFileIsReportedAndHoldsBackNewFiles(String rules) throws IOException {
     alpha.writeText(".fletteignore", rules);
     alpha.writeText("top", "edited");
-    writeAndSync(alpha, "new", "new");
+    alpha.writeText("new", "new");
+    assertThatThrownBy(alpha::awaitAcknowledged).hasMessageContainingAll("'new'", ".fletteignore");
+    beta.awaitSynced();
     assertThat(alpha.getFolderStatus().problems())
         .anyMatch(problem -> problem.contains(".fletteignore"));
     assertThat(beta.readAllTexts()).containsEntry("top", "edited").doesNotContainKey("new");

@@ -301,4 +301,49 @@ class RaceScenarioTest extends BaseScenarioTest {
     beta.awaitSynced();
     assertThat(beta.readAllTexts()).containsOnlyKeys("d/e/plan.dwg");
   }
+
+  @Test
+  void syncedWaitCoversDirectoryThatRecoversDuringTheWait() throws IOException {
+    List<String> failingPaths = new ArrayList<>(List.of("d", "late.txt"));
+    beta.getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == Operation.STAT && failingPaths.contains(path)) {
+            throw new IOException("injected failure of " + operation);
+          }
+        });
+    alpha.writeText("d/e/f/g/plan.dwg", "original");
+    waitUntil(() -> beta.getFolderStatus().blockedCount() == 1);
+    // The retries of this file keep the wait pending while the directory fails again.
+    alpha.writeText("late.txt", "late");
+    alpha.awaitAcknowledged();
+    CompletableFuture<Void> wait = beta.getProgram().awaitSynced();
+    cluster.getWorld().runFor(Duration.ofMillis(100));
+    assertThat(wait).isNotDone();
+    failingPaths.clear();
+    beta.writeText("other.txt", "an event retries both paths");
+    waitUntil(wait::isDone);
+    assertThat(beta.readAllTexts()).containsKeys("d/e/f/g/plan.dwg", "late.txt");
+  }
+
+  @Test
+  void acknowledgementCoversChangeThatRecoversDuringTheWait() throws IOException {
+    alpha.writeText("plan.dwg", "original");
+    alpha.getDisk().makeUnreadable("plan.dwg");
+    waitUntil(() -> alpha.getFolderStatus().blockedCount() == 1);
+    CompletableFuture<Void> wait;
+    try (FileHandle first = alpha.getDisk().open("open.txt", OpenMode.CREATE_NEW)) {
+      first.write(0, ByteBuffer.wrap("keeps the wait pending".getBytes(UTF_8)));
+      wait = alpha.getProgram().awaitAcknowledged();
+      runFor(1);
+      alpha.getDisk().makeAllReadable();
+      try (FileHandle second = alpha.getDisk().open("plan.dwg", OpenMode.READ_WRITE)) {
+        second.write(0, ByteBuffer.wrap("replaced".getBytes(UTF_8)));
+        waitUntil(wait::isDone);
+      }
+    }
+    assertThat(wait).isCompleted();
+    alpha.setIsolated(true);
+    beta.awaitSynced();
+    assertThat(beta.readAllTexts()).containsKey("plan.dwg");
+  }
 }
