@@ -7,8 +7,8 @@ public final class IgnoreRules {
   /** How the working copy treats a name. */
   public enum Tier {
     SYNCED,
-    /** Operating system metadata; may be removed together with its parent directory. */
-    JUNK,
+    /** May be removed together with its parent directory. */
+    OS_METADATA,
     /** Shows that an application has a document open on this device. */
     LOCK,
     /** Never removed, because it may be the only copy of a document after a crash. */
@@ -34,7 +34,7 @@ public final class IgnoreRules {
 
   private static Tier classifyDirectory(String name) {
     return switch (name) {
-      case ".spotlight-v100", ".fseventsd", ".temporaryitems" -> Tier.JUNK;
+      case ".spotlight-v100", ".fseventsd", ".temporaryitems" -> Tier.OS_METADATA;
       case "revit_temp", ".trashes", "$recycle.bin" -> Tier.TEMPORARY;
       default -> Tier.SYNCED;
     };
@@ -46,7 +46,7 @@ public final class IgnoreRules {
         || name.equals("icon\r")
         || name.equals("thumbs.db")
         || name.equals("desktop.ini")) {
-      return Tier.JUNK;
+      return Tier.OS_METADATA;
     }
     if (name.startsWith(OFFICE_LOCK_PREFIX)
         || (name.startsWith(LIBREOFFICE_LOCK_PREFIX) && name.endsWith("#"))) {

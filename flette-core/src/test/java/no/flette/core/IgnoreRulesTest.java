@@ -13,8 +13,8 @@ class IgnoreRulesTest {
   @CsvSource(
       textBlock =
           """
-          JUNK, false, .DS_Store ._plan.dwg Thumbs.db desktop.ini
-          JUNK, true, .Spotlight-V100 .fseventsd .TemporaryItems
+          OS_METADATA, false, .DS_Store ._plan.dwg Thumbs.db desktop.ini
+          OS_METADATA, true, .Spotlight-V100 .fseventsd .TemporaryItems
           LOCK, false, a.dwl a.dwl2 a.pln.lck a.3dm.rhl a.3dmrhl ~a~x.idlk ~$a.xlsx .~lock.a.odt#
           TEMPORARY, false, a.tmp ~WRD0001.tmp .tmp a.osl-tmp a.pln.tc a.sv$ a.ac$ a.crdownload
           TEMPORARY, false, a.part a.docx.sb-1a2b3c4d-XyZ123
@@ -34,8 +34,8 @@ class IgnoreRulesTest {
   }
 
   @Test
-  void classifiesMacIconFileAsJunk() {
-    assertThat(IgnoreRules.classify("Icon\r", false)).isEqualTo(Tier.JUNK);
+  void classifiesMacIconFileAsOsMetadata() {
+    assertThat(IgnoreRules.classify("Icon\r", false)).isEqualTo(Tier.OS_METADATA);
   }
 
   @ParameterizedTest

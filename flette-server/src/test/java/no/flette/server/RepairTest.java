@@ -171,13 +171,13 @@ class RepairTest {
     for (int index = 0; index < 40; index++) {
       safer.add(grid.writeSegment(10_000, FIRST_TEN));
     }
-    TestSegment endangered = grid.writeSegment(10_000, List.of(0, 1, 2, 3, 10, 11, 12, 13, 14, 15));
+    TestSegment degraded = grid.writeSegment(10_000, List.of(0, 1, 2, 3, 10, 11, 12, 13, 14, 15));
     grid.crashServers(listRange(10, 16));
 
     grid.wipeAndStartServers(List.of(0));
     grid.runForSeconds(20);
 
-    assertThat(grid.hasShare(0, endangered)).isTrue();
+    assertThat(grid.hasShare(0, degraded)).isTrue();
     assertThat(grid.readStatus().servers().getFirst().shareBytes())
         .isLessThanOrEqualTo(27 * 10_000);
     grid.runForSeconds(30);

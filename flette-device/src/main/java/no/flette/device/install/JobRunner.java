@@ -86,7 +86,7 @@ final class JobRunner {
                     task.lane,
                     () ->
                         isDirectory
-                            ? !SwapExecutor.isOnlyJunk(fileSystem.list(diskPath))
+                            ? !SwapExecutor.hasOnlyOsMetadata(fileSystem.list(diskPath))
                             : new OpenDocuments(fileSystem).isOpen(diskPath)),
             update,
             _ -> update.accept(false));

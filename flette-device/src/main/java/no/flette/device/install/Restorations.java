@@ -53,7 +53,7 @@ public final class Restorations {
    *
    * @param version null for a directory
    * @param mayReplace whether a published file with other content is replaced
-   * @return whether the path changed; fails with an {@link IOException} that names the obstacle
+   * @return whether the path changed; fails with an {@link IOException} that names the cause
    */
   public CompletableFuture<Boolean> restorePath(
       String path, @Nullable Version version, boolean mayReplace, Lane lane) {

@@ -106,9 +106,9 @@ final class SwapExecutor {
           return new Result(Outcome.of(Kind.CHANGED));
         }
       }
-      Kind obstacle = findObstacle(intent);
-      if (obstacle != null) {
-        return new Result(Outcome.of(obstacle));
+      Kind failure = findFailedPrecondition(intent);
+      if (failure != null) {
+        return new Result(Outcome.of(failure));
       }
     } catch (IOException e) {
       return new Result(Outcome.of(Kind.FAILED, e));
@@ -136,7 +136,7 @@ final class SwapExecutor {
   }
 
   /** A new path needs no check, because the rename and mkdir never replace anything. */
-  private @Nullable Kind findObstacle(Intent intent) throws IOException {
+  private @Nullable Kind findFailedPrecondition(Intent intent) throws IOException {
     LocalFile previous = intent.previous();
     if (previous == null) {
       return null;
@@ -169,7 +169,7 @@ final class SwapExecutor {
     } else if (previous == null) {
       fileSystem.rename(intent.stagedPath(), intent.diskPath());
     } else if (previous.isDirectory()) {
-      deleteWithJunk(intent.diskPath());
+      deleteWithOsMetadata(intent.diskPath());
     } else if (next == null) {
       fileSystem.rename(intent.diskPath(), intent.getDisplacedPath());
     } else {
@@ -178,20 +178,20 @@ final class SwapExecutor {
   }
 
   /** Deletes a directory that holds nothing but files such as {@code .DS_Store}. */
-  private void deleteWithJunk(String directory) throws IOException {
+  private void deleteWithOsMetadata(String directory) throws IOException {
     List<DirectoryEntry> entries = fileSystem.list(directory);
-    if (!isOnlyJunk(entries)) {
+    if (!hasOnlyOsMetadata(entries)) {
       throw new DirectoryNotEmptyException(directory);
     }
     deleteTree(directory, entries);
   }
 
-  static boolean isOnlyJunk(List<DirectoryEntry> entries) {
+  static boolean hasOnlyOsMetadata(List<DirectoryEntry> entries) {
     return entries.stream()
         .allMatch(entry ->
             entry.stat() != null
                 && IgnoreRules.classify(entry.name(), isDirectory(entry.stat()))
-                    == IgnoreRules.Tier.JUNK);
+                    == IgnoreRules.Tier.OS_METADATA);
   }
 
   private void deleteTree(String directory, List<DirectoryEntry> entries) throws IOException {

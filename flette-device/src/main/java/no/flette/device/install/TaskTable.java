@@ -45,7 +45,7 @@ final class TaskTable {
   private Map<String, Task> tasksByPath = new LinkedHashMap<>();
   private Deque<Task> bulkQueue = new ArrayDeque<>();
   private int interactiveJobCount;
-  private boolean isPumpScheduled;
+  private boolean isPlanningScheduled;
   private boolean isPaused;
   private String sweepCursor = "";
   private @Nullable Ticket sweepTicket;
@@ -110,7 +110,7 @@ final class TaskTable {
 
   void setPaused(boolean isPaused) {
     this.isPaused = isPaused;
-    schedulePump();
+    schedulePlanning();
   }
 
   void requestSweep() {
@@ -141,7 +141,7 @@ final class TaskTable {
       task.ticket = context.remoteWork().openTicket();
     }
     (task.lane == Lane.INTERACTIVE ? interactiveQueue : bulkQueue).add(task);
-    schedulePump();
+    schedulePlanning();
   }
 
   /** Waits until {@code prerequisite} ends or is suspended. */
@@ -197,7 +197,7 @@ final class TaskTable {
       interactiveJobCount += delta;
     } else {
       bulkJobs.addUsage(delta);
-      schedulePump();
+      schedulePlanning();
     }
   }
 
@@ -220,7 +220,7 @@ final class TaskTable {
       task.ticket.close();
       task.ticket = null;
     }
-    schedulePump();
+    schedulePlanning();
   }
 
   private boolean needsPlanning(Entry entry) {
@@ -231,12 +231,12 @@ final class TaskTable {
     };
   }
 
-  private void schedulePump() {
-    if (!isPumpScheduled
+  private void schedulePlanning() {
+    if (!isPlanningScheduled
         && !isPaused
         && (!interactiveQueue.isEmpty() || canPlanBulk() || canSweep())) {
-      isPumpScheduled = true;
-      context.getScheduler().execute(this::pump);
+      isPlanningScheduled = true;
+      context.getScheduler().execute(this::planSlice);
     }
   }
 
@@ -248,7 +248,7 @@ final class TaskTable {
     return sweepTicket != null && awaitedTasks.isMostlyUnused();
   }
 
-  private void pump() {
+  private void planSlice() {
     for (int count = 0;
         count < SLICE_SIZE && (!interactiveQueue.isEmpty() || canPlanBulk());
         count++) {
@@ -261,8 +261,8 @@ final class TaskTable {
     if (sweepTicket != null && canSweep()) {
       sweepSlice(sweepTicket);
     }
-    isPumpScheduled = false;
-    schedulePump();
+    isPlanningScheduled = false;
+    schedulePlanning();
   }
 
   private void sweepSlice(Ticket ticket) {
@@ -283,6 +283,6 @@ final class TaskTable {
     sweepTicket = nextSweepTicket;
     nextSweepTicket = null;
     sweepCursor = "";
-    schedulePump();
+    schedulePlanning();
   }
 }

@@ -128,9 +128,9 @@ final class Capturer {
             new UploadBatch.Source(
                 change, job.request().diskPath(), job.diskName(), present, job.spooled()));
       } else if (present != null && isSave(change, present, local)) {
-        futures.add(spool.copySave(change, present, lane).thenRun(() -> stall(change)));
+        futures.add(spool.copySave(change, present, lane).thenRun(() -> stallOrRequeue(change)));
       } else {
-        stall(change);
+        stallOrRequeue(change);
       }
     }
     futures.add(batch.start());
@@ -184,7 +184,7 @@ final class Capturer {
 
   private void awaitSettling(Change change, Duration delay) {
     change.absentSinceNanos = null;
-    queue.separate(change);
+    queue.splitRename(change);
     queue.delay(change, delay);
   }
 
@@ -196,7 +196,7 @@ final class Capturer {
   }
 
   private boolean checkSpooled(Change change, SpooledFile spooled, Capture capture) {
-    queue.separate(change);
+    queue.splitRename(change);
     if (capture instanceof Capture.Present present
         && (present.hash() == null
             || present.hash().equals(spooled.snapshot().hash())
@@ -213,7 +213,7 @@ final class Capturer {
   private boolean checkPresent(Change change, @Nullable LocalFile local, Capture.Present present) {
     change.absentSinceNanos = null;
     if (change.partner != null && change.renamedFrom == null) {
-      queue.separate(change);
+      queue.splitRename(change);
     }
     if (present.stat().type() != FileStat.Type.DIRECTORY && parkForChildren(change, local)) {
       return false;
@@ -256,7 +256,7 @@ final class Capturer {
     change.size = 0;
     if (change.renamedFrom != null) {
       change.renamedFrom = null;
-      queue.separate(change);
+      queue.splitRename(change);
     }
     if (local == null) {
       finishUnlessSpooled(change);
@@ -311,12 +311,12 @@ final class Capturer {
     if (spool.findOldest(change.path) == null) {
       queue.finish(change);
     } else {
-      queue.separate(change);
-      stall(change);
+      queue.splitRename(change);
+      stallOrRequeue(change);
     }
   }
 
-  private void stall(Change change) {
+  private void stallOrRequeue(Change change) {
     if (context.log().findWriteProblem().isEmpty()
         && !awaitsAdoption(index.getEntry(change.path).local())) {
       queue.requeue(change);

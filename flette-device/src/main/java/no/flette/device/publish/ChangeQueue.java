@@ -245,7 +245,7 @@ public final class ChangeQueue {
 
   /** Waits for the children of a directory. A rename's halves never wait for a parked change. */
   void park(Change change) {
-    separate(change);
+    splitRename(change);
     suspend(
         change,
         Change.State.PARKED,
@@ -259,13 +259,13 @@ public final class ChangeQueue {
   /** Retries after a failure of the grid. */
   void retry(Change change, IOException error) {
     lastFailure = WorkingCopy.describe(error);
-    separate(change);
+    splitRename(change);
     delay(change, Backoff.getDelay(change.failureCount++));
   }
 
   /** Retries after a failure to read the path. */
   void block(Change change, String reason, boolean isReadError) {
-    separate(change);
+    splitRename(change);
     delay(change, Backoff.getDelay(change.failureCount++));
     if (++change.readFailureCount >= BLOCKED_FAILURE_COUNT
         && change.state == Change.State.DELAYED) {
@@ -297,7 +297,7 @@ public final class ChangeQueue {
   }
 
   /** Lets the halves of a rename proceed independently. */
-  void separate(Change change) {
+  void splitRename(Change change) {
     Change partner = change.partner;
     if (partner != null) {
       change.partner = null;
@@ -310,7 +310,7 @@ public final class ChangeQueue {
 
   /** Ends a change, once the index describes what was captured. */
   void finish(Change change) {
-    separate(change);
+    splitRename(change);
     boolean mayHaveBeenFull = unparkedChanges.hasUsedReserve();
     changesByPath.remove(change.path);
     unparkedChanges.addUsage(-1);

@@ -96,10 +96,10 @@ final class Sealer {
   /** Queues changes that must be in the same segment. */
   void add(List<Change> unit) {
     (unit.getFirst().lane == Lane.INTERACTIVE ? interactive : bulk).add(unit);
-    wake();
+    scheduleSealing();
   }
 
-  private void wake() {
+  private void scheduleSealing() {
     if (!isBusy) {
       isBusy = true;
       context.getScheduler().execute(this::sealNext);
@@ -120,7 +120,7 @@ final class Sealer {
                     BULK_LINGER.dividedBy(2),
                     () -> {
                       lingerTimer = null;
-                      wake();
+                      scheduleSealing();
                     });
       }
       return;

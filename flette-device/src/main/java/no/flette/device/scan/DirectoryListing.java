@@ -54,12 +54,12 @@ record DirectoryListing(
         continue;
       }
       Child child = new Child(stat, name.equals(entry.name()) ? null : entry.name());
-      Child twin = listing.children.putIfAbsent(path, child);
-      if (twin != null) {
+      Child collidingChild = listing.children.putIfAbsent(path, child);
+      if (collidingChild != null) {
         Child blocked = child;
         if (getIndexedName.apply(path).equals(entry.name())) {
           listing.children.put(path, child);
-          blocked = twin;
+          blocked = collidingChild;
         }
         listing.blockedReasons.put(
             PathKeys.join(directory, Objects.requireNonNullElse(blocked.diskName(), name)),

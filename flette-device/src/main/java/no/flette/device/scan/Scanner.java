@@ -45,7 +45,7 @@ public final class Scanner {
 
   private int interactiveBatchCount;
   private int bulkBatchCount;
-  private boolean isPumpScheduled;
+  private boolean isStepScheduled;
   private @Nullable String rootProblem;
 
   Scanner(FolderContext context, ChangeQueue changes, Watcher watcher) {
@@ -79,8 +79,8 @@ public final class Scanner {
 
   /** Continues the scans that waited for room in the change queue. */
   public void resume() {
-    if (!isPumpScheduled) {
-      isPumpScheduled = true;
+    if (!isStepScheduled) {
+      isStepScheduled = true;
       context.getScheduler().execute(this::startBatches);
     }
   }
@@ -128,7 +128,7 @@ public final class Scanner {
   }
 
   private void startBatches() {
-    isPumpScheduled = false;
+    isStepScheduled = false;
     if (rootProblem != null) {
       return;
     }

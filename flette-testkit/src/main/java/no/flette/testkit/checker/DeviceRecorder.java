@@ -21,7 +21,7 @@ import no.flette.testkit.checker.Event.OperationStarted;
 import no.flette.testkit.checker.Plan.Burst;
 import no.flette.testkit.process.ClusterDevice;
 
-/** Runs the workload of one device, and records what it does, is told and shows. */
+/** Runs the workload of one device, and records its operations, responses and scans. */
 final class DeviceRecorder {
   /** How long the healed phase may take before the device counts as not converged. */
   static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(10);

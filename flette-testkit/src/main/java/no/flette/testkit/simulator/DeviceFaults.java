@@ -12,7 +12,7 @@ import no.flette.simulation.SimulatedDisk.Action;
 import no.flette.simulation.SimulatedNode;
 import no.flette.simulation.WatcherFaults;
 
-/** The faults of devices, and what each of them excuses in the history. */
+/** The faults of devices, and the exemptions that each adds to the history. */
 final class DeviceFaults {
   private static final int MAX_WORKSTATION_COUNT = 6;
   private static final long FREE_DISK_BYTES = 1L << 40;

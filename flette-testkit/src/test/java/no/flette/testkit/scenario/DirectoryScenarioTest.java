@@ -69,9 +69,9 @@ class DirectoryScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void junkDoesNotKeepADirectory() throws IOException {
+  void osMetadataDoesNotKeepADirectory() throws IOException {
     writeAndSync(alpha, "d/f", "f");
-    beta.writeText("d/.DS_Store", "junk");
+    beta.writeText("d/.DS_Store", "metadata");
     alpha.getDisk().deleteRecursively("d");
     assertEverywhere(Map.of());
     assertThat(beta.listEntries()).isEmpty();
