@@ -48,7 +48,12 @@ Six samples during the churn, which wrote 1.7 GB of shares, were 866, 893, 875, 
 When the log was first empty they held 766 MB, 1.10 times the floor, and at the end of the test 1.02 times.
 
 These files are large. Each retained segment also costs its commit, its header and index rows on 10
-servers, which for a 4 KiB file is comparable to its share; that case was not measured.
+servers, which for a 4 KiB file is comparable to its share.
+
+A second test imports 50,000 files with a median of 4 KiB, and twice rewrites a random quarter. The
+servers held up to 2,275 MB before truncation, and then 1,586 MB: 1.13 times the floor of 1,409 MB
+(one run). On one server, the index was 8.1 MB and the volumes 150.9 MB. These files were written in
+bulk; files that each have a segment and a pack of their own were not measured.
 
 ## What went wrong
 
@@ -61,6 +66,19 @@ servers, which for a 4 KiB file is comparable to its share; that case was not me
 - Four of the first 500 seeds reported a replaced version as visible again. In each, a device had lost
   its index and held a version whose replacement was older than the retention. Without tombstones nothing
   can recognize that file, so the oracle now allows it, only for such a device and a short retention.
+
+A review with targeted scenarios (`CollectionFaultScenarioTest`) found three permanent stalls:
+
+- A checkpoint reached one server, which was cut off until the others had collected its pages. It then
+  spread and superseded the base, and a new device retried it for ever. The device now falls back to the
+  base, but only if fewer than 3 servers report the pages, so a download on a bad link still resumes.
+- Servers released the prepared segments of a device that had only lost write access. After a new grant
+  its persisted commit could never be published. Only revocation, which is final, releases them now.
+- Wiping the holders one by one lost a prepared segment in the same way, although repair completed
+  between the wipes. The writer's index had the version as published, so it was never uploaded again.
+  Repairing prepared segments was rejected, because their holders are not known before the commit. The
+  outbox now has the paths, and the writer publishes them again. The lost dots stay a gap on other
+  devices until the writer's next checkpoint.
 
 The simulator's final audit detects both planted faults that were tried: pinning no group (seed 1), and
 never repairing a group (seed 6).

@@ -35,7 +35,7 @@ public final class Journal {
         Table.OUTBOX.getKey(commit.sequence()),
         OutboxCommitProto.newBuilder()
             .setCommit(commit.commit())
-            .setRecordCount(commit.recordCount())
+            .addAllPaths(commit.paths())
             .build()
             .toByteArray());
   }
@@ -51,7 +51,7 @@ public final class Journal {
           OutboxCommitProto proto =
               RowCodec.parseRow(() -> OutboxCommitProto.parseFrom(row.value()));
           return new OutboxCommit(
-              Table.readNumber(row.key()), proto.getCommit(), proto.getRecordCount());
+              Table.readNumber(row.key()), proto.getCommit(), proto.getPathsList());
         })
         .toList();
   }

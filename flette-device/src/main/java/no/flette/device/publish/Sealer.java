@@ -27,7 +27,9 @@ import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Ticket;
 import no.flette.device.work.WorkTracker;
 import no.flette.grid.client.FolderLog;
+import no.flette.grid.client.SegmentLostException;
 import no.flette.grid.client.Upload;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,10 @@ final class Sealer {
   private final SealQueue interactive = new SealQueue(Lane.INTERACTIVE);
   private final SealQueue bulk = new SealQueue(Lane.BULK);
   private final WorkTracker commits;
+
+  /** Unlike in {@link #commits}, the ticket of a lost segment closes before its replacement. */
+  private final WorkTracker transmissions;
+
   private final RecentSaves recentSaves = new RecentSaves();
   private boolean isBusy;
   private boolean wasBulk;
@@ -69,14 +75,15 @@ final class Sealer {
     this.queue = queue;
     this.spool = spool;
     this.listener = listener;
+    this.transmissions = new WorkTracker(context.getScheduler());
     this.commits = new WorkTracker(context.getScheduler());
   }
 
   void resendCommits() {
     for (OutboxCommit commit : index.getJournal().listCommits()) {
       nextCommitSequence = commit.sequence() + 1;
-      unacknowledgedCount += commit.recordCount();
-      sendCommit(commit, commits.openTicket());
+      unacknowledgedCount += commit.paths().size();
+      sendCommit(commit, commits.openTicket(), transmissions.openTicket());
     }
   }
 
@@ -216,6 +223,7 @@ final class Sealer {
     List<String> mergedPaths = new ArrayList<>();
     index.merge(committed, mergedPaths::add);
     Ticket ticket = commits.openTicket();
+    Ticket transmission = transmissions.openTicket();
     List<String> spoolPaths =
         changes.stream()
             .map(change -> change.getDraft().spooled())
@@ -229,7 +237,8 @@ final class Sealer {
           change, edit == null ? DotSet.EMPTY : edit.base(), versionsByPath.get(change.path));
     }
     mergedPaths.forEach(path -> listener.onPathReleased(path, lane));
-    OutboxCommit commit = new OutboxCommit(nextCommitSequence++, prepared.commit(), records.size());
+    OutboxCommit commit =
+        new OutboxCommit(nextCommitSequence++, prepared.commit(), List.copyOf(edits.keySet()));
     index.getJournal().putCommit(commit);
     unacknowledgedCount += records.size();
     recentSaves.addCommit(commit.sequence(), records);
@@ -237,7 +246,7 @@ final class Sealer {
         Lane.INTERACTIVE,
         () -> {
           edits.keySet().forEach(path -> SaveTrace.COMMITTED.record(context, path));
-          sendCommit(commit, ticket);
+          sendCommit(commit, ticket, transmission);
           context.discardFiles(spoolPaths);
           sealNext();
         });
@@ -279,17 +288,30 @@ final class Sealer {
     }
   }
 
-  private void sendCommit(OutboxCommit commit, Ticket ticket) {
+  private void sendCommit(OutboxCommit commit, Ticket ticket, Ticket transmission) {
     context
         .getScheduler()
         .observe(
-            context.log().commit(commit.commit()),
+            context
+                .log()
+                .commit(commit.commit())
+                .whenComplete((_, _) -> transmission.close())
+                .exceptionallyCompose(error -> replaceLostSegment(commit, error)),
             _ -> {
               index.getJournal().removeCommit(commit);
-              unacknowledgedCount -= commit.recordCount();
+              unacknowledgedCount -= commit.paths().size();
               recentSaves.markAcknowledged(
                   commit.sequence(), context.environment().clock().getWallMillis());
               ticket.close();
             });
+  }
+
+  /** The commit stays in the outbox until the segments that replace it are acknowledged. */
+  private CompletableFuture<Void> replaceLostSegment(OutboxCommit commit, Throwable error) {
+    return Futures.requireIoException(error) instanceof SegmentLostException lost
+        ? new LostSegment(context, queue, lost.getDots(), commit.paths())
+            .republishPaths()
+            .thenCompose(_ -> transmissions.awaitOpenTickets())
+        : CompletableFuture.failedFuture(error);
   }
 }

@@ -3,11 +3,14 @@ package no.flette.grid.client;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import no.flette.grid.client.AttemptGroup.Attempt;
+import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.trust.SignedCommit;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.RetryTimer;
 import no.flette.platform.Scheduler;
@@ -38,7 +41,7 @@ final class CommitPublisher {
     this.retryTimer = new RetryTimer(scheduler, ServerPool.RETRY_DELAYS, this::retryFailed);
   }
 
-  /** Implements {@link FolderLog#commit}. Fails only if {@code bytes} are corrupt. */
+  /** Implements {@link FolderLog#commit}. Corrupt {@code bytes} fail it too. */
   CompletableFuture<Void> publish(ByteString bytes) {
     Publication publication;
     try {
@@ -78,13 +81,20 @@ final class CommitPublisher {
   /** Every round asks all 10 servers again, since one that succeeded earlier may be wiped. */
   private void sendCommit(Publication publication, Runnable onRoundEnd) {
     SignedCommit commit = publication.pending().commit();
+    BitSet lackingServers = new BitSet();
     QuorumWrite.Action action =
         new QuorumWrite.Action() {
           @Override
           public CompletableFuture<Void> write(Attempt attempt) {
             return transfer
                 .createSteps(attempt, Lane.INTERACTIVE, commit.holders())
-                .putCommit(commit.signed(), publication.pending().header());
+                .putCommit(commit.signed(), publication.pending().header())
+                .whenComplete((_, error) -> {
+                  if (error != null
+                      && Futures.requireIoException(error) instanceof MissingRangesException) {
+                    lackingServers.set(attempt.getServer().getNumber());
+                  }
+                });
           }
 
           @Override
@@ -105,7 +115,14 @@ final class CommitPublisher {
           publication.result().complete(null);
         },
         error -> {
-          recordFailure(publication, error);
+          // A server that did not answer may have the ranges (I7).
+          if (pool.getServerCount() - lackingServers.cardinality() < ReedSolomon.FRAGMENT_COUNT) {
+            publication
+                .result()
+                .completeExceptionally(new SegmentLostException(commit.getDots(), error));
+          } else {
+            recordFailure(publication, error);
+          }
           onRoundEnd.run();
         });
   }

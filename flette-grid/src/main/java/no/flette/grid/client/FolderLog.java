@@ -84,7 +84,8 @@ public interface FolderLog {
 
   /**
    * Publishes a commit that the caller has made durable. Completes when 10 servers durably hold the
-   * commit and everything it references. Retries and substitutes until then, across outages.
+   * commit and everything it references. Retries and substitutes until then, across outages. Fails
+   * with a {@link SegmentLostException} if the servers no longer have the segment.
    */
   CompletableFuture<Void> commit(ByteString commit);
 

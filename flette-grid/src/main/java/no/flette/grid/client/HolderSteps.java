@@ -152,7 +152,7 @@ record HolderSteps(
     }
     onLost.accept(missing);
     return CompletableFuture.failedFuture(
-        new IOException(
+        new MissingRangesException(
             "%s lacks %d ranges and found fewer than 3 shares of them; the first is %s"
                 .formatted(attempt.getServer(), missing.size(), missing.getFirst())));
   }

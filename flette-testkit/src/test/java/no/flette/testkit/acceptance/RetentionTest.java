@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import no.flette.cli.api.WaitCondition;
@@ -41,18 +42,7 @@ class RetentionTest {
   @Test
   void churnIsCollectedAndNothingLiveIsLost(@TempDir Path directory)
       throws IOException, InterruptedException {
-    ClusterSpec local = ClusterSpec.createLocal(SERVER_COUNT, 3, List.of(FOLDER));
-    ClusterSpec spec =
-        new ClusterSpec(
-            SERVER_COUNT,
-            3,
-            local.folderNames(),
-            1,
-            local.basePort(),
-            local.serverHosts(),
-            Duration.ofSeconds(10),
-            local.repairAfter());
-    try (ProcessCluster created = ProcessCluster.create(directory, spec)) {
+    try (ProcessCluster created = ProcessCluster.create(directory, createSpec())) {
       cluster = created;
       office = cluster.getDevice(0);
       laptop = cluster.getDevice(1);
@@ -61,11 +51,51 @@ class RetentionTest {
       ProcessCluster.startNodes(List.of(office, laptop));
       divergeLaptop();
       runChurn();
-      waitForCollection(LIVE_FILE_COUNT);
+      waitForCollection((long) LIVE_FILE_COUNT * FILE_BYTES);
       returnLaptop();
-      waitForCollection(LIVE_FILE_COUNT + 1);
+      waitForCollection((LIVE_FILE_COUNT + 1L) * FILE_BYTES);
       readAfterTwoWipes();
     }
+  }
+
+  @Test
+  void churnOfAnImportTreeIsCollected(@TempDir Path directory) throws IOException {
+    try (ProcessCluster created = ProcessCluster.create(directory, createSpec())) {
+      cluster = created;
+      office = cluster.getDevice(0);
+      ProcessCluster.startNodes(cluster.getServers());
+      TestFiles.writeImportTree(office.getRoot(FOLDER), TestFiles.IMPORT_FILE_COUNT, 1);
+      office.start();
+      office.waitUntil(WaitCondition.ACKNOWLEDGED, TIMEOUT);
+      SplittableRandom random = new SplittableRandom(2);
+      for (int round = 0; round < 2; round++) {
+        for (int index = 0; index < TestFiles.IMPORT_FILE_COUNT; index++) {
+          if (random.nextInt(4) == 0) {
+            Path file = getPath(office, TestFiles.getImportPath(index));
+            TestFiles.writeRandomFile(file, TestFiles.drawFileSize(random), random.nextLong());
+          }
+        }
+        office.waitUntil(WaitCondition.ACKNOWLEDGED, TIMEOUT);
+      }
+      long liveBytes =
+          IntStream.range(0, TestFiles.IMPORT_FILE_COUNT)
+              .mapToLong(index -> getPath(office, TestFiles.getImportPath(index)).toFile().length())
+              .sum();
+      waitForCollection(liveBytes);
+    }
+  }
+
+  private static ClusterSpec createSpec() throws IOException {
+    ClusterSpec local = ClusterSpec.createLocal(SERVER_COUNT, 3, List.of(FOLDER));
+    return new ClusterSpec(
+        SERVER_COUNT,
+        3,
+        local.folderNames(),
+        1,
+        local.basePort(),
+        local.serverHosts(),
+        Duration.ofSeconds(10),
+        local.repairAfter());
   }
 
   private void divergeLaptop() throws IOException {
@@ -100,8 +130,8 @@ class RetentionTest {
     office.waitUntil(WaitCondition.ACKNOWLEDGED, TIMEOUT);
   }
 
-  private void waitForCollection(int liveFileCount) throws IOException {
-    long floorBytes = (long) liveFileCount * FILE_BYTES * 10 / 3;
+  private void waitForCollection(long liveBytes) throws IOException {
+    long floorBytes = liveBytes * 10 / 3;
     cluster.waitUntil(
         "the servers hold at most 1.15 times the floor and no commit",
         TIMEOUT,

@@ -97,6 +97,58 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
     assertEverywhere(Map.of("f", "text"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changesOfAPersistedCommitArePublishedAfterItsHoldersAreWiped(boolean hasConcurrentEdit)
+      throws IOException {
+    writeAndSync(alpha, "f", "original");
+    crashAlphaBeforeCommit("f", "from alpha");
+    wipeServersSequentially();
+    if (hasConcurrentEdit) {
+      writeAndSync(beta, "f", "from beta");
+    }
+
+    alpha.start();
+    alpha.awaitAcknowledged();
+    gamma.start();
+
+    if (hasConcurrentEdit) {
+      assertConflictEverywhere("f", "from alpha", "from beta");
+    } else {
+      assertEverywhere(Map.of("f", "from alpha"));
+    }
+    awaitTruncation();
+    assertThat(beta.await(() -> beta.createInspector().verifyShares()).problems()).isEmpty();
+  }
+
+  @Test
+  void largeFileOfAPersistedCommitIsUploadedAgainAfterItsHoldersAreWiped() throws IOException {
+    byte[] content = createRandomBytes(5_000_000, 1);
+    alpha.getDisk().writeFile("large", content);
+    crashAlphaAtNextCommit();
+    wipeServersSequentially();
+
+    alpha.start();
+    cluster.awaitSynced();
+
+    assertThat(beta.getDisk().readFile("large")).isEqualTo(content);
+  }
+
+  @Test
+  void renameOfAPersistedCommitIsPublishedAfterItsHoldersAreWiped() throws IOException {
+    // With this retention no checkpoint follows the rename, so only a record can delete the source.
+    changeMembership(edit -> edit.setRetention(getFolderId(), Duration.ofDays(30)));
+    writeAndSync(alpha, "source", "text");
+    runFor(300);
+    alpha.getDisk().rename("source", "target");
+    crashAlphaAtNextCommit();
+    wipeServersSequentially();
+
+    cluster.startAll();
+
+    assertEverywhere(Map.of("target", "text"));
+  }
+
   @Test
   void onlyCheckpointStaysReadableAfterItsWriterIsRevoked() throws IOException {
     beta.getNode().crash();
@@ -228,6 +280,11 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
 
   /** Returns with the segment prepared, and its commit only in the index of {@code alpha}. */
   private void crashAlphaBeforeCommit(String path, String text) throws IOException {
+    alpha.writeText(path, text);
+    crashAlphaAtNextCommit();
+  }
+
+  private void crashAlphaAtNextCommit() {
     AtomicBoolean hasCrashed = new AtomicBoolean();
     cluster
         .getWorld()
@@ -237,8 +294,16 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
             sender.crash();
           }
         });
-    alpha.writeText(path, text);
     waitUntil(hasCrashed::get);
+  }
+
+  /** Repair restores every committed segment between two wipes, but no prepared one. */
+  private void wipeServersSequentially() throws IOException {
+    for (SimulatedServer server : cluster.getServers()) {
+      server.getNode().wipe();
+      cluster.startServers();
+      runFor(5);
+    }
   }
 
   private void awaitTruncation() throws IOException {
