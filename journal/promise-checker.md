@@ -39,9 +39,12 @@ disjoint servers, and fails without it.
 
 **The checker was wrong about one delete.** In a run with 195 conflict-copy deletes, one deleted version survived. The
 copy was just taking over its path, and for a moment the version has both names. Deleting one of two files must not
-delete the other, so the product is right. The checker now waives that delete only if the deleting device shows the
-version under its own name in the scan just before or after. That window is up to one scan interval wider than the race.
-A version that returns later is still a violation, and both cases have a test.
+delete the other, so the product is right. The checker waives that delete only if the deleting device shows the
+version under its own name in an extra scan right after the delete.
+
+The first form of this waiver also accepted the scan before, the next periodic scan up to 0.4 s later, and resolutions.
+It would have excused a version that disappeared and returned, and a device that installs a version without checking
+that its copy still exists. The accepted window is now the recorder's two syncs and one scan.
 
 **A waiver that was removed.** A file that was swapped out while open for writing once came back as `recovered-*`. The
 device no longer does that, so the checker no longer accepts it.

@@ -172,6 +172,10 @@ final class DeviceRecorder {
     }
     record.append(
         new OperationEnded(clock.getMillis(), operation.id(), editor.written, editor.displaced));
+    if (editor.displaced.stream().anyMatch(content -> FileNames.isCopy(content.file()))) {
+      // Bounds the interval in which DeviceView.isDuplicateRemoval accepts a surviving version.
+      scanTree();
+    }
   }
 
   /** The files shown just before the call are a lower bound of what the resolution replaces. */

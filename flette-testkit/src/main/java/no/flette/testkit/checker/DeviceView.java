@@ -95,14 +95,17 @@ final class DeviceView {
 
   /**
    * Returns whether {@code operation} may have removed only a second file of {@code version}. A
-   * conflict copy that takes over the path is installed there before the copy is removed.
+   * conflict copy that takes over the path is installed there before the copy is removed. Only the
+   * scan that the recorder takes right after the operation counts as evidence. A resolution
+   * replaces versions, whichever files show them.
    */
   boolean isDuplicateRemoval(Version version, Operation operation) {
     int index = NodeHistory.findFirst(scans, scan -> scan.startMillis() >= operation.endMillis());
-    return !operation.displaced().contains(version.key)
+    return operation.getKind() != OperationKind.RESOLVE
+        && !operation.displaced().contains(version.key)
         && spansByVersion.getOrDefault(version, List.of()).stream()
             .filter(span -> span.file().equals(version.key.file()))
-            .anyMatch(span -> span.firstIndex() <= index && index <= span.endIndex());
+            .anyMatch(span -> span.firstIndex() <= index && index < span.endIndex());
   }
 
   /** Returns the end of scan {@code index}, or of the last scan if there are fewer. */

@@ -129,6 +129,15 @@ class CheckerTest {
   }
 
   @Test
+  void rejectsADeletedCopyThatReturnsAfterItsDuplicateIsGone() {
+    scanFiles(SECOND, Map.of(PATH, "v1", COPY, "v1"));
+    deleteCopyOfFirstVersion();
+    scanFiles(SECOND, Map.of());
+
+    assertThat(finishWith(Map.of(PATH, "v1"))).containsExactly(Promise.P4);
+  }
+
+  @Test
   void rejectsALateVersion() {
     saveFile(SECOND, "v2", "v1");
     nowMillis += 61_000;
