@@ -13,7 +13,10 @@ import no.flette.bench.workload.Trial;
 /** M3: the footprint of the worst device, in the processes that did the import. */
 final class FootprintRow {
   private static final int FILE_COUNT = 400_000;
-  private static final Duration COOL_DOWN_TIME = Duration.ofSeconds(30);
+
+  /** Includes the checkpoint that an import causes, which starts up to 2 minutes later. */
+  private static final Duration COOL_DOWN_TIME = Duration.ofMinutes(3);
+
   private static final Duration IDLE_TIME = Duration.ofSeconds(30);
 
   private FootprintRow() {}
