@@ -136,6 +136,23 @@ class RetentionTest {
   }
 
   @Test
+  void incomparableCheckpointsKeepEveryLiveRangeUntilOneCoversBoth() throws IOException {
+    grid.writeCheckpoint(live.subList(0, 2), dead.subList(0, 2));
+    grid.writeCheckpoint(live.subList(2, 4), dead.subList(2, 4));
+    grid.runForSeconds(COLLECTION_SECONDS);
+    for (int number : ALL_SERVERS) {
+      assertThat(grid.listCheckpoints(number))
+          .extracting(CheckpointStatus::getIsBase)
+          .containsExactlyInAnyOrder(true, false);
+    }
+    assertHeld(live);
+
+    grid.writeCheckpoint(live, dead);
+    grid.runForSeconds(COLLECTION_SECONDS);
+    assertCollected();
+  }
+
+  @Test
   void orphanIsCollectedAndPrepareReportsIt() throws IOException {
     TestSegment orphan = grid.createSegment(5000, FIRST_TEN);
     TestSegment prepared = grid.createSegment(5000, FIRST_TEN);
