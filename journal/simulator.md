@@ -41,12 +41,14 @@ All were in the device. The first 600 seeds had 8 failures. The last kinds appea
 | 15 | Saves in one directory went unnoticed, and a wait acknowledged them (P1). | A read error on a newly installed directory left it without a watch. | The directory is scanned again, and polled if that fails. |
 | 16 | The same, beyond the watch limit. | A directory installed under an unwatched parent was never scanned. | The installer requests the scan. |
 | 17 | An acknowledged version was replaced unseen, on Windows semantics (P3). | A crash inside a non-atomic replace left the name vacant, and the file that a user then created inherited the old base. | That file gets an empty base. |
+| 18 | A wait ended with a path neither complete nor reported (P5). | A blocked path closes its ticket, and its retry opens a newer one. | The wait repeats while paths recover. Giving each retry the old ticket was rejected: with many blocked paths, some retry is always running. |
+| 19 | A wait for acknowledgement succeeded while a read error blocked a change (P1). | Read errors were treated like names that can never be synced. | The wait fails and names the paths. The oracle exempts only those paths. |
+| 20 | A device showed two queued changes for ever (seed 21665). | A stale listing indexed empty subdirectories again while their parent was being removed, and a restart dropped the changes that would have cleared them. | Removing a directory forgets its unpublished subdirectories. |
 
 ## Open
 
-- A sync wait stops covering a path once it is blocked, for example by a full disk. If the path recovers before the wait
-  ends for other reasons, the wait completes with the file neither installed nor reported. Seen once in 20,000 seeds.
-- `awaitAcknowledged` completes while a local change is blocked by read errors. Only the status shows it.
+- A wait is decided per folder, and `flette wait` reads the status afterwards. A blocked directory that recovers in
+  between is not reported, although its files may still be downloading.
 
 ## Where the oracle or the workload was wrong
 
@@ -60,6 +62,8 @@ All were in the device. The first 600 seeds had 8 failures. The last kinds appea
   can vanish with it.
 - A file that stays unreadable throughout an adoption is published later with an empty base. That can only add a
   conflict, so that pair of faults is not injected.
+- A lost index first excused every shown version under a short retention, live ones too. It now excuses a version only
+  if it was replaced at least one retention period before the adoption ended.
 - Waits do not cover paths that they report as blocked, and a resolve counts from its completion, not from its call.
 - Stopping on an I/O error is a legitimate reaction. At first only store failures were accepted.
 - A conflict copy of a conflict copy without an extension has its second marker first; the name parser missed that.

@@ -236,12 +236,29 @@ final class Swapper {
         .toList();
   }
 
+  /**
+   * A stale listing can index subdirectories after the removal of {@code directory} was planned. No
+   * scan reaches their rows once the parent is gone.
+   */
+  private void forgetUnpublishedDirectories(String directory) {
+    for (Entry child : index.listChildren(directory)) {
+      LocalFile local = child.local();
+      if (local != null && local.isDirectory() && local.isUnpublished() && local.base().isEmpty()) {
+        forgetUnpublishedDirectories(child.path());
+        index.setLocal(child.path(), null);
+      }
+    }
+  }
+
   private void recordResult(Swap swap, SwapExecutor.Result result, List<String> garbage) {
     Intent intent = swap.intent();
     String path = intent.path();
     Kind kind = result.outcome().kind();
     index.getJournal().removeIntent(intent);
     if (kind == Kind.APPLIED) {
+      if (index.isLocalDirectory(path) && (intent.next() == null || !intent.next().isDirectory())) {
+        forgetUnpublishedDirectories(path);
+      }
       index.setLocal(
           path,
           intent.next() == null

@@ -304,14 +304,9 @@ class RaceScenarioTest extends BaseScenarioTest {
 
   @Test
   void syncedWaitCoversDirectoryThatRecoversDuringTheWait() throws IOException {
-    List<String> failingPaths = new ArrayList<>(List.of("d", "late.txt"));
-    beta.getNode()
-        .setOperationHook((operation, _, path) -> {
-          if (operation == Operation.STAT && failingPaths.contains(path)) {
-            throw new IOException("injected failure of " + operation);
-          }
-        });
-    alpha.writeText("d/e/f/g/plan.dwg", "original");
+    String deepPath = "d/".repeat(20) + "plan.dwg";
+    beta.getDisk().setUsableBytes(0);
+    alpha.writeText(deepPath, "original");
     waitUntil(() -> beta.getFolderStatus().blockedCount() == 1);
     // The retries of this file keep the wait pending while the directory fails again.
     alpha.writeText("late.txt", "late");
@@ -319,10 +314,11 @@ class RaceScenarioTest extends BaseScenarioTest {
     CompletableFuture<Void> wait = beta.getProgram().awaitSynced();
     cluster.getWorld().runFor(Duration.ofMillis(100));
     assertThat(wait).isNotDone();
-    failingPaths.clear();
-    beta.writeText("other.txt", "an event retries both paths");
+    beta.getDisk().setUsableBytes(Long.MAX_VALUE / 2);
+    beta.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(20), Duration.ofMillis(20)));
+    beta.writeText("other.txt", "an event retries the directory");
     waitUntil(wait::isDone);
-    assertThat(beta.readAllTexts()).containsKeys("d/e/f/g/plan.dwg", "late.txt");
+    assertThat(beta.readAllTexts()).containsKeys(deepPath, "late.txt");
   }
 
   @Test
@@ -345,5 +341,31 @@ class RaceScenarioTest extends BaseScenarioTest {
     alpha.setIsolated(true);
     beta.awaitSynced();
     assertThat(beta.readAllTexts()).containsKey("plan.dwg");
+  }
+
+  @Test
+  void staleListingOfRemovedDirectoryLeavesNothingQueued() throws IOException {
+    beta.getNode().setWorkDelay(DelayRange.of(Duration.ZERO, Duration.ofMillis(20)));
+    for (int attempt = 0; attempt < 60; attempt++) {
+      String directory = "d" + attempt;
+      alpha.getDisk().createDirectories(directory + "/empty");
+      cluster.awaitSynced();
+      // The delete is merged but not installed, so that the next start races it with a scan.
+      beta.getNode()
+          .setOperationHook((operation, _, path) -> {
+            if (operation == Operation.DELETE && path.startsWith(directory)) {
+              throw new IOException("injected failure of " + operation);
+            }
+          });
+      alpha.getDisk().deleteRecursively(directory);
+      runFor(3);
+      beta.getNode().setOperationHook(OperationHook.NONE);
+      beta.restart();
+      waitUntil(() -> !beta.listEntries().containsKey(directory));
+      cluster.getWorld().runFor(Duration.ofMillis(300));
+      beta.restart();
+      cluster.awaitSynced();
+      assertThat(beta.getFolderStatus().queuedCount()).isZero();
+    }
   }
 }
