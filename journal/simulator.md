@@ -62,6 +62,8 @@ All were in the device. The first 600 seeds had 8 failures. The last kinds appea
   can vanish with it.
 - A file that stays unreadable throughout an adoption is published later with an empty base. That can only add a
   conflict, so that pair of faults is not injected.
+- A clone that inherited a queued delete, and moves the same bytes back before it is sealed, sees no change (seed 27305).
+  That move is optional until the clone's first acknowledgement.
 - A lost index first excused every shown version under a short retention, live ones too. It now excuses a version only
   if it was replaced at least one retention period before the adoption ended.
 - Waits do not cover paths that they report as blocked, and a resolve counts from its completion, not from its call.

@@ -111,7 +111,20 @@ final class RecordedEditor {
     ShownVersion seen = station.reader.findVersion(target);
     context.world.trace(station.name + " renames " + source + " to " + target);
     station.disk.renameReplacing(source, target);
+    boolean mayBeUnobservable = undoesInheritedWrite(new VersionKey(target, contentId));
     recordSave(target, contentId, seen);
+    context.history.getWrites(target).getLast().isOptional |= mayBeUnobservable;
+  }
+
+  /**
+   * Until its first acknowledgement, a clone's index can still have the version that an inherited
+   * write replaced. Moving the same bytes back to that path is then no change to the clone.
+   */
+  private boolean undoesInheritedWrite(VersionKey key) {
+    return station.acknowledgedSequence <= station.indexResetSequence
+        && context.history.findVersions(key).stream()
+            .flatMap(version -> version.possibleChildren.stream())
+            .anyMatch(station.inheritedWrites::contains);
   }
 
   void renameDirectory(String source, String target) throws IOException {
