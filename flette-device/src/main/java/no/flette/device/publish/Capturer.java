@@ -62,7 +62,10 @@ final class Capturer {
     this.listener = listener;
   }
 
-  CompletableFuture<Void> processBatch(Lane lane, List<Change> changes) {
+  CompletableFuture<Void> processBatch(Lane lane, List<Change> queued) {
+    // A promoted change is in two queues, and the later one skips it.
+    List<Change> changes =
+        queued.stream().filter(change -> change.state == Change.State.QUEUED).distinct().toList();
     boolean isWritable = context.log().findWriteProblem().isEmpty();
     List<Job> jobs = changes.stream().map(change -> createJob(change, isWritable)).toList();
     List<CaptureReader.Request> requests = jobs.stream().map(Job::request).toList();

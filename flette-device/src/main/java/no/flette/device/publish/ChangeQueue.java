@@ -125,6 +125,9 @@ public final class ChangeQueue {
     } else if (entry.local() != null) {
       change.diskName = entry.local().diskName();
     }
+    // A save must not inherit the lane of a background check of the same file.
+    boolean isPromoted = lane == Lane.INTERACTIVE && change.lane == Lane.BULK;
+    change.lane = isPromoted ? lane : change.lane;
     if (!isNew
         && (change.state == Change.State.ACTIVE
             || (change.state == Change.State.AWAITING_PARTNER
@@ -137,7 +140,7 @@ public final class ChangeQueue {
     if (stat != null && stat.type() == FileStat.Type.FILE) {
       findRenameSource(change, stat);
     }
-    if (change.state != Change.State.QUEUED) {
+    if (change.state != Change.State.QUEUED || isPromoted) {
       requeue(change);
     }
   }

@@ -136,6 +136,18 @@ class DetectionScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void saveOfAFileThatIsQueuedInAnImportOvertakesIt() throws IOException {
+    cluster.getWorld().getNetwork().limitUplink(alpha.getNode(), 1_000_000);
+    for (int index = 0; index < 2000; index++) {
+      alpha.getDisk().writeFile("import/f" + (1000 + index), createRandomBytes(30_000, index));
+    }
+    runFor(15);
+    alpha.writeText("import/f2999", "urgent");
+    waitUntil(() -> beta.listEntries().containsKey("import/f2999"));
+    assertThat(beta.getFolderStatus().fileCount()).isLessThan(1000);
+  }
+
+  @Test
   void smallSaveOvertakesAnImport() throws IOException {
     cluster.getWorld().getNetwork().limitUplink(alpha.getNode(), 1_000_000);
     for (int index = 0; index < 1000; index++) {
