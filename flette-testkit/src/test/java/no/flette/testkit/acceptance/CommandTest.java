@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import no.flette.cli.home.ServerSettings;
@@ -44,6 +45,20 @@ class CommandTest extends SharedClusterTest {
     String path = getPath(first, name).toString();
     first.runFlette("resolve", path, "--keep", path).requireSuccess();
     assertConverged(name + "=first");
+  }
+
+  @Test
+  void waitFailsAndNamesABlockedLocalChange() throws IOException {
+    // An invalid ignore file blocks like a read error, which a test as root cannot provoke.
+    Path ignoreFile = first.getRoot(FOLDER).resolve(".fletteignore");
+    Files.writeString(ignoreFile, "P\\Scans");
+    writeFile(first, "plan.txt", "new");
+    CommandResult result = first.runFlette("wait", "--until", "acknowledged", "--timeout", "120");
+    Files.delete(ignoreFile);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("unacknowledged", "plan.txt");
+    assertConverged("plan.txt=new");
   }
 
   @Test
