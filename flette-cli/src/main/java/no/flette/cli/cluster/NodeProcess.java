@@ -50,8 +50,7 @@ public record NodeProcess(NodeKind kind, Home home) {
    * @param javaOptions appended to the inherited {@code FLETTE_JAVA_OPTS}
    */
   public Process startDaemon(String javaOptions) throws IOException {
-    List<String> command =
-        createCommand(kind.toString(), "run", "--log", "--home", home.toString());
+    List<String> command = createCommand(kind.toString(), "run", "--home", home.toString());
     command.addFirst("nohup");
     ProcessBuilder builder =
         new ProcessBuilder(command)
@@ -60,6 +59,8 @@ public record NodeProcess(NodeKind kind, Home home) {
     builder
         .environment()
         .merge(JAVA_OPTIONS_VARIABLE, javaOptions, (old, added) -> old + " " + added);
+    // Not an option, because benchmarks also start commits that would reject it.
+    builder.environment().put("FLETTE_LOG", "true");
     Process process = builder.start();
     process.getOutputStream().close();
     return process;

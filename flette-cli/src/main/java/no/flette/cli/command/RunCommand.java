@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
 abstract class RunCommand extends HomeCommand {
   @Option(
       names = "--log",
+      defaultValue = "${env:FLETTE_LOG:-false}",
       description = "Log to DIR/daemon.log, rotated at 16 MiB, instead of standard error.")
   boolean isLoggingToFile;
 
