@@ -2,7 +2,7 @@
 
 ## Problem
 
-Only the local cluster helper could create a grid: it generated every key in one process and wrote the final membership into
+Only `flette cluster init` could create a grid: it generated every key in one process and wrote the final membership into
 every home. A real grid has 160 machines whose keys must not leave them, and servers admitted only servers and devices, so the
 administrator could neither fetch nor publish a statement.
 

@@ -21,7 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 
 /**
  * Tests on one cluster of 13 server and 5 device processes that ends with the JVM. Each test starts
- * with all nodes connected and has its own directory. The logs stay in target/shared-cluster.
+ * with all nodes connected and has its own directory. The logs stay in target/shared-cluster-PID,
+ * because several test JVMs run at once.
  */
 abstract class SharedClusterTest {
   static final String FOLDER = "a";
@@ -41,7 +42,7 @@ abstract class SharedClusterTest {
   @BeforeEach
   void prepareCluster() throws IOException {
     if (sharedCluster == null) {
-      Path directory = Path.of("target", "shared-cluster");
+      Path directory = Path.of("target", "shared-cluster-" + ProcessHandle.current().pid());
       Directories.deleteRecursively(directory);
       sharedCluster = ProcessCluster.create(directory, SERVER_COUNT, 5, FOLDER);
     }
