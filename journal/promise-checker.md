@@ -49,13 +49,14 @@ that its copy still exists. The accepted window is now the recorder's two syncs 
 **A waiver that was removed.** A file that was swapped out while open for writing once came back as `recovered-*`. The
 device no longer does that, so the checker no longer accepts it.
 
-**Open: P5 while an index is rebuilt.** The device hashes every file and merges the whole log before it installs
-anything, so the delay grows with the folder. The 30-minute run had 46 index losses and 7,142 late
+**Open: P5 while an index is rebuilt.** The device hashed every file and merged the whole log before it installed
+anything, so the delay grew with the folder. The 30-minute run had 46 index losses and 7,142 late
 deliveries, the latest after 325 s with 300,000 files and 38,000 segments. That run had no checkpoints yet.
 On an idle machine, with the daemon on 2 cores and no other writers, 100,000 files of 8 KB took 20 s. In the long run, one
 rebuild of 151,000 files took about 55 s: 15 s of hashing, then a wait for servers, then 30 s with the event loop at
 76-90% of a core. Tuning cannot bring 2 million files under 60 s. That would need the newest changes to be matched and
 installed path by path, ahead of the rebuild. The checker still counts these delays as violations, and names the cause.
+The hashing is now overtaken ([working-copy.md](working-copy.md)); the log replay is not.
 
 **Not explained.** On a machine with a load average above 100 from other work, one path was installed 52 s late, and a
 3,000-file import was not complete elsewhere until two minutes after it was written. Other saves flowed meanwhile. A

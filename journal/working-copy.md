@@ -37,6 +37,31 @@ unnecessary to order scans against installs: a stale scan costs one `stat`.
 - **Half a backup.** A root restored without its index looks like mass reverts and deletes. The root marker gets a new
   name at each start, and a mismatch is treated as a lost index.
 
+## Installing during a rebuild
+
+A device with a new index hashed every file, then merged the log, then installed. New versions were up to 325 s late with
+300,000 files ([promise-checker.md](promise-checker.md)).
+
+| Option | Outcome |
+|---|---|
+| Hash a path when a record for it is merged | Not built. The log names every path, so this is the same hashing in a worse order. |
+| Install a segment that looks new before the log is replayed | Not built. Neither a timestamp nor a live announcement proves that no delete follows, so deleted files could return. |
+| Merge the log during the hashing; after the first barrier, hash and install recent paths first | Chosen. |
+
+After the barrier every path is safe to install, so "recent" is only a priority and may use the wall clock. The installer
+needed no new rule: it already puts a version beside a file that it cannot replace.
+
+The cost is that a version can be merged and replaced before its file is hashed. A hashed file is compared with the live
+versions, and on a recent path also with the replaced ones. The rest is matched by a second read of the log, the same one
+that a checkpoint makes necessary. A folder that is hashed within 5 s avoids it, because the subscription waits that long.
+The phase is stored in the index, since a non-empty knowledge no longer implies that the hashing has ended.
+
+The simulator's folders are small, so 1,000 seeds were also run with the 5 s wait removed; none failed. The delay has
+not been measured again on real machines.
+
+Still open: the delay includes the log replay or the checkpoint merge, which grows with the number of paths but not with
+their bytes. A far-behind or new device has the same delay, since it subscribes only after it has merged a checkpoint.
+
 ## Nested mounts
 
 A mount point inside a folder is blocked. Staging needs a rename, which cannot cross file systems, so syncing there

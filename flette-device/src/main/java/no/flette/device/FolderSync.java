@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
@@ -18,19 +17,15 @@ import no.flette.device.DeviceApi.BlockedPath;
 import no.flette.device.checkpoint.CheckpointMerger;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Counter;
-import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Snapshot;
 import no.flette.device.install.Installer;
 import no.flette.device.install.Restorations;
 import no.flette.device.publish.Adoption;
 import no.flette.device.publish.ChangeQueue;
-import no.flette.device.publish.HistoryMatcher;
 import no.flette.device.publish.Spool;
-import no.flette.device.scan.ChangeDetector;
 import no.flette.device.scan.ChangeMonitor;
 import no.flette.device.scan.Scanner;
-import no.flette.device.work.Backoff;
 import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
@@ -42,7 +37,6 @@ import no.flette.grid.client.FolderLog;
 import no.flette.grid.history.LogSearch;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
-import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /** One running folder: connects the log, the index, and the publishing and installing sides. */
@@ -53,16 +47,8 @@ final class FolderSync implements Closeable {
   /** With more unmerged records than this, the device is catching up and no segment is urgent. */
   private static final int MAX_INTERACTIVE_BACKLOG = 8192;
 
-  /** How long a device that reaches too few servers for a barrier delays its installs (P5). */
-  private static final Duration PARTIAL_VIEW_DELAY = Duration.ofSeconds(10);
-
-  /** About 25 s in total. After that, an adoption goes on without what it cannot read. */
-  private static final int MAX_HASHING_RETRY_COUNT = 10;
-
   private static final int MAX_REPORTED_PATH_COUNT = 100;
   private static final Duration IGNORE_FILE_RETRY_DELAY = Duration.ofSeconds(5);
-  private static final Duration IGNORE_FILE_POLL_INTERVAL = Duration.ofMillis(100);
-  private static final int MAX_IGNORE_FILE_POLL_COUNT = 600;
 
   private final FolderContext context;
   private final FolderIndex index;
@@ -71,18 +57,13 @@ final class FolderSync implements Closeable {
   private final Installer installer;
   private final ChangeMonitor monitor;
   private final Scanner scanner;
-  private final LogSearch search;
+  private final AdoptionRun adoption;
   private final CheckpointMerger merger;
 
   /** Completes once the log is followed. */
   private final CompletableFuture<Void> subscribed = new CompletableFuture<>();
 
-  /** Completes once every file that predates the index is matched or queued. */
-  private final CompletableFuture<Void> adopted = new CompletableFuture<>();
-
-  private Adoption.Phase adoptionPhase;
   private boolean isIgnoreFileRetryScheduled;
-  private boolean hasStartedMatching;
 
   FolderSync(
       FolderContext context,
@@ -98,33 +79,25 @@ final class FolderSync implements Closeable {
     this.monitor =
         new ChangeMonitor(context, changes, installer::retryDirectory, this::reloadIgnoreFile);
     this.scanner = monitor.getScanner();
-    this.search = search;
-    this.merger = new CheckpointMerger(context, this::matchEntry, installer::requestAll);
-    // A restart after the log was first read continues the matching. So does one with spooled
-    // saves, which wait for the matching and would therefore keep the hashing from ending.
-    this.adoptionPhase =
-        !index.isAdopting()
-            ? Adoption.Phase.DONE
-            : index.getKnowledge().isEmpty() && !index.isMergingCheckpoint() && spool.isEmpty()
-                ? Adoption.Phase.HASHING
-                : Adoption.Phase.MATCHING;
+    this.adoption =
+        new AdoptionRun(
+            context, changes, installer, scanner, search, this::followLog, this::reloadIgnoreFile);
+    this.merger = new CheckpointMerger(context, adoption::matchEntry, installer::requestAll);
   }
 
   void start() {
     loadIgnoreFile();
     // A new index reads the log from its beginning. Installing those intermediate states would
     // bring back files that this working copy has long replaced or deleted.
-    installer.setPaused(adoptionPhase != Adoption.Phase.DONE);
+    installer.setPaused(adoption.getPhase() != Adoption.Phase.DONE);
     installer.start();
     scanner.scanAll();
     CompletableFuture<Void> resumed = merger.resumeMerge();
-    if (adoptionPhase == Adoption.Phase.HASHING) {
-      awaitHashing(0);
-    } else if (!resumed.isDone()) {
-      // Follows the log before the sealer, which waits for the same merge, can write to it.
-      context.getScheduler().observe(resumed.thenRun(this::followLog), _ -> {});
+    if (resumed.isDone()) {
+      adoption.start();
     } else {
-      followLog();
+      // Follows the log before the sealer, which waits for the same merge, can write to it.
+      context.getScheduler().observe(resumed.thenRun(adoption::start), _ -> {});
     }
   }
 
@@ -212,7 +185,7 @@ final class FolderSync implements Closeable {
 
   private CompletableFuture<List<BlockedPath>> awaitReadableChanges() {
     return Futures.composeCancellable(
-        adopted.thenCompose(_ -> monitor.flushEvents()),
+        adoption.awaitAdopted().thenCompose(_ -> monitor.flushEvents()),
         _ -> {
           if (context.filter().getProblem().isPresent()) {
             reloadIgnoreFile();
@@ -264,35 +237,10 @@ final class FolderSync implements Closeable {
   }
 
   private Optional<String> findAdoptionProblem() {
-    return adoptionPhase == Adoption.Phase.DONE
+    return adoption.getPhase() == Adoption.Phase.DONE
         ? Optional.empty()
         : Optional.of(
             "existing files are being compared with the grid; they are published after that");
-  }
-
-  /** Retries what was unreadable, since a file that is hashed after the matching is republished. */
-  private void awaitHashing(int retryCount) {
-    Scheduler scheduler = context.getScheduler();
-    ChangeDetector detector = scanner.getDetector();
-    scheduler.observe(
-        context.localWork().awaitOpenTickets(),
-        _ -> {
-          boolean isIncomplete =
-              detector.hasUnreadableDirectories()
-                  || changes.getBlocked().getCount() > 0
-                  || context.filter().getProblem().isPresent();
-          if (!isIncomplete || retryCount == MAX_HASHING_RETRY_COUNT) {
-            followLog();
-            return;
-          }
-          scheduler.schedule(
-              Backoff.getDelay(retryCount),
-              () -> {
-                reloadIgnoreFile();
-                detector.pollDirectories();
-                awaitHashing(retryCount + 1);
-              });
-        });
   }
 
   private void followLog() {
@@ -300,56 +248,6 @@ final class FolderSync implements Closeable {
     changes.start();
     context.log().startMaintenance(new IndexSource());
     subscribed.complete(null);
-    if (adoptionPhase == Adoption.Phase.DONE) {
-      adopted.complete(null);
-    } else if (index.getCount(Counter.UNPUBLISHED) == 0) {
-      finishAdoption();
-    } else {
-      adoptionPhase = Adoption.Phase.MATCHING;
-      context
-          .getScheduler()
-          .observe(
-              HistoryMatcher.matchHistory(context, search, this::requestBulkInstall),
-              _ -> {
-                installer.setPaused(false);
-                awaitIgnoreFile(MAX_IGNORE_FILE_POLL_COUNT);
-              });
-    }
-  }
-
-  private void notifyMatching() {
-    if (!hasStartedMatching) {
-      hasStartedMatching = true;
-      schedulePartialInstall();
-    }
-  }
-
-  /** Without a barrier, installs start once the reachable part of the log is merged. */
-  private void schedulePartialInstall() {
-    context
-        .getScheduler()
-        .schedule(
-            PARTIAL_VIEW_DELAY,
-            () -> {
-              if (context.log().getUnmergedRecordCount() == 0 && !index.isMergingCheckpoint()) {
-                installer.setPaused(false);
-              } else if (adoptionPhase != Adoption.Phase.DONE) {
-                schedulePartialInstall();
-              }
-            });
-  }
-
-  /** Existing files are published only once the folder's ignore rules are here. */
-  private void awaitIgnoreFile(int remainingPollCount) {
-    Entry entry = index.getEntry(PathFilter.IGNORE_FILE_PATH);
-    if (entry.exists() && entry.local() == null && remainingPollCount > 0) {
-      context
-          .getScheduler()
-          .schedule(IGNORE_FILE_POLL_INTERVAL, () -> awaitIgnoreFile(remainingPollCount - 1));
-    } else {
-      reloadIgnoreFile();
-      finishAdoption();
-    }
   }
 
   /** Polls after a failure, because the end of a read error produces no event. */
@@ -377,29 +275,6 @@ final class FolderSync implements Closeable {
     }
   }
 
-  private void finishAdoption() {
-    adoptionPhase = Adoption.Phase.DONE;
-    index.finishAdoption();
-    installer.setPaused(false);
-    changes.retryWaiting();
-    if (index.getCount(Counter.UNPUBLISHED) > 0) {
-      scanner.scanAll();
-    }
-    // A power loss must not repeat the adoption, which cannot tell later deletes and edits.
-    context.syncIndex(Lane.INTERACTIVE, () -> adopted.complete(null));
-  }
-
-  private void matchEntry(CheckpointEntry entry) {
-    if (adoptionPhase == Adoption.Phase.MATCHING) {
-      Adoption.matchEntry(index, entry, this::requestBulkInstall);
-      notifyMatching();
-    }
-  }
-
-  private void requestBulkInstall(String path) {
-    installer.request(path, Lane.BULK);
-  }
-
   private final class IndexSource implements CheckpointSource {
     @Override
     public CheckpointSource.View openView() throws IOException {
@@ -424,13 +299,10 @@ final class FolderSync implements Closeable {
       if (merger.isApplying(segment.getDots())) {
         return;
       }
+      boolean isSave = segment.records().size() <= MAX_INTERACTIVE_RECORD_COUNT;
       boolean isUrgent =
-          segment.records().size() <= MAX_INTERACTIVE_RECORD_COUNT
-              && context.log().getUnmergedRecordCount() <= MAX_INTERACTIVE_BACKLOG;
-      if (adoptionPhase == Adoption.Phase.MATCHING) {
-        Adoption.matchSegment(index, committed, _ -> {});
-        notifyMatching();
-      }
+          isSave && context.log().getUnmergedRecordCount() <= MAX_INTERACTIVE_BACKLOG;
+      adoption.matchSegment(committed, isSave ? Lane.INTERACTIVE : Lane.BULK);
       index.merge(
           committed, path -> installer.request(path, isUrgent ? Lane.INTERACTIVE : Lane.BULK));
       installer.linkRenames(segment);
@@ -465,6 +337,7 @@ final class FolderSync implements Closeable {
       if (path.equals(PathFilter.IGNORE_FILE_PATH)) {
         reloadIgnoreFile();
       }
+      adoption.matchPath(path);
       installer.request(path, lane);
     }
 
@@ -490,7 +363,7 @@ final class FolderSync implements Closeable {
 
     @Override
     public Adoption.Phase getAdoptionPhase() {
-      return adoptionPhase;
+      return adoption.getPhase();
     }
   }
 

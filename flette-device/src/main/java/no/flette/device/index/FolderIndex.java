@@ -49,6 +49,7 @@ public final class FolderIndex implements Closeable {
   private CompletableFuture<Void> checkpointMerged = new CompletableFuture<>();
   private List<String> rootMarkers = List.of();
   private boolean isAdopting = true;
+  private boolean isHashing = true;
   private Consumer<CommittedSegment> segmentObserver = _ -> {};
 
   public FolderIndex(Scheduler scheduler, KeyValueStore backingStore, SharedBudget cacheBudget)
@@ -70,6 +71,7 @@ public final class FolderIndex implements Closeable {
       }
       rootMarkers = metadata.getRootMarkersList();
       isAdopting = metadata.getIsAdopting();
+      isHashing = metadata.getIsHashing();
       COUNTERS.forEach(
           counter -> counts.put(counter, metadata.getCountersOrDefault(counter.name(), 0)));
     }
@@ -260,6 +262,16 @@ public final class FolderIndex implements Closeable {
     return isAdopting;
   }
 
+  /** Returns whether some files that predate this index may not be in it yet. */
+  public boolean isHashing() {
+    return isHashing;
+  }
+
+  public void finishHashing() {
+    isHashing = false;
+    transactions.markDirty();
+  }
+
   public void finishAdoption() {
     isAdopting = false;
     transactions.markDirty();
@@ -276,6 +288,7 @@ public final class FolderIndex implements Closeable {
     counts.clear();
     knowledge = DotSet.EMPTY;
     isAdopting = true;
+    isHashing = true;
     setRootMarkers(List.of());
   }
 
@@ -349,7 +362,8 @@ public final class FolderIndex implements Closeable {
         MetadataProto.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .addAllRootMarkers(rootMarkers)
-            .setIsAdopting(isAdopting);
+            .setIsAdopting(isAdopting)
+            .setIsHashing(isHashing);
     COUNTERS.forEach(counter -> metadata.putCounters(counter.name(), getCount(counter)));
     store.put(Table.METADATA.getStartKey(), metadata.build().toByteArray());
   }

@@ -103,7 +103,7 @@ public final class Installer {
     }
   }
 
-  /** While paused, requests are collected and no path is planned. */
+  /** While paused, requests are collected and only expedited paths are planned. */
   public void setPaused(boolean isPaused) {
     tasks.setPaused(isPaused);
   }
@@ -116,6 +116,11 @@ public final class Installer {
   /** Reconciles {@code path} with the index. */
   public void request(String path, Lane lane) {
     tasks.request(path, lane);
+  }
+
+  /** Reconciles {@code path}, and the paths that it depends on, even while paused. */
+  public void expedite(String path, Lane lane) {
+    tasks.expedite(path, lane);
   }
 
   /** Lets the files that a merged segment renames be copied locally instead of downloaded. */

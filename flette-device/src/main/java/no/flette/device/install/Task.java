@@ -30,6 +30,9 @@ final class Task {
   /** When a local change was first found in the way. */
   @Nullable Long heldSinceNanos;
 
+  /** Whether the task is planned even while the table is paused. */
+  boolean isExpedited;
+
   boolean isOpen;
   boolean hasUnsyncedChildren;
 

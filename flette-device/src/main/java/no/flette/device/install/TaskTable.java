@@ -32,12 +32,19 @@ import org.jspecify.annotations.Nullable;
 final class TaskTable {
   private static final int MAX_INTERACTIVE_TASK_COUNT = 512;
 
+  /** Separate from the shared budget, which the paused tasks can exhaust. */
+  private static final int MAX_EXPEDITED_TASK_COUNT = 60_000;
+
   /** The work per loop task, so that a backlog does not delay a save. */
   private static final int SLICE_SIZE = 256;
 
   private final FolderContext context;
   private final Consumer<Task> planTask;
   private final Deque<Task> interactiveQueue = new ArrayDeque<>();
+
+  /** The queued tasks that are not expedited, while the table is paused. */
+  private final Set<Task> pausedTasks = new LinkedHashSet<>();
+
   private final Map<String, Set<Task>> suspendedByDirectory = new HashMap<>();
   private final BlockedPaths blocked = new BlockedPaths();
   private final SharedBudget.Account awaitedTasks;
@@ -83,12 +90,23 @@ final class TaskTable {
     }
     boolean isInteractive =
         lane == Lane.INTERACTIVE
-            && interactiveQueue.size() + interactiveJobCount < MAX_INTERACTIVE_TASK_COUNT;
+            && pausedTasks.size() + interactiveQueue.size() + interactiveJobCount
+                < MAX_INTERACTIVE_TASK_COUNT;
     if (isInteractive || !awaitedTasks.isExhausted() || tasksByPath.containsKey(path)) {
       require(
           path, isInteractive ? Lane.INTERACTIVE : Lane.BULK, context.remoteWork().openTicket());
     } else {
       requestSweep();
+    }
+  }
+
+  /** Plans {@code path} again even while paused, unless it is settled. */
+  void expedite(String path, Lane lane) {
+    if (isPaused
+        && (tasksByPath.containsKey(path)
+            || (tasksByPath.size() - pausedTasks.size() < MAX_EXPEDITED_TASK_COUNT
+                && needsPlanning(context.index().getEntry(path))))) {
+      markExpedited(require(path, lane, context.remoteWork().openTicket()));
     }
   }
 
@@ -110,6 +128,9 @@ final class TaskTable {
 
   void setPaused(boolean isPaused) {
     this.isPaused = isPaused;
+    List<Task> tasks = List.copyOf(pausedTasks);
+    pausedTasks.clear();
+    tasks.forEach(this::addToQueue);
     schedulePlanning();
   }
 
@@ -140,8 +161,7 @@ final class TaskTable {
       awaitedTasks.addUsage(1);
       task.ticket = context.remoteWork().openTicket();
     }
-    (task.lane == Lane.INTERACTIVE ? interactiveQueue : bulkQueue).add(task);
-    schedulePlanning();
+    addToQueue(task);
   }
 
   /** Waits until {@code prerequisite} ends or is suspended. */
@@ -151,6 +171,9 @@ final class TaskTable {
       prerequisite.dependents = new ArrayList<>();
     }
     prerequisite.dependents.add(task);
+    if (task.isExpedited) {
+      markExpedited(prerequisite);
+    }
   }
 
   /**
@@ -213,6 +236,22 @@ final class TaskTable {
     }
   }
 
+  private void markExpedited(Task task) {
+    task.isExpedited = true;
+    if (pausedTasks.remove(task)) {
+      addToQueue(task);
+    }
+  }
+
+  private void addToQueue(Task task) {
+    if (isPaused && !task.isExpedited) {
+      pausedTasks.add(task);
+    } else {
+      (task.lane == Lane.INTERACTIVE ? interactiveQueue : bulkQueue).add(task);
+      schedulePlanning();
+    }
+  }
+
   private void release(Task task) {
     wakeDependents(task);
     if (task.ticket != null) {
@@ -232,9 +271,7 @@ final class TaskTable {
   }
 
   private void schedulePlanning() {
-    if (!isPlanningScheduled
-        && !isPaused
-        && (!interactiveQueue.isEmpty() || canPlanBulk() || canSweep())) {
+    if (!isPlanningScheduled && (!interactiveQueue.isEmpty() || canPlanBulk() || canSweep())) {
       isPlanningScheduled = true;
       context.getScheduler().execute(this::planSlice);
     }
@@ -245,7 +282,7 @@ final class TaskTable {
   }
 
   private boolean canSweep() {
-    return sweepTicket != null && awaitedTasks.isMostlyUnused();
+    return !isPaused && sweepTicket != null && awaitedTasks.isMostlyUnused();
   }
 
   private void planSlice() {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Adoption {
   /** The steps of an adoption. */
   public enum Phase {
-    /** The working copy is hashed into the index. The log is not read yet. */
+    /** The working copy is hashed into the index. If that takes long, the log is merged too. */
     HASHING,
     /** The log is merged, and each version is compared with the local file at its path. */
     MATCHING,
@@ -52,6 +52,11 @@ public final class Adoption {
   public static void matchEntry(
       FolderIndex index, CheckpointEntry entry, Consumer<String> onMatch) {
     entry.state().live().forEach(version -> matchVersion(index, entry.path(), version, onMatch));
+  }
+
+  /** Does the same for merged {@code versions} of {@code path}. */
+  public static void matchVersions(FolderIndex index, String path, List<Version> versions) {
+    versions.forEach(version -> matchVersion(index, path, version, _ -> {}));
   }
 
   private static void matchVersion(

@@ -240,7 +240,8 @@ final class Capturer {
       index.setLocal(
           change.path, local.withSnapshot(present.toSnapshot()).withDiskName(change.diskName));
     } else if (listener.getAdoptionPhase() == Adoption.Phase.HASHING
-        && (local == null || local.base().isEmpty())) {
+        && (local == null || local.base().isEmpty())
+        && spool.findOldest(change.path) == null) {
       index.setLocal(change.path, LocalFile.ofUnpublished(present.toSnapshot(), change.diskName));
     } else {
       change.modification = present.withoutBytes();
@@ -330,11 +331,10 @@ final class Capturer {
 
   /** A file that predates the index waits until the log has shown which version it is. */
   private boolean awaitsAdoption(@Nullable LocalFile local) {
-    return switch (listener.getAdoptionPhase()) {
-      case HASHING -> true;
-      case MATCHING -> local != null && local.isUnpublished() && local.base().isEmpty();
-      case DONE -> false;
-    };
+    return listener.getAdoptionPhase() != Adoption.Phase.DONE
+        && local != null
+        && local.isUnpublished()
+        && local.base().isEmpty();
   }
 
   /** Imports and renames are not spooled: they create no version that a later save overwrites. */

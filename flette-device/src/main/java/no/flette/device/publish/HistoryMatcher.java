@@ -14,8 +14,9 @@ import no.flette.grid.history.LogSearch;
 import org.slf4j.LoggerFactory;
 
 /**
- * Matches the files that an adoption has not explained against the replaced versions that a
- * checkpoint let it skip: those of the retained log and of the base checkpoints. Merges nothing.
+ * Matches the files that an adoption has not explained against the versions that it skipped,
+ * because of a checkpoint or an unfinished hashing: those of the retained log and of the base
+ * checkpoints. Merges nothing.
  */
 public final class HistoryMatcher {
   /** After this many incomplete searches the files are published, which overwrites nothing. */
@@ -24,10 +25,16 @@ public final class HistoryMatcher {
   private final FolderContext context;
   private final FolderIndex index;
   private final LogSearch search;
+  private final boolean hasUnmatchedSegments;
   private final Consumer<String> onMatch;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
 
-  private HistoryMatcher(FolderContext context, LogSearch search, Consumer<String> onMatch) {
+  private HistoryMatcher(
+      FolderContext context,
+      LogSearch search,
+      boolean hasUnmatchedSegments,
+      Consumer<String> onMatch) {
+    this.hasUnmatchedSegments = hasUnmatchedSegments;
     this.context = context;
     this.index = context.index();
     this.search = search;
@@ -37,11 +44,15 @@ public final class HistoryMatcher {
   /**
    * Completes after a barrier, once every retained version was compared.
    *
+   * @param hasUnmatchedSegments whether segments were merged before every file was hashed
    * @param onMatch receives each path whose working copy got a base
    */
   public static CompletableFuture<Void> matchHistory(
-      FolderContext context, LogSearch search, Consumer<String> onMatch) {
-    HistoryMatcher matcher = new HistoryMatcher(context, search, onMatch);
+      FolderContext context,
+      LogSearch search,
+      boolean hasUnmatchedSegments,
+      Consumer<String> onMatch) {
+    HistoryMatcher matcher = new HistoryMatcher(context, search, hasUnmatchedSegments, onMatch);
     matcher.startAttempt(0);
     return matcher.result;
   }
@@ -73,7 +84,8 @@ public final class HistoryMatcher {
   }
 
   private boolean isNeeded() {
-    return context.log().hasCheckpoint() && index.getCount(Counter.UNPUBLISHED) > 0;
+    return (hasUnmatchedSegments || context.log().hasCheckpoint())
+        && index.getCount(Counter.UNPUBLISHED) > 0;
   }
 
   private CompletableFuture<Void> matchLog() {

@@ -1,0 +1,245 @@
+package no.flette.device;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.CheckpointEntry;
+import no.flette.core.CommittedSegment;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Counter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.install.Installer;
+import no.flette.device.publish.Adoption;
+import no.flette.device.publish.Adoption.Phase;
+import no.flette.device.publish.ChangeQueue;
+import no.flette.device.publish.HistoryMatcher;
+import no.flette.device.scan.ChangeDetector;
+import no.flette.device.scan.Scanner;
+import no.flette.device.work.Backoff;
+import no.flette.device.work.FolderContext;
+import no.flette.grid.history.LogSearch;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+
+/**
+ * The state machine of one folder's {@link Adoption}. It decides when the log is followed, and what
+ * may be installed: nothing while the log is replayed, then the {@link RecentPaths}, then all.
+ */
+final class AdoptionRun {
+  /**
+   * How long the hashing may delay the subscription. Versions that are merged before their file is
+   * hashed must be read a second time, which a small folder avoids by waiting.
+   */
+  private static final Duration MAX_SUBSCRIPTION_DELAY = Duration.ofSeconds(5);
+
+  /** How long a device that reaches too few servers for a barrier delays its installs (P5). */
+  private static final Duration PARTIAL_VIEW_DELAY = Duration.ofSeconds(10);
+
+  /** About 25 s in total. After that, an adoption goes on without what it cannot read. */
+  private static final int MAX_HASHING_RETRY_COUNT = 10;
+
+  private static final Duration IGNORE_FILE_POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int MAX_IGNORE_FILE_POLL_COUNT = 600;
+
+  private final FolderContext context;
+  private final Scheduler scheduler;
+  private final FolderIndex index;
+  private final ChangeQueue changes;
+  private final Installer installer;
+  private final Scanner scanner;
+  private final LogSearch search;
+  private final Runnable subscribe;
+  private final Runnable reloadIgnoreFile;
+  private final RecentPaths recentPaths;
+  private final CompletableFuture<Void> adopted = new CompletableFuture<>();
+
+  private Phase phase;
+  private boolean isSubscribed;
+  private boolean hasStartedMatching;
+
+  /** Whether some versions may have been merged before the files at their paths were hashed. */
+  private boolean hasUnmatchedSegments;
+
+  AdoptionRun(
+      FolderContext context,
+      ChangeQueue changes,
+      Installer installer,
+      Scanner scanner,
+      LogSearch search,
+      Runnable subscribe,
+      Runnable reloadIgnoreFile) {
+    this.context = context;
+    this.scheduler = context.getScheduler();
+    this.index = context.index();
+    this.changes = changes;
+    this.installer = installer;
+    this.scanner = scanner;
+    this.search = search;
+    this.subscribe = subscribe;
+    this.reloadIgnoreFile = reloadIgnoreFile;
+    this.recentPaths = new RecentPaths(context, installer, scanner);
+    this.phase =
+        !index.isAdopting() ? Phase.DONE : index.isHashing() ? Phase.HASHING : Phase.MATCHING;
+    this.hasUnmatchedSegments = !index.getKnowledge().isEmpty() || index.isMergingCheckpoint();
+  }
+
+  /** Starts after the first scan was requested and an interrupted checkpoint merge has ended. */
+  void start() {
+    if (phase == Phase.DONE) {
+      followLog();
+      adopted.complete(null);
+    } else if (phase == Phase.MATCHING) {
+      startMatching();
+    } else {
+      if (hasUnmatchedSegments) {
+        followLog();
+      } else {
+        scheduler.schedule(MAX_SUBSCRIPTION_DELAY, this::followLog);
+      }
+      awaitHashing(0);
+    }
+  }
+
+  Phase getPhase() {
+    return phase;
+  }
+
+  /** Completes once every file that predates the index is matched or queued. */
+  CompletableFuture<Void> awaitAdopted() {
+    return adopted;
+  }
+
+  /** Matches the versions of a segment that is about to be merged. */
+  void matchSegment(CommittedSegment committed, Lane lane) {
+    if (phase != Phase.DONE) {
+      Adoption.matchSegment(index, committed, _ -> {});
+      recentPaths.addSegment(committed, lane);
+      notifyMatching();
+    }
+  }
+
+  /** Matches the versions of a checkpoint entry that is about to be merged. */
+  void matchEntry(CheckpointEntry entry) {
+    if (phase != Phase.DONE) {
+      Adoption.matchEntry(index, entry, this::requestBulkInstall);
+      notifyMatching();
+    }
+  }
+
+  /** Matches a file that was just hashed against the merged versions that are still at hand. */
+  void matchPath(String path) {
+    if (phase == Phase.HASHING && isSubscribed) {
+      Adoption.matchVersions(index, path, index.getEntry(path).getLive());
+      Adoption.matchVersions(index, path, recentPaths.listVersions(path));
+      recentPaths.requestInstall(path);
+    }
+  }
+
+  /** Retries what was unreadable, since a file that is hashed after the matching is republished. */
+  private void awaitHashing(int retryCount) {
+    ChangeDetector detector = scanner.getDetector();
+    scheduler.observe(
+        context.localWork().awaitOpenTickets(),
+        _ -> {
+          boolean isIncomplete =
+              detector.hasUnreadableDirectories()
+                  || changes.getBlocked().getCount() > 0
+                  || context.filter().getProblem().isPresent();
+          if (!isIncomplete || retryCount == MAX_HASHING_RETRY_COUNT) {
+            startMatching();
+            return;
+          }
+          scheduler.schedule(
+              Backoff.getDelay(retryCount),
+              () -> {
+                reloadIgnoreFile.run();
+                detector.pollDirectories();
+                awaitHashing(retryCount + 1);
+              });
+        });
+  }
+
+  private void followLog() {
+    if (isSubscribed) {
+      return;
+    }
+    isSubscribed = true;
+    hasUnmatchedSegments |= phase == Phase.HASHING;
+    subscribe.run();
+    if (phase != Phase.DONE) {
+      scheduler.observe(context.log().awaitBarrier(), _ -> recentPaths.startInstalling());
+    }
+  }
+
+  private void startMatching() {
+    phase = Phase.MATCHING;
+    index.finishHashing();
+    followLog();
+    if (index.getCount(Counter.UNPUBLISHED) == 0 && !hasUnmatchedSegments) {
+      finishAdoption();
+      return;
+    }
+    scheduler.observe(
+        HistoryMatcher.matchHistory(
+            context, search, hasUnmatchedSegments, this::requestBulkInstall),
+        _ -> {
+          installer.setPaused(false);
+          awaitIgnoreFile(MAX_IGNORE_FILE_POLL_COUNT);
+        });
+  }
+
+  private void notifyMatching() {
+    if (!hasStartedMatching) {
+      hasStartedMatching = true;
+      schedulePartialInstall();
+    }
+  }
+
+  /** Without a barrier, installs start once the reachable part of the log is merged. */
+  private void schedulePartialInstall() {
+    boolean wasHashing = phase == Phase.HASHING;
+    scheduler.schedule(
+        PARTIAL_VIEW_DELAY,
+        () -> {
+          if (phase == Phase.DONE) {
+            return;
+          }
+          if (context.log().getUnmergedRecordCount() > 0 || index.isMergingCheckpoint()) {
+            schedulePartialInstall();
+          } else if (wasHashing) {
+            recentPaths.startInstalling();
+            schedulePartialInstall();
+          } else {
+            installer.setPaused(false);
+          }
+        });
+  }
+
+  /** Existing files are published only once the folder's ignore rules are here. */
+  private void awaitIgnoreFile(int remainingPollCount) {
+    Entry entry = index.getEntry(PathFilter.IGNORE_FILE_PATH);
+    if (entry.exists() && entry.local() == null && remainingPollCount > 0) {
+      scheduler.schedule(IGNORE_FILE_POLL_INTERVAL, () -> awaitIgnoreFile(remainingPollCount - 1));
+    } else {
+      reloadIgnoreFile.run();
+      finishAdoption();
+    }
+  }
+
+  private void finishAdoption() {
+    phase = Phase.DONE;
+    index.finishAdoption();
+    recentPaths.clear();
+    installer.setPaused(false);
+    changes.retryWaiting();
+    if (index.getCount(Counter.UNPUBLISHED) > 0) {
+      scanner.scanAll();
+    }
+    // A power loss must not repeat the adoption, which cannot tell later deletes and edits.
+    context.syncIndex(Lane.INTERACTIVE, () -> adopted.complete(null));
+  }
+
+  private void requestBulkInstall(String path) {
+    installer.request(path, Lane.BULK);
+  }
+}
