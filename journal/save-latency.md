@@ -2,7 +2,7 @@
 
 ## Problem
 
-In the baseline, the p99 of a save during an import (S1) was 3 to 4 s on a quiet machine and 18 to 33 s on a loaded one.
+In the baseline, the p99 of a save during an import (S1) was 5 to 15 s on a quiet machine and 18 to 33 s on a loaded one.
 The target is about 250 ms.
 
 ## Method
@@ -60,6 +60,10 @@ These came from reading the code and the worst cases, and were not measured one 
 | Always `syncfs` for large batches | S3 8.5 s in one run. The comparison run was disturbed by other tenants of the host, and `sync-method.md` shows the cost to saves. |
 
 ## What is left
+
+At full scale the p99 is 1.2 to 1.6 s, above the 0.9 s of the single run at `--scale 0.6`, and it is as high in the folder
+without the import. That suggests a pause of a whole device or disk. Checkpoint writing is one candidate; no stage trace
+was taken at full scale.
 
 The JIT compilers still take about half of a device's CPU time during a cold import. A save passes five fsyncs in
 sequence (source file, Prepare, commit, staged file, intent), each 5 to 10 ms while the import saturates the one disk that
