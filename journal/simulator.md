@@ -70,6 +70,16 @@ All were in the device. The first 600 seeds had 8 failures. The last kinds appea
 - Stopping on an I/O error is a legitimate reaction. At first only store failures were accepted.
 - A conflict copy of a conflict copy without an extension has its second marker first; the name parser missed that.
 
+## Open failures
+
+Seeds 1-100,000 on `b1db131` had 3 failures. None has a confirmed cause; each may be the product's or the oracle's.
+
+| Seed | Violation | What the trace shows |
+|---|---|---|
+| 14129 | `P2_REPLACED` | A writer crashes while a wait is pending, and another device resolves a conflict that includes its version. After its restart the writer shows the replaced version. |
+| 77418 | `P5_VISIBLE` | A device crashes just after an install's rename, before the directory sync. The user renames the parent, and a power loss follows. The file is then missing under the new parent. The power loss may have undone the unsynced rename before any device could publish the move. |
+| 83098 | `P2_REPLACED` | A version is shown although a clone deleted it. |
+
 ## Cost
 
 A seed takes about 0.16 CPU-seconds (40,000 seeds, 12 threads, on a shared 32-core machine), against a goal of 0.1. The
