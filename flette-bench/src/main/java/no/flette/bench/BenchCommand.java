@@ -26,6 +26,7 @@ import no.flette.bench.system.SyncSystem;
 import no.flette.bench.system.SyncthingSystem;
 import no.flette.bench.system.Topology;
 import no.flette.bench.workload.ConflictProbe;
+import no.flette.bench.workload.MachineLock;
 import no.flette.bench.workload.Trial;
 import no.flette.cli.home.Directories;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--servers", description = "Default: 30.")
   private int serverCount = 30;
 
-  @Option(names = "--readers", description = "Default: 3 for S1 to S3, otherwise 1.")
+  @Option(names = "--readers", description = "Default: 3 for S1 to S3 except S1U, otherwise 1.")
   private @Nullable Integer readerCount;
 
   @Option(names = "--scale", description = "Multiplies file, byte and sample counts. Default: 1.")
@@ -85,6 +86,12 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--peer", description = "Also run this system: ${COMPLETION-CANDIDATES}.")
   private @Nullable Peer peer;
+
+  @Option(names = "--only-peer", description = "Do not run Flette.")
+  private boolean isPeerOnly;
+
+  @Option(names = "--lock", description = "Prepare in parallel with other users of this file.")
+  private @Nullable Path lockFile;
 
   @Option(names = "--syncthing", description = "Its executable; repeatable. Default: from PATH.")
   private List<Path> syncthingExecutables = List.of(Path.of("syncthing"));
@@ -128,7 +135,10 @@ public final class BenchCommand implements Callable<Integer> {
     requireOption(scale > 0 && scale <= 100, "--scale must be above 0 and at most 100");
     requireOption(savesPerSecond == null || savesPerSecond > 0, "--rate must be positive");
     for (Row row : rows) {
-      int minServerCount = row == Row.S1F || row == Row.S1P ? 17 : 10;
+      requireOption(
+          !isPeerOnly || (peer != null && row.supportsPeer()),
+          "--only-peer needs --peer and rows that have a peer; the row is " + row);
+      int minServerCount = row.getMinServerCount();
       requireOption(
           serverCount >= minServerCount && serverCount <= 255,
           "--servers must be from %d to 255 for %s".formatted(minServerCount, row));
@@ -154,7 +164,10 @@ public final class BenchCommand implements Callable<Integer> {
       Figures fletteFigures = null;
       for (Map.Entry<String, SystemFactory> system : factoriesByName.entrySet()) {
         String label = row == Row.ROOFLINE ? row.name() : row + " " + system.getKey();
-        Figures figures = runOnce(row, label, system.getValue(), seed);
+        Figures figures;
+        try (MachineLock lock = lockFile == null ? null : new MachineLock(lockFile)) {
+          figures = runOnce(row, label, system.getValue(), seed, lock);
+        }
         if (figures == null) {
           continue;
         }
@@ -177,7 +190,9 @@ public final class BenchCommand implements Callable<Integer> {
 
   private Map<String, SystemFactory> listSystems(Row row) throws IOException {
     Map<String, SystemFactory> factoriesByName = new LinkedHashMap<>();
-    factoriesByName.put(FLETTE, FletteSystem::new);
+    if (!isPeerOnly) {
+      factoriesByName.put(FLETTE, FletteSystem::new);
+    }
     if (peer == Peer.SYNCTHING && row.supportsPeer()) {
       for (Path path : syncthingExecutables) {
         Path executable = path.getParent() == null ? path : path.toAbsolutePath();
@@ -190,7 +205,8 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   /** Prints and returns the figures. A failed run returns null and keeps its files. */
-  private @Nullable Figures runOnce(Row row, String label, SystemFactory factory, long seed)
+  private @Nullable Figures runOnce(
+      Row row, String label, SystemFactory factory, long seed, @Nullable MachineLock lock)
       throws IOException, InterruptedException {
     Path directory =
         Files.createTempDirectory(Files.createDirectories(parentDirectory), "flette-bench-")
@@ -202,7 +218,7 @@ public final class BenchCommand implements Callable<Integer> {
       figures =
           row == Row.ROOFLINE
               ? RooflineRow.measureMachine(directory, options)
-              : runTrial(row, factory, directory, options, seed);
+              : runTrial(row, factory, directory, options, seed, lock);
     } catch (IOException error) {
       PrintWriter errorOutput = getCommandLine().getErr();
       errorOutput.printf(
@@ -222,7 +238,12 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Figures runTrial(
-      Row row, SystemFactory factory, Path directory, Options options, long seed)
+      Row row,
+      SystemFactory factory,
+      Path directory,
+      Options options,
+      long seed,
+      @Nullable MachineLock lock)
       throws IOException, InterruptedException {
     boolean hasProxy = row.countsTraffic() || !link.equals(Link.UNLIMITED);
     try (LinkProxy proxy = hasProxy ? new LinkProxy(link) : null) {
@@ -231,6 +252,7 @@ public final class BenchCommand implements Callable<Integer> {
       try (SyncSystem system = factory.createSystem(directory.resolve("cluster"), topology)) {
         Trial trial =
             new Trial(system, topology, directory, seed, Duration.ofSeconds(timeoutSeconds));
+        trial.setMachineLock(lock);
         Figures figures = row.measure(trial, options);
         trial.verifyDevices();
         ConflictProbe.verifyConflictHandling(trial, Row.MAIN_FOLDER);

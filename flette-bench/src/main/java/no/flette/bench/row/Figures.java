@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 
 /** The named results of one run, in print order. A name ends with its unit. */
@@ -15,6 +16,7 @@ public final class Figures {
   private static final MathContext PRECISION = new MathContext(3);
 
   private final Map<String, Double> valuesByName = new LinkedHashMap<>();
+  private final Map<String, List<Double>> seriesByName = new LinkedHashMap<>();
   private final Set<String> keyNames = new LinkedHashSet<>();
 
   /** Returns the nearest-rank percentile of {@code values}, for a {@code percent} in (0, 100]. */
@@ -49,6 +51,11 @@ public final class Figures {
     return this;
   }
 
+  Figures addSeries(String name, List<Double> values) {
+    seriesByName.put(name, values);
+    return this;
+  }
+
   double getValue(String name) {
     return Objects.requireNonNull(valuesByName.get(name), name);
   }
@@ -63,9 +70,14 @@ public final class Figures {
 
   @Override
   public String toString() {
-    return valuesByName.entrySet().stream()
-        .map(entry -> entry.getKey() + "=" + formatValue(entry.getValue()))
-        .collect(Collectors.joining(" "));
+    StringJoiner text = new StringJoiner(" ");
+    valuesByName.forEach((name, value) -> text.add(name + "=" + formatValue(value)));
+    seriesByName.forEach((name, values) -> text.add(name + "=" + formatSeries(values)));
+    return text.toString();
+  }
+
+  private static String formatSeries(List<Double> values) {
+    return values.stream().map(Figures::formatValue).collect(Collectors.joining(","));
   }
 
   private static String formatValue(double value) {

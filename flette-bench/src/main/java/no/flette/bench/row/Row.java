@@ -9,6 +9,10 @@ public enum Row {
   S1,
   S1F,
   S1P,
+  S1U,
+  S1S,
+  S1R,
+  S1C,
   S2,
   S2E,
   S3,
@@ -25,7 +29,7 @@ public enum Row {
 
   public List<String> listFolders() {
     return switch (this) {
-      case S1, S1F, S1P -> List.of(MAIN_FOLDER, "b");
+      case S1, S1F, S1P, S1U, S1S, S1R, S1C -> List.of(MAIN_FOLDER, "b");
       case S7 -> List.of(MAIN_FOLDER, "b", "c");
       default -> List.of(MAIN_FOLDER);
     };
@@ -33,14 +37,26 @@ public enum Row {
 
   public int getDefaultReaderCount() {
     return switch (this) {
-      case S1, S1F, S1P, S2, S2E, S3 -> 3;
+      case S1, S1F, S1P, S1S, S1R, S1C, S2, S2E, S3 -> 3;
       default -> 1;
+    };
+  }
+
+  /** Returns the size of a grid that keeps 10 servers during the row's fault. */
+  public int getMinServerCount() {
+    return switch (this) {
+      case S1F, S1P -> 17;
+      case S1S, S1R -> 13;
+      default -> 10;
     };
   }
 
   /** Returns whether a system without servers can run this row. */
   public boolean supportsPeer() {
-    return this != S1F && this != S1P && this != ROOFLINE;
+    return switch (this) {
+      case S1F, S1P, S1S, S1R, ROOFLINE -> false;
+      default -> true;
+    };
   }
 
   /** Returns whether the row reports the writer's traffic, which a proxy must then count. */
@@ -56,6 +72,10 @@ public enum Row {
       case S1 -> SaveRows.measureDuringImport(trial, options, SaveRows.Fault.NONE);
       case S1F -> SaveRows.measureDuringImport(trial, options, SaveRows.Fault.KILL);
       case S1P -> SaveRows.measureDuringImport(trial, options, SaveRows.Fault.SUSPEND);
+      case S1U -> TailLatencyRows.measureDuringUpload(trial, options);
+      case S1S -> TailLatencyRows.measureWithSlowServers(trial, options);
+      case S1R -> TailLatencyRows.measureDuringRepair(trial, options);
+      case S1C -> TailLatencyRows.measureAfterColdStart(trial, options);
       case S2 -> SaveRows.measureInLargeFolder(trial, options);
       case S2E -> SaveRows.measureInSmallFolder(trial, options);
       case S3 -> TransferRows.measureImport(trial, options);

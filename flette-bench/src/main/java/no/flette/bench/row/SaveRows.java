@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Predicate;
 import no.flette.bench.system.FletteSystem;
 import no.flette.bench.workload.SaveLoad;
 import no.flette.bench.workload.SaveLoad.Sample;
@@ -19,12 +18,13 @@ import no.flette.testkit.process.TestFiles;
 /** S1 and S2: the latency of ordinary saves. */
 final class SaveRows {
   static final int LARGE_FOLDER_FILE_COUNT = 133_000;
+  static final int PEAK_SAMPLE_COUNT = 1000;
 
   private static final int SMALL_FOLDER_FILE_COUNT = 25;
   private static final int WORKING_SET_FILES_PER_FOLDER = 1000;
+  private static final int MIN_WORKING_SET_FILES_PER_FOLDER = 100;
   private static final double PEAK_SAVES_PER_SECOND = 70;
   private static final double OFFICE_SAVES_PER_SECOND = 14;
-  private static final int MIN_IMPORT_SAMPLE_COUNT = 1000;
   private static final int OFFICE_SAMPLE_COUNT = 500;
   private static final int FAILED_SERVER_COUNT = 7;
 
@@ -38,16 +38,12 @@ final class SaveRows {
 
   /** Saves only while an import is in progress, and repeats imports until p99 has its samples. */
   static Figures measureDuringImport(Trial trial, Options options, Fault fault) throws IOException {
-    List<Target> targets = new ArrayList<>();
-    for (String folder : trial.getTopology().folders()) {
-      targets.addAll(
-          populateFolder(trial, folder, options.scaleCount(WORKING_SET_FILES_PER_FOLDER)));
-    }
+    List<Target> targets = populateWorkingSet(trial, options);
     List<Sample> samples = List.of();
     int importCount = 0;
     double importSeconds = 0;
-    try (SaveLoad load = new SaveLoad(trial, targets, options.getSaveRate(PEAK_SAVES_PER_SECOND))) {
-      for (; samples.size() < options.scaleCount(MIN_IMPORT_SAMPLE_COUNT); importCount++) {
+    try (SaveLoad load = createPeakLoad(trial, targets, options)) {
+      for (; samples.size() < options.scaleCount(PEAK_SAMPLE_COUNT); importCount++) {
         StagedTree tree =
             trial.stageImportTree(
                 MAIN_FOLDER,
@@ -65,12 +61,7 @@ final class SaveRows {
         restoreServers(trial, failedServers, fault);
       }
     }
-    Figures figures = summarizeSamples(samples);
-    addP99(figures, "importing_device_p99_ms", samples, sample -> sample.writer() == Trial.WRITER);
-    addP99(
-        figures, "importing_folder_p99_ms", samples, sample -> sample.folder().equals(MAIN_FOLDER));
-    addP99(figures, "other_folder_p99_ms", samples, sample -> !sample.folder().equals(MAIN_FOLDER));
-    return figures
+    return SaveFigures.summarizeSamplesByOrigin(samples)
         .addFigure("import_count", importCount)
         .addFigure("mean_import_s", importSeconds / importCount);
   }
@@ -83,15 +74,40 @@ final class SaveRows {
     return measureSaves(trial, options, SMALL_FOLDER_FILE_COUNT);
   }
 
+  /** The minimum keeps a small scale from turning the load into rewrites of a few files. */
+  static List<Target> populateWorkingSet(Trial trial, Options options) throws IOException {
+    int fileCount =
+        Math.max(
+            MIN_WORKING_SET_FILES_PER_FOLDER, options.scaleCount(WORKING_SET_FILES_PER_FOLDER));
+    List<Target> targets = new ArrayList<>();
+    for (String folder : trial.getTopology().folders()) {
+      targets.addAll(populateFolder(trial, folder, fileCount));
+    }
+    return targets;
+  }
+
+  static SaveLoad createPeakLoad(Trial trial, List<Target> targets, Options options) {
+    return new SaveLoad(trial, targets, options.getSaveRate(PEAK_SAVES_PER_SECOND));
+  }
+
+  static SaveLoad createOfficeLoad(Trial trial, List<Target> targets, Options options) {
+    return new SaveLoad(trial, targets, options.getSaveRate(OFFICE_SAVES_PER_SECOND));
+  }
+
+  static List<ClusterNode> drawServers(Trial trial, int serverCount) {
+    List<ClusterNode> servers = new ArrayList<>(((FletteSystem) trial.getSystem()).getServers());
+    Collections.shuffle(servers, trial.getRandom());
+    return servers.subList(0, serverCount);
+  }
+
   private static Figures measureSaves(Trial trial, Options options, int fileCount)
       throws IOException {
     List<Target> targets = populateFolder(trial, MAIN_FOLDER, fileCount);
     trial.waitUntilIdle(trial.listDevices());
     CpuMeter cpuMeter = new CpuMeter(trial);
-    try (SaveLoad load =
-        new SaveLoad(trial, targets, options.getSaveRate(OFFICE_SAVES_PER_SECOND))) {
+    try (SaveLoad load = createOfficeLoad(trial, targets, options)) {
       load.startSaving(options.scaleCount(OFFICE_SAMPLE_COUNT));
-      return cpuMeter.addCpuFigures(summarizeSamples(load.collectSamples()));
+      return cpuMeter.addCpuFigures(SaveFigures.summarizeSamples(load.collectSamples()));
     }
   }
 
@@ -106,9 +122,7 @@ final class SaveRows {
     if (fault == Fault.NONE) {
       return List.of();
     }
-    List<ClusterNode> servers = new ArrayList<>(((FletteSystem) trial.getSystem()).getServers());
-    Collections.shuffle(servers, trial.getRandom());
-    List<ClusterNode> failedServers = servers.subList(0, FAILED_SERVER_COUNT);
+    List<ClusterNode> failedServers = drawServers(trial, FAILED_SERVER_COUNT);
     for (ClusterNode server : failedServers) {
       if (fault == Fault.KILL) {
         server.kill();
@@ -130,29 +144,5 @@ final class SaveRows {
     if (fault != Fault.NONE) {
       trial.startDevices(trial.getTopology().deviceCount());
     }
-  }
-
-  private static Figures summarizeSamples(List<Sample> samples) {
-    List<Double> millis = listLatencyMillis(samples, _ -> true);
-    return new Figures()
-        .addKeyFigure("save_p99_ms", Figures.computePercentile(millis, 99))
-        .addKeyFigure("save_p50_ms", Figures.computePercentile(millis, 50))
-        .addFigure("save_max_ms", Collections.max(millis))
-        .addFigure("sample_count", samples.size())
-        .addFigure(
-            "max_write_delay_ms",
-            samples.stream().mapToLong(Sample::writeDelayNanos).max().orElseThrow() / 1e6);
-  }
-
-  private static void addP99(
-      Figures figures, String name, List<Sample> samples, Predicate<Sample> filter) {
-    List<Double> millis = listLatencyMillis(samples, filter);
-    if (!millis.isEmpty()) {
-      figures.addFigure(name, Figures.computePercentile(millis, 99));
-    }
-  }
-
-  private static List<Double> listLatencyMillis(List<Sample> samples, Predicate<Sample> filter) {
-    return samples.stream().filter(filter).map(sample -> sample.latencyNanos() / 1e6).toList();
   }
 }

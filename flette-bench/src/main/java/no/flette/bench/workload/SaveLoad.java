@@ -113,7 +113,7 @@ public final class SaveLoad implements Closeable {
     executor.close();
   }
 
-  private boolean areWritesDone() {
+  public boolean areWritesDone() {
     return scheduler.isDone() && saves.stream().allMatch(Future::isDone);
   }
 

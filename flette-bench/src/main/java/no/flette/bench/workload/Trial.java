@@ -21,6 +21,7 @@ import no.flette.cli.api.Deadline;
 import no.flette.testkit.process.CommandResult;
 import no.flette.testkit.process.TestFiles;
 import no.flette.testkit.process.TreeSnapshot;
+import org.jspecify.annotations.Nullable;
 
 /** One run on one system: its seeded data, and the state that every device must end in. */
 public final class Trial {
@@ -36,6 +37,7 @@ public final class Trial {
   private final SplittableRandom random;
   private final Duration timeout;
   private final Map<String, SortedMap<String, String>> descriptionsByFolder = new TreeMap<>();
+  private @Nullable MachineLock machineLock;
 
   /** Stages data in {@code directory}, which must be on the file system of the folders. */
   public Trial(SyncSystem system, Topology topology, Path directory, long seed, Duration timeout) {
@@ -61,6 +63,10 @@ public final class Trial {
             4 * (System.nanoTime() - pollStartNanos),
             MIN_POLL_INTERVAL_NANOS,
             MAX_POLL_INTERVAL_NANOS));
+  }
+
+  public void setMachineLock(@Nullable MachineLock machineLock) {
+    this.machineLock = machineLock;
   }
 
   public SyncSystem getSystem() {
@@ -179,6 +185,9 @@ public final class Trial {
   /** Keeps the work and the dirty pages of the preparation out of the next timed section. */
   public void waitUntilIdle(List<Integer> devices) throws IOException {
     waitUntilSynced(devices);
+    if (machineLock != null) {
+      machineLock.acquireExclusive();
+    }
     syncFileSystem(directory);
   }
 
