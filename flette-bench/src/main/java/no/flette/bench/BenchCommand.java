@@ -99,6 +99,9 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--directory", description = "The parent of the data. Default: ${DEFAULT-VALUE}.")
   private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
+  @Option(names = "--keep", description = "Do not delete the data and logs of valid runs.")
+  private boolean keepsData;
+
   @Option(names = "--timeout", description = "The seconds that one wait may take. Default: 900.")
   private int timeoutSeconds = 900;
 
@@ -233,7 +236,9 @@ public final class BenchCommand implements Callable<Integer> {
         .addFigure("scale", scale);
     printLine(label + ": " + figures + " seed=" + seed);
     StageBreakdown.summarizeLogs(directory).forEach(this::printLine);
-    deleteInParallel(directory);
+    if (!keepsData) {
+      deleteInParallel(directory);
+    }
     return figures;
   }
 
