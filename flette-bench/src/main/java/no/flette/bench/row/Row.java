@@ -22,6 +22,8 @@ public enum Row {
   S7,
   S7L,
   M3,
+  C1,
+  C2,
   ROOFLINE;
 
   /** The folder that every row has, and that imports go to. */
@@ -54,7 +56,7 @@ public enum Row {
   /** Returns whether a system without servers can run this row. */
   public boolean supportsPeer() {
     return switch (this) {
-      case S1F, S1P, S1S, S1R, ROOFLINE -> false;
+      case S1F, S1P, S1S, S1R, C1, C2, ROOFLINE -> false;
       default -> true;
     };
   }
@@ -85,6 +87,8 @@ public enum Row {
       case S7 -> RestartRows.measureReturn(trial, options);
       case S7L -> RestartRows.measureFirstListing(trial, options);
       case M3 -> FootprintRow.measureFootprint(trial, options);
+      case C1 -> CommandRow.measureCommands(trial, options);
+      case C2 -> AdministrationRow.measureAdministration(trial, options);
       case ROOFLINE -> throw new IllegalStateException("the roofline runs without a system");
     };
   }

@@ -55,6 +55,10 @@ public final class FletteSystem implements SyncSystem {
     return cluster.getServers();
   }
 
+  public ClusterDevice getDevice(int index) {
+    return cluster.getDevice(index);
+  }
+
   @Override
   public Path getRoot(int device, String folder) {
     return cluster.getDevice(device).getRoot(folder);
