@@ -1,11 +1,13 @@
 package no.flette.device;
 
+import java.io.IOException;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.PathKeys;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.RootMarker;
 import no.flette.device.disk.WorkingCopy;
@@ -35,8 +37,20 @@ final class FolderOpener {
   CompletableFuture<WorkingCopy> open() {
     return environment
         .scheduler()
-        .offload(Lane.INTERACTIVE, () -> Optional.ofNullable(RootMarker.findName(root, folderId)))
+        .offload(Lane.INTERACTIVE, this::findDurableMarker)
         .thenCompose(name -> rotateMarker(name.orElse(null)));
+  }
+
+  /**
+   * An interrupted start can leave a volatile rename. The index is about to forget the name before
+   * that rename, so a power loss must not bring it back. Blocking.
+   */
+  private Optional<String> findDurableMarker() throws IOException {
+    String name = RootMarker.findName(root, folderId);
+    if (name != null) {
+      root.sync(List.of(PathKeys.METADATA_DIRECTORY));
+    }
+    return Optional.ofNullable(name);
   }
 
   private CompletableFuture<WorkingCopy> rotateMarker(@Nullable String oldName) {

@@ -8,8 +8,11 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import no.flette.device.DeviceApi;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
+import no.flette.simulation.OperationHook.Operation;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
@@ -128,5 +131,17 @@ abstract class BaseScenarioTest {
           .containsExactly(path);
       assertThat(device.listEntries()).containsKey(path);
     }
+  }
+
+  /** Crashes {@code device} once, just before {@code trigger} on a matching path. */
+  static void crashBefore(SimulatedDevice device, Operation trigger, Predicate<String> isPath) {
+    device
+        .getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == trigger && isPath.test(path)) {
+            device.getNode().setOperationHook(OperationHook.NONE);
+            device.getNode().crash();
+          }
+        });
   }
 }

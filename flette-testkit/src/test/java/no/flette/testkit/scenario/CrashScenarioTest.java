@@ -125,6 +125,49 @@ class CrashScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("f", "second"));
   }
 
+  /** A discarded index would make the edit concurrent with the version that it replaced. */
+  @Test
+  void twoInterruptedStartsAndAPowerLossKeepTheIndex() throws IOException {
+    for (int attempt = 0; attempt < 10; attempt++) {
+      writeAndSync(alpha, "f", "original " + attempt);
+      beta.getNode().crash();
+      beta.writeText("f", "edit " + attempt);
+      beta.getDisk().syncAll();
+      startAndCrashAtMarker(Operation.SYNC);
+      startAndCrashAtMarker(Operation.RENAME);
+      beta.getNode().losePower();
+      beta.start();
+      assertEverywhere(Map.of("f", "edit " + attempt));
+    }
+  }
+
+  @Test
+  void installThatAPowerLossUndoesBelowARenamedDirectoryIsKept() throws IOException {
+    for (int attempt = 0; attempt < 10; attempt++) {
+      String directory = "d" + attempt;
+      String text = "text " + attempt;
+      beta.getDisk().createDirectory(directory);
+      cluster.awaitSynced();
+      crashBefore(beta, Operation.SYNC, directory::equals);
+      alpha.writeText(directory + "/f", text);
+      waitUntil(() -> !beta.isRunning());
+      beta.getDisk().runDurably(() -> beta.getDisk().rename(directory, "renamed-" + directory));
+      beta.getNode().losePower();
+      boolean isMoved = containsText(beta, text);
+      beta.start();
+      cluster.awaitSynced();
+      assertThat(gamma.readAllTexts())
+          .hasSize(attempt + 1)
+          .containsEntry((isMoved ? "renamed-" : "") + directory + "/f", text);
+    }
+  }
+
+  private void startAndCrashAtMarker(Operation operation) throws IOException {
+    crashBefore(beta, operation, path -> path.startsWith(".flette/root-"));
+    beta.start();
+    waitUntil(() -> !beta.isRunning());
+  }
+
   private static void losePowerAtStep(SimulatedDevice device, int step) {
     AtomicInteger remaining = new AtomicInteger(step);
     device
