@@ -71,6 +71,10 @@ final class DeviceChecks {
         context.wire.getLastPublishedSequence(station.name),
         key -> contentIds.contains(key.contentId()) || isKnownElsewhere(key));
     if (station.device.isRunning()) {
+      if (station.hasEstablishedIndex && station.device.isAdopting()) {
+        throw new Violation(
+            Invariant.P2_REPLACED, station.name + " discarded the bases in its index");
+      }
       for (DeviceApi.Conflict conflict : station.device.getProgram().listConflicts()) {
         context.oracle.checkConflictIsConcurrent(station.name, identifyBySize(conflict));
       }
@@ -112,6 +116,7 @@ final class DeviceChecks {
       // A wait reports what the device cannot read as blocked, and does not cover it.
       return;
     }
+    station.hasEstablishedIndex = true;
     // Commits sent after the call can hold later changes only if the user made some.
     long coveredSequence =
         station.lastActionSequence > callSequence || station.isResolving

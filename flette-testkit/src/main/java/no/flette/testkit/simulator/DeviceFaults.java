@@ -95,6 +95,7 @@ final class DeviceFaults {
    */
   private void unmountRoot(Workstation station) {
     Runnable reattach = station.disk.detachRoot();
+    station.hasEstablishedIndex = false;
     denyAccess(
         station,
         () -> {
@@ -151,7 +152,7 @@ final class DeviceFaults {
             version.isRepeatable |=
                 context.history.mayBeCollected(version, context.scenario.retention());
           }
-          // A running adoption is one of the folder's problems.
+          // A folder that is not open yet, or is adopting, reports a problem.
           if (!station.device.isRunning()
               || !station.device.getFolderStatus().problems().isEmpty()) {
             excuseCollectedVersions(station, versions);
@@ -172,7 +173,7 @@ final class DeviceFaults {
         station.finishApplications();
         inheritWrites(station, queued);
         for (Write write : context.history.listUnacknowledged(station.name)) {
-          write.isOptional |= write.sequence > snapshotSequence;
+          write.isOptional |= write.completedSequence > snapshotSequence;
         }
         recordIndexReset(station, false);
         station.device.getNode().restoreSnapshot(snapshot);
@@ -198,6 +199,7 @@ final class DeviceFaults {
     context.world.trace(station.name + " gets another index; lost " + isIndexLost);
     station.indexResetSequence = context.history.advanceSequence();
     station.isIndexLost = isIndexLost;
+    station.hasEstablishedIndex = false;
   }
 
   private void applyToIdleStation(StationAction action) throws IOException {

@@ -1,6 +1,7 @@
 package no.flette.testkit.simulator;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import no.flette.platform.fs.FileStat;
 import no.flette.simulation.SimulatedDisk;
@@ -131,6 +132,7 @@ final class RecordedEditor {
     List<ShownVersion> moved = listTree(source);
     context.world.trace(station.name + " renames " + source + " to " + target);
     station.disk.rename(source, target);
+    syncDirectories(target);
     for (ShownVersion version : moved) {
       recordDelete(version);
       String path = target + version.diskPath().substring(source.length());
@@ -180,6 +182,23 @@ final class RecordedEditor {
     }
     context.world.trace(write + " replaces " + seen);
     return write;
+  }
+
+  /**
+   * A device that crashed inside an install leaves a visible but volatile entry. The move of that
+   * entry is recorded as durable, so the user must make it so.
+   */
+  private void syncDirectories(String root) throws IOException {
+    List<String> directories = new ArrayList<>();
+    station
+        .device
+        .listEntries()
+        .forEach((path, stat) -> {
+          if (stat.type() == FileStat.Type.DIRECTORY && (path + "/").startsWith(root + "/")) {
+            directories.add(path);
+          }
+        });
+    station.disk.sync(directories);
   }
 
   private List<ShownVersion> listTree(String path) throws IOException {

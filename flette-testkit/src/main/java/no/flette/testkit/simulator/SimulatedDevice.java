@@ -72,6 +72,12 @@ public final class SimulatedDevice extends SimulatedHost<Device> {
     return Objects.requireNonNull(getProgram().getStatus().folders().get(SimulatedCluster.FOLDER));
   }
 
+  /** Returns whether the status says that the device compares its files with the log. */
+  public boolean isAdopting() {
+    return getFolderStatus().problems().stream()
+        .anyMatch(problem -> problem.contains("being compared"));
+  }
+
   /** Runs the world until every change made so far on this device is acknowledged. */
   public void awaitAcknowledged() throws IOException {
     await(getProgram()::awaitAcknowledged);

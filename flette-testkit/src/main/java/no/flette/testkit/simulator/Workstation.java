@@ -41,6 +41,9 @@ final class Workstation {
   /** Whether the index was lost and the device has not caught up since. */
   boolean isIndexLost;
 
+  /** Whether a wait has completed on the current index, which no crash may then discard. */
+  boolean hasEstablishedIndex;
+
   /** When the last wait was called that has acknowledged all earlier writes. */
   long acknowledgedSequence;
 

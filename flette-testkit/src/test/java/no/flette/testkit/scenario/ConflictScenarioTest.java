@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
+import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +79,25 @@ class ConflictScenarioTest extends BaseScenarioTest {
     alpha.writeText("f", "merged");
     setPaused(alpha, false);
     assertEverywhere(Map.of("f", "merged"));
+  }
+
+  @Test
+  void backupTakenInsideAResolveRestoresTheConflict() throws IOException {
+    createConflict("f");
+    List<SimulatedNode.Snapshot> backups = new ArrayList<>();
+    alpha
+        .getNode()
+        .setOperationHook((operation, _, _) -> {
+          if (operation == Operation.REPLACE && backups.isEmpty()) {
+            backups.add(alpha.getNode().takeSnapshot());
+          }
+        });
+    setPaused(alpha, true);
+    resolveConflict(alpha, "f", findPath(alpha, "from beta"));
+    alpha.getNode().restoreSnapshot(backups.getFirst());
+    alpha.start();
+    setPaused(alpha, false);
+    assertConflictEverywhere("f", "from alpha", "from beta");
   }
 
   @Test
