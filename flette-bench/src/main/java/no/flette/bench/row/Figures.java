@@ -20,7 +20,7 @@ public final class Figures {
   private final Set<String> keyNames = new LinkedHashSet<>();
 
   /** Returns the nearest-rank percentile of {@code values}, for a {@code percent} in (0, 100]. */
-  static double computePercentile(List<Double> values, int percent) {
+  public static double computePercentile(List<Double> values, int percent) {
     return values.stream().sorted().toList().get(Math.ceilDiv(values.size() * percent, 100) - 1);
   }
 

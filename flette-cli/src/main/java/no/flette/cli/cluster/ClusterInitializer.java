@@ -3,6 +3,7 @@ package no.flette.cli.cluster;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import no.flette.cli.home.Addresses;
 import no.flette.cli.home.Home;
@@ -20,18 +21,25 @@ public final class ClusterInitializer {
 
   /** Creates all homes. Fails if the directory has any entry, so that no key is overwritten. */
   public static void createCluster(ClusterLayout layout, ClusterSpec spec) throws IOException {
+    createCluster(layout, spec, spec::listFolderNames);
+  }
+
+  /** Creates all homes, and gives each device index the folders of {@code listFolderNames}. */
+  public static void createCluster(
+      ClusterLayout layout, ClusterSpec spec, IntFunction<List<String>> listFolderNames)
+      throws IOException {
     if (!layout.isEmpty()) {
       throw new IOException(layout.directory() + " is not empty; a cluster needs a new directory");
     }
     AdminHome adminHome = new AdminHome(new Home(layout.getAdministratorDirectory()));
     Membership invitation = adminHome.createGrid();
     GridEditor editor = new GridEditor(adminHome.loadKey(), invitation);
-    editor.approveRequests(createNodes(layout, spec, invitation));
+    editor.approveRequests(createNodes(layout, spec, listFolderNames, invitation));
     editor.createFolders(spec.folderNames(), spec.retention());
     for (String folderName : spec.folderNames()) {
       List<String> deviceNames =
           IntStream.range(0, spec.deviceCount())
-              .filter(index -> spec.listFolderNames(index).contains(folderName))
+              .filter(index -> listFolderNames.apply(index).contains(folderName))
               .mapToObj(index -> layout.getDevice(index).getName())
               .toList();
       editor.shareFolder(folderName, deviceNames, true);
@@ -43,7 +51,11 @@ public final class ClusterInitializer {
   }
 
   private static List<EnrollmentRequest> createNodes(
-      ClusterLayout layout, ClusterSpec spec, Membership invitation) throws IOException {
+      ClusterLayout layout,
+      ClusterSpec spec,
+      IntFunction<List<String>> listFolderNames,
+      Membership invitation)
+      throws IOException {
     List<EnrollmentRequest> requests = new ArrayList<>();
     for (int index = 0; index < spec.serverCount(); index++) {
       Address address = spec.getServerAddress(index);
@@ -57,7 +69,7 @@ public final class ClusterInitializer {
       NodeProcess device = layout.getDevice(index);
       requests.add(
           new NodeInitializer(device.home(), invitation)
-              .createDevice(device.getName(), spec.listFolderNames(index)));
+              .createDevice(device.getName(), listFolderNames.apply(index)));
     }
     return requests;
   }

@@ -1,0 +1,184 @@
+package no.flette.bench.scale;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import no.flette.bench.scale.HostRecord.DeviceRecord;
+import no.flette.bench.scale.Workload.Save;
+
+/** Acts as the user of one device for a round, and verifies the device afterwards. */
+final class DeviceDriver {
+  private static final Duration SAVE_POLL_INTERVAL = Duration.ofMillis(1);
+  private static final Duration IMPORT_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final String PROBE_DIRECTORY = "probe";
+  private static final String EDITED_NAME = "edited.txt";
+  private static final String DELETED_NAME = "deleted.txt";
+
+  private final Host host;
+  private final Plan plan;
+  private final Workload workload;
+  private final SharedClock clock;
+  private final int device;
+  private final List<Integer> folders;
+  private final ArrivalTracker arrivals;
+  private final Map<Integer, Long> closeMicros = new ConcurrentHashMap<>();
+  private final Map<Phase, Long> importMicros = new ConcurrentHashMap<>();
+  private volatile long reconnectMicros;
+
+  DeviceDriver(Host host, Workload workload, SharedClock clock, int device) {
+    this.host = host;
+    this.plan = host.plan();
+    this.workload = workload;
+    this.clock = clock;
+    this.device = device;
+    this.folders = plan.listFolders(device);
+    this.arrivals =
+        new ArrivalTracker(
+            workload.listSaves().stream()
+                .filter(save -> folders.contains(save.folder()) && !isWriter(save))
+                .toList(),
+            this::getRoot,
+            clock::getMicros);
+  }
+
+  /** Returns the concurrent activities of the round. */
+  List<Task> listTasks() {
+    List<Task> tasks =
+        new ArrayList<>(List.of(this::writeSaves, this::trackArrivals, this::reconnectDevice));
+    for (Phase phase : Workload.IMPORT_PHASES) {
+      if (folders.contains(workload.getImportFolder(phase))) {
+        List<GeneratedFile> files = workload.listImportFiles(phase);
+        tasks.add(() -> runImport(phase, files));
+      }
+    }
+    return tasks;
+  }
+
+  /** Checks every byte and conflict flag. Each round adds one real conflict to each folder. */
+  void verifyDevice() throws IOException {
+    host.waitUntilSynced(device);
+    int roundNumber = workload.getRound().number();
+    for (int folder : folders) {
+      TreeVerifier.verifyTree(
+          getRoot(folder),
+          workload.computeExpectedFiles(folder),
+          Set.of(".flette", PROBE_DIRECTORY));
+      verifyProbe(folder);
+      long conflictCount = host.getFolderStatus(device, folder).conflictCount();
+      if (conflictCount != roundNumber) {
+        throw new IOException(
+            "%s has %d conflicts, expected %d"
+                .formatted(getRoot(folder), conflictCount, roundNumber));
+      }
+    }
+  }
+
+  DeviceRecord toRecord() {
+    return new DeviceRecord(
+        device, closeMicros, arrivals.getArrivalMicros(), importMicros, reconnectMicros);
+  }
+
+  private void writeSaves() throws IOException, InterruptedException {
+    for (Save save : workload.listSaves().stream().filter(this::isWriter).toList()) {
+      clock.sleepUntil(save.timeMicros());
+      save.file().writeTo(getRoot(save.folder()));
+      closeMicros.put(save.index(), clock.getMicros());
+    }
+  }
+
+  private void trackArrivals() throws IOException, InterruptedException {
+    while (!arrivals.isComplete()) {
+      sleepBeforePoll(SAVE_POLL_INTERVAL, "saves");
+      clock.sleepUntil(arrivals.getNextPollMicros());
+      arrivals.pollFiles();
+    }
+  }
+
+  private void runImport(Phase phase, List<GeneratedFile> files)
+      throws IOException, InterruptedException {
+    Path root = getRoot(workload.getImportFolder(phase));
+    boolean isImporter = device == workload.getImporter(phase);
+    clock.sleepUntil(phase.getStartMicros(plan));
+    for (GeneratedFile file : files) {
+      if (isImporter) {
+        file.writeTo(root);
+      }
+      while (!Files.exists(root.resolve(file.path()))) {
+        sleepBeforePoll(IMPORT_POLL_INTERVAL, file.path());
+      }
+    }
+    importMicros.put(phase, clock.getMicros());
+  }
+
+  /** While they are paused, two devices per folder edit one file, and device 0 deletes another. */
+  private void reconnectDevice() throws IOException, InterruptedException {
+    clock.sleepUntil(0);
+    if (device == 0) {
+      for (int folder : folders) {
+        Files.writeString(Files.createDirectories(getProbe(folder)).resolve(DELETED_NAME), "old");
+      }
+    }
+    clock.sleepUntil(Phase.RECONNECT.getStartMicros(plan));
+    host.getClient(device).setPaused(true);
+    for (int folder : folders) {
+      if (listProbeEditors(folder).contains(device)) {
+        Files.writeString(
+            Files.createDirectories(getProbe(folder)).resolve(EDITED_NAME), "edit " + device);
+      }
+      if (device == 0) {
+        Files.delete(getProbe(folder).resolve(DELETED_NAME));
+      }
+    }
+    clock.sleepUntil(Phase.RECONNECT.getEventMicros(plan));
+    host.getClient(device).setPaused(false);
+    host.waitUntilSynced(device);
+    reconnectMicros = clock.getMicros();
+  }
+
+  private void verifyProbe(int folder) throws IOException {
+    List<String> expected =
+        listProbeEditors(folder).stream().map(editor -> "edit " + editor).sorted().toList();
+    List<String> contents = new ArrayList<>();
+    try (Stream<Path> files = Files.list(getProbe(folder))) {
+      for (Path file : files.toList()) {
+        contents.add(Files.readString(file));
+      }
+    }
+    if (!contents.stream().sorted().toList().equals(expected)) {
+      throw new IOException(
+          "%s has the contents %s, expected %s".formatted(getProbe(folder), contents, expected));
+    }
+  }
+
+  private void sleepBeforePoll(Duration interval, String awaited)
+      throws IOException, InterruptedException {
+    if (clock.getMicros() > Phase.FAULT.getEndMicros(plan) + host.timeout().toMillis() * 1000) {
+      throw new IOException(
+          "device %d lacks %s %s after the round".formatted(device, awaited, host.timeout()));
+    }
+    Thread.sleep(interval);
+  }
+
+  private List<Integer> listProbeEditors(int folder) {
+    return workload.listDevices(folder).subList(0, 2);
+  }
+
+  private boolean isWriter(Save save) {
+    return workload.getWriter(save) == device;
+  }
+
+  private Path getProbe(int folder) {
+    return getRoot(folder).resolve(PROBE_DIRECTORY, "round-" + workload.getRound().number());
+  }
+
+  private Path getRoot(int folder) {
+    return host.getRoot(device, folder);
+  }
+}

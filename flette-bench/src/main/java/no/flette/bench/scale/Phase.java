@@ -1,0 +1,42 @@
+package no.flette.bench.scale;
+
+import java.util.Arrays;
+
+/** The consecutive parts of a round. Saves continue at the same rate through all of them. */
+enum Phase {
+  WARM_UP(2),
+  /** Only saves, which gives the cost per change. */
+  STEADY(4),
+  /** All devices are paused for one step, and then resume at once. */
+  RECONNECT(3),
+  IMPORT(6),
+  /** A second import. Seven servers fail after one step. */
+  FAULT(6);
+
+  private final int stepCount;
+
+  Phase(int stepCount) {
+    this.stepCount = stepCount;
+  }
+
+  static long getStepMicros(Plan plan) {
+    return plan.phaseMillis() * 1000 / IMPORT.stepCount;
+  }
+
+  long getStartMicros(Plan plan) {
+    return getStepMicros(plan)
+        * Arrays.stream(values())
+            .filter(phase -> phase.compareTo(this) < 0)
+            .mapToInt(phase -> phase.stepCount)
+            .sum();
+  }
+
+  /** Returns when the devices resume, or when the servers fail. */
+  long getEventMicros(Plan plan) {
+    return getStartMicros(plan) + getStepMicros(plan);
+  }
+
+  long getEndMicros(Plan plan) {
+    return getStartMicros(plan) + getStepMicros(plan) * stepCount;
+  }
+}
