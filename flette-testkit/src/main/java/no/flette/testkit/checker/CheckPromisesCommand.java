@@ -90,6 +90,19 @@ public final class CheckPromisesCommand {
         Checker.checkRecords(directory.readPlan(), selectRecords(directory, records)));
   }
 
+  @Command(name = "trace", description = "Print the records of some paths, and all faults.")
+  void tracePaths(
+      @Parameters(paramLabel = "DIR") RunDirectory directory,
+      @Parameters(paramLabel = "TEXT", description = "A part of the paths.") String text,
+      @Option(names = "--records", paramLabel = "PATH", description = RECORDS_DESCRIPTION)
+          @Nullable Path records)
+      throws IOException {
+    Plan plan = directory.readPlan();
+    PathTrace.formatTrace(
+            plan, RecordFile.readAllEvents(plan, selectRecords(directory, records)), text)
+        .forEach(System.out::println);
+  }
+
   private static Path selectRecords(RunDirectory directory, @Nullable Path records) {
     return records == null ? directory.getRecordDirectory() : records;
   }

@@ -38,16 +38,8 @@ final class Checker {
     }
   }
 
-  /** Fails if the record of a node is missing from {@code directory}. */
   static Report checkRecords(Plan plan, Path directory) throws IOException {
-    Map<String, List<Event>> eventsByNode = new TreeMap<>();
-    for (List<String> nodes :
-        List.of(plan.listServers(), plan.listDevices(), List.of(plan.getReader()))) {
-      for (String node : nodes) {
-        eventsByNode.put(node, RecordFile.readEvents(directory, node));
-      }
-    }
-    return checkEvents(plan, eventsByNode);
+    return checkEvents(plan, RecordFile.readAllEvents(plan, directory));
   }
 
   static Report checkEvents(Plan plan, Map<String, List<Event>> eventsByNode) {
@@ -62,6 +54,9 @@ final class Checker {
     VersionChecks versionChecks = new VersionChecks(ancestry, views, reachabilities, report);
     ancestry.listVersions().forEach(versionChecks::checkVersion);
     plan.bursts().forEach(this::checkBurst);
+    HistoryChecks historyChecks = new HistoryChecks(plan, ancestry, report);
+    reachabilities.forEach(
+        (device, reachability) -> historyChecks.checkDevice(getHistory(device), reachability));
     checkListedConflicts();
     checkFinalTrees();
     return report;
@@ -73,6 +68,13 @@ final class Checker {
     node.listEvents(Event.RecorderStarted.class).stream()
         .skip(1)
         .forEach(_ -> report.countFault(role + "power loss"));
+    node.listEvents(Event.ClockJumped.class).forEach(_ -> report.countFault(role + "clock jump"));
+    for (Event.GridVerified verification : node.listEvents(Event.GridVerified.class)) {
+      report.addChecks(Promise.REPAIR, 1);
+      if (!verification.isClean()) {
+        report.addViolation(Promise.REPAIR, "repair did not finish: " + verification.output());
+      }
+    }
     report.addChecks(Promise.STABILITY, 1);
     for (Event.NodeCrashed crash : node.listEvents(Event.NodeCrashed.class)) {
       report.addViolation(

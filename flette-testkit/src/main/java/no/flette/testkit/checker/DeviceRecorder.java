@@ -29,6 +29,7 @@ final class DeviceRecorder {
   private static final long SCAN_DELAY_MILLIS = 400;
   private static final long ACKNOWLEDGEMENT_DELAY_MILLIS = 250;
   private static final long QUERY_DELAY_MILLIS = 1000;
+  private static final long HISTORY_DELAY_MILLIS = 10_000;
   private static final long OPEN_DOCUMENT_MILLIS = 1500;
 
   private final Plan plan;
@@ -37,6 +38,7 @@ final class DeviceRecorder {
   private final Path root;
   private final RecordFile record;
   private final RunClock clock;
+  private final DiskFiller filler;
   private final TreeScanner scanner;
   private final CountDownLatch pendingBursts;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
@@ -45,9 +47,12 @@ final class DeviceRecorder {
   private final Object treeLock = new Object();
 
   private volatile NavigableMap<String, String> shownFiles = new TreeMap<>();
+  private volatile String lastPath = FileNames.DONE_DIRECTORY;
   private Set<Conflict> listedConflicts = Set.of();
 
-  DeviceRecorder(Plan plan, ClusterDevice device, RecordFile record, RunClock clock) {
+  DeviceRecorder(
+      Plan plan, ClusterDevice device, RecordFile record, RunClock clock, DiskFiller filler) {
+    this.filler = filler;
     this.plan = plan;
     this.name = device.getName();
     this.client = device.getClient();
@@ -122,11 +127,16 @@ final class DeviceRecorder {
         () -> runUnlessComplete(() -> recordWait(WaitCondition.SYNCED, CONVERGENCE_TIMEOUT)));
     tasks.startLoop(
         name + " conflicts", QUERY_DELAY_MILLIS, () -> runUnlessComplete(this::recordConflicts));
+    HistoryRecorder history = new HistoryRecorder(client, record, clock);
+    tasks.startLoop(
+        name + " history",
+        HISTORY_DELAY_MILLIS,
+        () -> runUnlessComplete(() -> history.recordHistory(lastPath)));
     plan.bursts().forEach(burst -> tasks.startTask(name + " burst", () -> runBurst(burst)));
     tasks.startTask(name + " workload", this::runWorkload);
   }
 
-  private void runUnlessComplete(TaskGroup.Task task) throws Exception {
+  private void runUnlessComplete(TaskGroup.Task task) throws IOException, InterruptedException {
     if (!completion.isDone()) {
       task.run();
     }
@@ -154,10 +164,15 @@ final class DeviceRecorder {
 
   private void runOperation(OperationStarted operation) throws IOException, InterruptedException {
     record.append(operation);
+    lastPath = FileNames.getOriginalPath(operation.path());
     if (operation.kind() == OperationKind.RESOLVE) {
       resolveConflict(operation);
       return;
     }
+    filler.runWithFreeSpace(() -> editFiles(operation));
+  }
+
+  private void editFiles(OperationStarted operation) throws IOException, InterruptedException {
     Editor editor = new Editor(root, operation);
     Path lockFile = null;
     if (operation.kind() == OperationKind.SAVE_OPEN_DOCUMENT) {
@@ -201,7 +216,7 @@ final class DeviceRecorder {
     clock.sleepUntil(burst.startMillis());
     if (isOwnBurst(burst)) {
       if (findWriteMillis(burst) == Long.MAX_VALUE) {
-        files.writeFiles();
+        filler.runWithFreeSpace(files::writeFiles);
       }
       pendingBursts.countDown();
     } else if (streamPrevious(Event.BurstShown.class)

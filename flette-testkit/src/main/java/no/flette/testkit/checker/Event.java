@@ -19,6 +19,12 @@ sealed interface Event {
 
   record NodeUp(long timeMillis) implements Event {}
 
+  /** The machine's wall clock was set, and is now {@code skewMillis} ahead of the true time. */
+  record ClockJumped(long timeMillis, long skewMillis) implements Event {}
+
+  /** The last of a series of {@code flette grid verify}, which ends at the first success. */
+  record GridVerified(long timeMillis, boolean isClean, String output) implements Event {}
+
   /** The daemon exited by itself. */
   record NodeCrashed(long timeMillis, String message) implements Event {}
 
@@ -59,6 +65,15 @@ sealed interface Event {
 
   /** The conflicts that the daemon lists and did not list in the same form before. */
   record ConflictsListed(long timeMillis, List<Conflict> conflicts) implements Event {}
+
+  /** A complete history of {@code path}, as the sizes of its file versions. */
+  record HistoryListed(long startMillis, long timeMillis, String path, List<Long> sizes)
+      implements Event {}
+
+  /** A restore of a listed version. Either {@code contentId} or {@code error} is empty. */
+  record VersionRestored(
+      long startMillis, long timeMillis, String path, long size, String contentId, String error)
+      implements Event {}
 
   record BurstWritten(long timeMillis, String name) implements Event {}
 

@@ -19,7 +19,9 @@ record Fault(Kind kind, long startMillis, long endMillis, List<String> nodes, Li
     /** A kill that also deletes a server's data or a device's index. */
     WIPE,
     /** Copies a server's data or a device's index, and restores that copy at the end. */
-    ROLLBACK;
+    ROLLBACK,
+    /** Takes all free space of the node's file system, and frees it at the end. */
+    FULL_DISK;
 
     boolean isDataLoss() {
       return this == WIPE || this == ROLLBACK;

@@ -2,10 +2,14 @@ package no.flette.testkit.checker;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.testkit.process.ClusterDevice;
@@ -19,6 +23,7 @@ final class Machine implements Closeable {
   private final Path recordDirectory;
   private final ProcessCluster cluster;
   private final List<ClusterNode> nodes;
+  private final Map<String, NodeSupervisor> supervisorsByNode = new HashMap<>();
   private final TaskGroup tasks = new TaskGroup();
   private final List<Closeable> resources = new ArrayList<>();
 
@@ -35,6 +40,7 @@ final class Machine implements Closeable {
 
   /** Starts the nodes and returns when their recorders are complete. The daemons keep running. */
   void runNodes(List<String> names) throws IOException {
+    requireOwnFileSystem(names);
     List<CompletableFuture<Void>> completions = new ArrayList<>();
     for (String name : names) {
       completions.add(startNode(getNode(name)));
@@ -65,6 +71,23 @@ final class Machine implements Closeable {
     }
   }
 
+  /** Returns after {@code flette grid verify} has succeeded on {@code server}, or timed out. */
+  void verifyGrid(String server) throws IOException {
+    Objects.requireNonNull(supervisorsByNode.get(server), server).verifyGrid();
+  }
+
+  /** A full disk must affect neither another node nor the records. */
+  private void requireOwnFileSystem(List<String> names) throws IOException {
+    FileStore homeStore = Files.getFileStore(getNode(names.getFirst()).getHome().directory());
+    if (plan.faults().stream().anyMatch(fault -> fault.kind() == Fault.Kind.FULL_DISK)
+        && (names.size() > 1 || homeStore.equals(Files.getFileStore(recordDirectory)))) {
+      throw new IOException(
+          "the fault FULL_DISK needs 'record' with one node, and --records on another file system"
+              + " than "
+              + homeStore);
+    }
+  }
+
   private CompletableFuture<Void> startNode(ClusterNode node) throws IOException {
     PartitionProxy proxy = new PartitionProxy(plan, node.getName(), nodes.indexOf(node), clock);
     resources.add(proxy);
@@ -72,15 +95,23 @@ final class Machine implements Closeable {
     RecordFile record = new RecordFile(recordDirectory, node.getName());
     resources.add(record);
     record.append(new Event.RecorderStarted(clock.getMillis()));
-    NodeSupervisor supervisor = new NodeSupervisor(plan, node, record, clock);
+    DiskFiller filler = new DiskFiller(node.getHome().directory());
+    NodeSupervisor supervisor = new NodeSupervisor(plan, node, record, clock, filler);
+    supervisorsByNode.put(node.getName(), supervisor);
     DeviceRecorder recorder =
         node instanceof ClusterDevice device
-            ? new DeviceRecorder(plan, device, record, clock)
+            ? new DeviceRecorder(plan, device, record, clock, filler)
             : null;
     CompletableFuture<Void> started = new CompletableFuture<>();
     tasks.startTask(
         node + " start",
         () -> {
+          if (node.getName().equals(plan.getReader())) {
+            // The faults have wiped servers too, so their repair must finish before 7 more are
+            // lost.
+            supervisor.verifyGrid();
+            proxy.refuseServers(plan.shuffleServers().subList(0, Plan.TOLERATED_SERVER_COUNT));
+          }
           if (recorder != null) {
             recorder.recoverWorkingCopy();
           }

@@ -3,21 +3,31 @@ package no.flette.testkit.checker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.stream.Stream;
+import no.flette.cli.api.Deadline;
 import no.flette.cli.home.Directories;
 import no.flette.testkit.process.ClusterDevice;
 import no.flette.testkit.process.ClusterNode;
+import no.flette.testkit.process.CommandResult;
 
 /** Keeps one daemon running, applies its planned faults and records when it is down. */
 final class NodeSupervisor {
   private static final long HEARTBEAT_INTERVAL_MILLIS = 1000;
+  private static final long MIN_CLOCK_JUMP_MILLIS = 1000;
+  private static final long REFILL_INTERVAL_MILLIS = 500;
+  private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(15);
 
   private final Plan plan;
   private final ClusterNode node;
   private final RecordFile record;
   private final RunClock clock;
+  private final DiskFiller filler;
+  private long skewMillis;
 
-  NodeSupervisor(Plan plan, ClusterNode node, RecordFile record, RunClock clock) {
+  NodeSupervisor(
+      Plan plan, ClusterNode node, RecordFile record, RunClock clock, DiskFiller filler) {
+    this.filler = filler;
     this.plan = plan;
     this.node = node;
     this.record = record;
@@ -31,6 +41,18 @@ final class NodeSupervisor {
       device.getClient().setPaused(false);
     }
     record.append(new Event.NodeUp(clock.getMillis()));
+  }
+
+  /** Repeats {@code flette grid verify} in the node's home until it succeeds, or a timeout. */
+  void verifyGrid() throws IOException {
+    Deadline deadline = new Deadline(REPAIR_TIMEOUT);
+    CommandResult result;
+    do {
+      result = node.runFlette("grid", "verify");
+    } while (result.exitCode() != 0 && !deadline.getRemaining().isZero());
+    record.append(
+        new Event.GridVerified(
+            clock.getMillis(), result.exitCode() == 0, result.output() + result.errorOutput()));
   }
 
   /** Applies the node's faults that have not ended yet, and then only supervises it. */
@@ -54,6 +76,7 @@ final class NodeSupervisor {
     do {
       clock.sleepUntil(Math.min(timeMillis, clock.getMillis() + HEARTBEAT_INTERVAL_MILLIS));
       record.append(new Event.Heartbeat(clock.getMillis()));
+      recordClockJump();
       try {
         node.checkNotCrashed();
       } catch (IOException crash) {
@@ -62,6 +85,24 @@ final class NodeSupervisor {
         startNode();
       }
     } while (clock.getMillis() < timeMillis);
+  }
+
+  private void recordClockJump() throws IOException {
+    long newSkewMillis = clock.measureSkewMillis();
+    if (Math.abs(newSkewMillis - skewMillis) >= MIN_CLOCK_JUMP_MILLIS) {
+      skewMillis = newSkewMillis;
+      record.append(new Event.ClockJumped(clock.getMillis(), skewMillis));
+    }
+  }
+
+  private void fillDiskUntil(long timeMillis) throws IOException, InterruptedException {
+    while (clock.getMillis() < timeMillis) {
+      filler.fillDisk();
+      Thread.sleep(REFILL_INTERVAL_MILLIS);
+    }
+    filler.freeDisk();
+    // Records the exit of a daemon that did not survive the full disk.
+    superviseUntil(timeMillis);
   }
 
   private void applyFault(Fault fault) throws IOException, InterruptedException {
@@ -74,6 +115,7 @@ final class NodeSupervisor {
       case SUSPEND -> node.suspendProcess();
       case PAUSE -> ((ClusterDevice) node).getClient().setPaused(true);
       case WIPE -> node.wipeStorage();
+      case FULL_DISK -> fillDiskUntil(fault.endMillis());
       default -> node.kill();
     }
     clock.sleepUntil(fault.endMillis());

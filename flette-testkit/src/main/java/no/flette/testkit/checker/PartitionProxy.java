@@ -27,6 +27,7 @@ final class PartitionProxy implements Closeable {
   private final RunClock clock;
   private final InetAddress address;
   private final List<ServerSocket> listeners = new ArrayList<>();
+  private volatile List<String> refusedServers = List.of();
 
   /** Listens on a loopback address that is unique for {@code nodeIndex}. */
   PartitionProxy(Plan plan, String client, int nodeIndex, RunClock clock) throws IOException {
@@ -49,6 +50,11 @@ final class PartitionProxy implements Closeable {
     return "-Djdk.net.hosts.file=" + Files.writeString(file, text);
   }
 
+  /** Closes every later connection to {@code servers} at once, as if they were gone. */
+  void refuseServers(List<String> servers) {
+    refusedServers = List.copyOf(servers);
+  }
+
   @Override
   public void close() throws IOException {
     for (ServerSocket listener : listeners) {
@@ -65,6 +71,9 @@ final class PartitionProxy implements Closeable {
       Socket inbound = listener.accept();
       startThread(() -> {
         try (inbound) {
+          if (refusedServers.contains(server)) {
+            return;
+          }
           waitUntilHealed(partitions);
           Socket outbound = new Socket(host, plan.getServerPort(serverIndex));
           startThread(() -> forwardBytes(outbound, inbound, partitions));

@@ -3,8 +3,11 @@ package no.flette.testkit.checker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Random;
 import java.util.stream.IntStream;
 import no.flette.cli.home.Json;
 
@@ -20,6 +23,7 @@ record Plan(
     int serverCount,
     int deviceCount,
     long durationMillis,
+    long retentionMillis,
     int basePort,
     List<String> serverHosts,
     List<Burst> bursts,
@@ -51,6 +55,13 @@ record Plan(
 
   String getReader() {
     return listNames('d', deviceCount + 1).getLast();
+  }
+
+  /** Returns the servers in a random order that depends only on the seed. */
+  List<String> shuffleServers() {
+    List<String> servers = new ArrayList<>(listServers());
+    Collections.shuffle(servers, new Random(seed));
+    return servers;
   }
 
   int getServerPort(int serverIndex) {

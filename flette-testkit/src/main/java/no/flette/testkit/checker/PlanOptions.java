@@ -3,6 +3,7 @@ package no.flette.testkit.checker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import no.flette.cli.cluster.FreePorts;
@@ -34,8 +35,10 @@ final class PlanOptions {
       names = "--faults",
       split = ",",
       arity = "0..1",
-      description = "Any of ${COMPLETION-CANDIDATES}, or no value for none. Default: all.")
-  List<Fault.Kind> faultKinds = List.of(Fault.Kind.values());
+      description =
+          "Any of ${COMPLETION-CANDIDATES}, or no value for none. Default: all but FULL_DISK, which"
+              + " needs a file system for each node.")
+  List<Fault.Kind> faultKinds = List.copyOf(EnumSet.complementOf(EnumSet.of(Fault.Kind.FULL_DISK)));
 
   @Option(names = "--retention", description = "As in 'cluster init'. Default: 30d.")
   Duration retention = Duration.ofDays(30);
@@ -71,11 +74,12 @@ final class PlanOptions {
             serverCount,
             deviceCount,
             durationMillis,
+            retention.toMillis(),
             basePort > 0 ? basePort : FreePorts.findRange(2 * serverCount),
             serverHosts,
             bursts,
             new FaultPlanner(seed, serverCount, deviceCount, durationMillis)
                 .planFaults(faultKinds));
-    directory.createCluster(plan, retention, repairAfter);
+    directory.createCluster(plan, repairAfter);
   }
 }

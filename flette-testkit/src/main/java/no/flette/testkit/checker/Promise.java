@@ -8,6 +8,8 @@ enum Promise {
   P4("deleted versions"),
   P5("deliveries to a device"),
   P6("versions written offline"),
+  RETENTION("retained versions"),
+  REPAIR("grid verifications"),
   INTEGRITY("files read"),
   CONVERGENCE("final trees"),
   STABILITY("nodes");

@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 
 /**
@@ -43,6 +45,18 @@ final class RecordFile implements Closeable {
     List<Event> events = new ArrayList<>();
     parseEvents(directory.resolve(node + EXTENSION), events);
     return events;
+  }
+
+  /** Returns the events by node. Fails if a node's record is missing from {@code directory}. */
+  static Map<String, List<Event>> readAllEvents(Plan plan, Path directory) throws IOException {
+    Map<String, List<Event>> eventsByNode = new TreeMap<>();
+    for (List<String> nodes :
+        List.of(plan.listServers(), plan.listDevices(), List.of(plan.getReader()))) {
+      for (String node : nodes) {
+        eventsByNode.put(node, readEvents(directory, node));
+      }
+    }
+    return eventsByNode;
   }
 
   /** Returns the events that earlier runs of the recorder wrote. */

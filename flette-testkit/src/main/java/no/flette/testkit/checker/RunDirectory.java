@@ -28,7 +28,7 @@ record RunDirectory(Path path) {
   }
 
   /** Creates a cluster whose servers are reached through each node's {@link PartitionProxy}. */
-  void createCluster(Plan plan, Duration retention, Duration repairAfter) throws IOException {
+  void createCluster(Plan plan, Duration repairAfter) throws IOException {
     Files.createDirectories(path);
     CommandResult.runFlette(
             "cluster",
@@ -39,7 +39,7 @@ record RunDirectory(Path path) {
             "--folders=" + Plan.FOLDER_NAME,
             "--server-hosts=" + PartitionProxy.HOST_NAME,
             "--base-port=" + plan.basePort(),
-            "--retention=" + Durations.format(retention))
+            "--retention=" + Durations.format(Duration.ofMillis(plan.retentionMillis())))
         .requireSuccess();
     String listenHost =
         plan.serverHosts().equals(List.of(LOOPBACK_HOST)) ? LOOPBACK_HOST : "0.0.0.0";

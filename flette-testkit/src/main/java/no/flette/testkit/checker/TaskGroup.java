@@ -1,5 +1,6 @@
 package no.flette.testkit.checker;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -7,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 /** Threads that end together. The first failure of one fails every wait. */
 final class TaskGroup implements AutoCloseable {
   interface Task {
-    void run() throws Exception;
+    void run() throws IOException, InterruptedException;
   }
 
   private final List<Thread> threads = new ArrayList<>();

@@ -21,6 +21,7 @@ class CheckerTest {
   private static final String READER = "d002";
   private static final String PATH = "shared/plan.dwg";
   private static final String COPY = "shared/plan.conflict-d001-20270107-101500-3fa9c1.dwg";
+  private static final long RETENTION_MILLIS = 60_000;
   private static final List<String> SERVERS = Plan.listNames('s', 10);
 
   private final Map<String, List<Event>> eventsByNode = new TreeMap<>();
@@ -215,6 +216,70 @@ class CheckerTest {
     assertThat(listViolations()).containsExactly(Promise.CONVERGENCE, Promise.STABILITY);
   }
 
+  @Test
+  void requiresAReplacedVersionInTheHistoryUntilItExpires() {
+    saveFile(SECOND, "v2", "v1");
+    finishWith(Map.of(PATH, "v2"));
+    long startMillis = nowMillis;
+
+    listHistory(startMillis, "v1", "v2");
+    listHistory(startMillis + RETENTION_MILLIS);
+    assertThat(listViolations()).isEmpty();
+
+    listHistory(startMillis, "v2");
+    assertThat(listViolations()).containsExactly(Promise.RETENTION);
+  }
+
+  @Test
+  void rejectsARestoreOfAnotherVersion() {
+    saveFile(SECOND, "v2", "v1");
+    restoreFirstVersion("v1", "");
+    assertThat(finishWith(Map.of(PATH, "v2"))).isEmpty();
+
+    restoreFirstVersion("v2", "");
+    assertThat(listViolations()).containsExactly(Promise.RETENTION);
+  }
+
+  @Test
+  void excusesAFailedRestoreOnlyWhileOffline() {
+    addEvent(FIRST, new Event.NodeDown(advanceTime(), Fault.Kind.PAUSE));
+    restoreFirstVersion("", "no server answered");
+    addEvent(FIRST, new Event.NodeUp(advanceTime()));
+    assertThat(finishWith(Map.of(PATH, "v1"))).isEmpty();
+
+    restoreFirstVersion("", "no server answered");
+    assertThat(listViolations()).containsExactly(Promise.RETENTION);
+  }
+
+  @Test
+  void rejectsAnUnfinishedRepair() {
+    addEvent(READER, new Event.GridVerified(advanceTime(), false, "9 of 10 shares"));
+
+    assertThat(finishWith(Map.of(PATH, "v1"))).containsExactly(Promise.REPAIR);
+  }
+
+  @Test
+  void tracesAPathWithItsCopiesAndTheFaults() {
+    addEvent(SECOND, new Event.NodeDown(advanceTime(), Fault.Kind.PAUSE));
+    scanFiles(SECOND, Map.of(COPY, "v1", "shared/other.dwg", "v0"));
+
+    assertThat(String.join("\n", PathTrace.formatTrace(createPlan(), eventsByNode, PATH)))
+        .containsSubsequence("d000 SAVE_BY_SWAP v1", "d001 shows " + PATH, "PAUSE", COPY)
+        .doesNotContain("other.dwg");
+  }
+
+  private void listHistory(long timeMillis, String... ids) {
+    List<Long> sizes = Arrays.stream(ids).map(id -> (long) sizesById.get(id)).toList();
+    addEvent(FIRST, new Event.HistoryListed(timeMillis, timeMillis, PATH, sizes));
+  }
+
+  private void restoreFirstVersion(String contentId, String error) {
+    addEvent(
+        FIRST,
+        new Event.VersionRestored(
+            advanceTime(), advanceTime(), PATH, sizesById.get("v1"), contentId, error));
+  }
+
   private void deleteCopyOfFirstVersion() {
     addEvent(
         SECOND,
@@ -272,8 +337,12 @@ class CheckerTest {
   }
 
   private List<Promise> listViolations() {
-    Plan plan = new Plan(1, SERVERS.size(), 2, nowMillis, 0, List.of(), bursts, faults);
-    return Checker.checkEvents(plan, eventsByNode).listViolatedPromises();
+    return Checker.checkEvents(createPlan(), eventsByNode).listViolatedPromises();
+  }
+
+  private Plan createPlan() {
+    return new Plan(
+        1, SERVERS.size(), 2, nowMillis, RETENTION_MILLIS, 0, List.of(), bursts, faults);
   }
 
   private Conflict createConflict(String firstDeviceId, String secondDeviceId) {

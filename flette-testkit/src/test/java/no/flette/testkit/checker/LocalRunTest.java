@@ -23,5 +23,6 @@ class LocalRunTest {
 
     assertThat(report.listViolatedPromises()).as(report.toString()).isEmpty();
     assertThat(report.getCheckCount(Promise.P1)).isGreaterThan(options.burstFileCount);
+    assertThat(report.getCheckCount(Promise.REPAIR)).isOne();
   }
 }

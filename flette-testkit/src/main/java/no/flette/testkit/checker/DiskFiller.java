@@ -1,0 +1,67 @@
+package no.flette.testkit.checker;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import no.flette.testkit.process.CommandResult;
+
+/**
+ * Takes all free space of one node's file system. The space is free during the workload's own
+ * writes, so that their effect stays exactly known. Thread-safe.
+ */
+final class DiskFiller {
+  private static final int BLOCK_BYTES = 4096;
+
+  private final Path file;
+  private boolean isEnabled;
+  private int writerCount;
+
+  /** Removes the file that a power loss may have left in {@code directory}. */
+  DiskFiller(Path directory) throws IOException {
+    this.file = directory.resolve("filler");
+    Files.deleteIfExists(file);
+  }
+
+  /** Fills the file system. Another call takes the space that the daemon has freed since. */
+  synchronized void fillDisk() throws IOException {
+    isEnabled = true;
+    if (writerCount > 0) {
+      return;
+    }
+    long freeBytes = Files.getFileStore(file.resolveSibling("")).getUnallocatedSpace();
+    long fileBytes = Files.exists(file) ? Files.size(file) : 0;
+    // Allocating is faster than writing. If it fails for lack of space, the writes take the rest.
+    CommandResult.runCommand(
+        new ProcessBuilder("fallocate", "--length=" + (fileBytes + freeBytes), file.toString()));
+    try (OutputStream output = Files.newOutputStream(file, CREATE, APPEND)) {
+      while (true) {
+        output.write(new byte[BLOCK_BYTES]);
+      }
+    } catch (IOException _) {
+      // The file system is full.
+    }
+  }
+
+  synchronized void freeDisk() throws IOException {
+    isEnabled = false;
+    Files.deleteIfExists(file);
+  }
+
+  void runWithFreeSpace(TaskGroup.Task task) throws IOException, InterruptedException {
+    synchronized (this) {
+      writerCount++;
+      Files.deleteIfExists(file);
+    }
+    task.run();
+    synchronized (this) {
+      writerCount--;
+      if (isEnabled) {
+        fillDisk();
+      }
+    }
+  }
+}
