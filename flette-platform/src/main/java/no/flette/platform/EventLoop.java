@@ -5,6 +5,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Locale;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -17,8 +18,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The production {@link Scheduler}: one loop thread, and one worker pool per {@link Lane}.
  *
- * <p>The loop alternates between due timers and tasks, so neither starves the other. It parks while
- * it has nothing to run. Callers bound the queues by limiting their outstanding requests.
+ * <p>The loop alternates between due timers and tasks, so neither starves the other. Deferred
+ * tasks, which include the results of bulk work, run when no other task is queued. A save therefore
+ * waits for at most one of them at each step. The loop parks while it has nothing to run. Callers
+ * bound the queues by limiting their outstanding requests.
  */
 public final class EventLoop implements Scheduler, Closeable {
   /** Workers mostly block on the disk, so the limits exceed the processor count. */
@@ -32,6 +35,9 @@ public final class EventLoop implements Scheduler, Closeable {
 
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Other tasks can delay a deferred one by this much, so that bulk work never starves. */
+  private static final long MAX_DEFERRAL_NANOS = Duration.ofMillis(5).toNanos();
+
   private final Consumer<Throwable> onDefect;
   private final Thread thread;
   private final WorkerPool interactivePool;
@@ -39,10 +45,12 @@ public final class EventLoop implements Scheduler, Closeable {
   private final long originNanos = System.nanoTime();
   private final AtomicLong timerCount = new AtomicLong();
   private final ConcurrentLinkedQueue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final ConcurrentLinkedQueue<Runnable> deferredTasks = new ConcurrentLinkedQueue<>();
   private final ConcurrentSkipListSet<ScheduledTask> timers =
       new ConcurrentSkipListSet<>(
           Comparator.<ScheduledTask>comparingLong(timer -> timer.deadlineNanos)
               .thenComparingLong(timer -> timer.sequenceNumber));
+  private long deferralStartNanos;
   private volatile boolean isParking;
   private volatile boolean isClosed;
 
@@ -69,10 +77,12 @@ public final class EventLoop implements Scheduler, Closeable {
   /** Queues {@code task}. Has no effect after the loop stopped. */
   @Override
   public void execute(Runnable task) {
-    if (!isClosed) {
-      tasks.add(task);
-      wakeLoop();
-    }
+    addTask(tasks, task);
+  }
+
+  @Override
+  public void executeDeferred(Runnable task) {
+    addTask(deferredTasks, task);
   }
 
   @Override
@@ -87,8 +97,11 @@ public final class EventLoop implements Scheduler, Closeable {
   @Override
   public <T extends @Nullable Object> CompletableFuture<T> offload(Lane lane, Callable<T> work) {
     var future = new CompletableFuture<T>();
-    WorkerPool pool = lane == Lane.INTERACTIVE ? interactivePool : bulkPool;
-    pool.submit(() -> runWork(work, future));
+    if (lane == Lane.INTERACTIVE) {
+      interactivePool.submit(() -> runWork(work, future, tasks));
+    } else {
+      bulkPool.submit(() -> runWork(work, future, deferredTasks));
+    }
     return future;
   }
 
@@ -116,12 +129,20 @@ public final class EventLoop implements Scheduler, Closeable {
     return timers.size();
   }
 
-  private <T extends @Nullable Object> void runWork(Callable<T> work, CompletableFuture<T> future) {
+  private void addTask(Queue<Runnable> queue, Runnable task) {
+    if (!isClosed) {
+      queue.add(task);
+      wakeLoop();
+    }
+  }
+
+  private <T extends @Nullable Object> void runWork(
+      Callable<T> work, CompletableFuture<T> future, Queue<Runnable> resultQueue) {
     try {
       T result = work.call();
-      execute(() -> future.complete(result));
+      addTask(resultQueue, () -> future.complete(result));
     } catch (Throwable error) {
-      execute(() -> future.completeExceptionally(error));
+      addTask(resultQueue, () -> future.completeExceptionally(error));
     }
   }
 
@@ -129,10 +150,7 @@ public final class EventLoop implements Scheduler, Closeable {
     try {
       while (!isClosed) {
         long waitNanos = runDueTimer();
-        Runnable task = isClosed ? null : tasks.poll();
-        if (task != null) {
-          task.run();
-        } else if (waitNanos > 0) {
+        if (!isClosed && !runNextTask() && waitNanos > 0) {
           parkLoop();
         }
       }
@@ -141,8 +159,25 @@ public final class EventLoop implements Scheduler, Closeable {
       onDefect.accept(defect);
     } finally {
       tasks.clear();
+      deferredTasks.clear();
       timers.clear();
     }
+  }
+
+  /** Returns false if no task was queued. */
+  private boolean runNextTask() {
+    boolean hasDeferredTask = !deferredTasks.isEmpty();
+    boolean isDeferralOver =
+        hasDeferredTask
+            && (tasks.isEmpty() || getElapsedNanos() - deferralStartNanos >= MAX_DEFERRAL_NANOS);
+    Runnable task = (isDeferralOver ? deferredTasks : tasks).poll();
+    if (task != null) {
+      task.run();
+    }
+    if (isDeferralOver || !hasDeferredTask) {
+      deferralStartNanos = getElapsedNanos();
+    }
+    return task != null;
   }
 
   /** Runs the first timer if it is due, and returns the time until it was due. */
@@ -158,7 +193,7 @@ public final class EventLoop implements Scheduler, Closeable {
   /** A producer publishes before it reads {@code isParking}, so no wake-up is lost. */
   private void parkLoop() {
     isParking = true;
-    if (tasks.isEmpty() && !isClosed) {
+    if (tasks.isEmpty() && deferredTasks.isEmpty() && !isClosed) {
       // A pending interrupt would make every park return at once.
       var _ = Thread.interrupted();
       LockSupport.parkNanos(this, getWaitNanos(findFirstTimer()));

@@ -23,6 +23,12 @@ public interface Scheduler extends Executor {
     void cancel();
   }
 
+  /**
+   * Runs a step of bulk work on the loop, behind the tasks that saves need. It has no order
+   * relative to other tasks.
+   */
+  void executeDeferred(Runnable task);
+
   /** Runs {@code task} on the loop after {@code delay} of monotonic time. */
   Timer schedule(Duration delay, Runnable task);
 

@@ -21,11 +21,12 @@ final class ClosableScheduler implements Scheduler {
 
   @Override
   public void execute(Runnable task) {
-    delegate.execute(() -> {
-      if (!isClosed) {
-        task.run();
-      }
-    });
+    delegate.execute(() -> runUnlessClosed(task));
+  }
+
+  @Override
+  public void executeDeferred(Runnable task) {
+    delegate.executeDeferred(() -> runUnlessClosed(task));
   }
 
   @Override
@@ -44,6 +45,12 @@ final class ClosableScheduler implements Scheduler {
     isClosed = true;
     timers.forEach(tracked -> tracked.timer.cancel());
     timers.clear();
+  }
+
+  private void runUnlessClosed(Runnable task) {
+    if (!isClosed) {
+      task.run();
+    }
   }
 
   private final class TrackedTimer implements Timer {

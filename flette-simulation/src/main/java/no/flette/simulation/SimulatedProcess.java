@@ -53,6 +53,11 @@ final class SimulatedProcess implements Scheduler {
   }
 
   @Override
+  public void executeDeferred(Runnable task) {
+    dispatchAfterWorkDelay(task);
+  }
+
+  @Override
   public Timer schedule(Duration delay, Runnable task) {
     ScheduledTask scheduled = new ScheduledTask(task);
     scheduled.event = world.schedule(delay, () -> dispatch(scheduled));

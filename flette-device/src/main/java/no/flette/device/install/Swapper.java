@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -25,6 +26,7 @@ import no.flette.device.work.BatchQueue;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Permits;
 import no.flette.device.work.SaveTrace;
+import no.flette.device.work.Slices;
 import no.flette.device.work.Ticket;
 import no.flette.device.work.Workers;
 import no.flette.platform.Lane;
@@ -140,27 +142,36 @@ final class Swapper {
   private void journalIntents(Lane lane, List<Job> jobs, Runnable onDone) {
     List<Swap> swaps = new ArrayList<>(jobs.size());
     String directory = context.privateArea().chooseDirectory(lane);
-    for (Job job : jobs) {
-      String path = job.operation.path();
-      if (context.swapLocks().isLocked(path)
-          || localChanges.contains(path)
-          || !Objects.equals(index.getEntry(path).local(), job.operation.previous())
-          || !job.isValid.getAsBoolean()) {
-        job.finish(Outcome.of(Kind.OBSOLETE));
-        continue;
-      }
-      Intent intent = createIntent(job, directory);
-      context.swapLocks().lock(path);
-      if (!SwapExecutor.isRebase(intent)) {
-        index.getJournal().putIntent(intent);
-      }
-      swaps.add(new Swap(intent, job));
+    Slices.runLoop(
+        context.getScheduler(),
+        lane,
+        jobs.size(),
+        position -> journalIntent(jobs.get(position), directory).ifPresent(swaps::add),
+        () -> {
+          if (swaps.isEmpty()) {
+            onDone.run();
+          } else {
+            context.syncIndex(lane, () -> execute(lane, swaps, 0, onDone));
+          }
+        });
+  }
+
+  /** Locks the job's path, unless the job is obsolete. */
+  private Optional<Swap> journalIntent(Job job, String directory) {
+    String path = job.operation.path();
+    if (context.swapLocks().isLocked(path)
+        || localChanges.contains(path)
+        || !Objects.equals(index.getEntry(path).local(), job.operation.previous())
+        || !job.isValid.getAsBoolean()) {
+      job.finish(Outcome.of(Kind.OBSOLETE));
+      return Optional.empty();
     }
-    if (swaps.isEmpty()) {
-      onDone.run();
-    } else {
-      context.syncIndex(lane, () -> execute(lane, swaps, 0, onDone));
+    Intent intent = createIntent(job, directory);
+    context.swapLocks().lock(path);
+    if (!SwapExecutor.isRebase(intent)) {
+      index.getJournal().putIntent(intent);
     }
+    return Optional.of(new Swap(intent, job));
   }
 
   private Intent createIntent(Job job, String directory) {
@@ -206,19 +217,26 @@ final class Swapper {
         results -> {
           List<Swap> unknown = new ArrayList<>();
           List<String> garbage = new ArrayList<>();
-          for (int position = 0; position < swaps.size(); position++) {
-            if (results.get(position).outcome().kind() == Kind.UNKNOWN) {
-              unknown.add(swaps.get(position));
-            } else {
-              recordResult(swaps.get(position), results.get(position), garbage);
-            }
-          }
-          discardAfterSync(garbage);
-          if (!unknown.isEmpty()) {
-            scheduler.schedule(
-                Backoff.getDelay(attempt), () -> execute(lane, unknown, attempt + 1, () -> {}));
-          }
-          onDone.run();
+          Slices.runLoop(
+              scheduler,
+              lane,
+              swaps.size(),
+              position -> {
+                if (results.get(position).outcome().kind() == Kind.UNKNOWN) {
+                  unknown.add(swaps.get(position));
+                } else {
+                  recordResult(swaps.get(position), results.get(position), garbage);
+                }
+              },
+              () -> {
+                discardAfterSync(garbage);
+                if (!unknown.isEmpty()) {
+                  scheduler.schedule(
+                      Backoff.getDelay(attempt),
+                      () -> execute(lane, unknown, attempt + 1, () -> {}));
+                }
+                onDone.run();
+              });
         },
         _ ->
             scheduler.schedule(

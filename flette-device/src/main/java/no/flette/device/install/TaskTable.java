@@ -19,6 +19,7 @@ import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.Slices;
 import no.flette.device.work.Ticket;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +36,7 @@ final class TaskTable {
   /** Separate from the shared budget, which the paused tasks can exhaust. */
   private static final int MAX_EXPEDITED_TASK_COUNT = 60_000;
 
-  /** The work per loop task, so that a backlog does not delay a save. */
-  private static final int SLICE_SIZE = 256;
+  private static final int SWEEP_PAGE_SIZE = 256;
 
   private final FolderContext context;
   private final Consumer<Task> planTask;
@@ -52,7 +52,8 @@ final class TaskTable {
   private Map<String, Task> tasksByPath = new LinkedHashMap<>();
   private Deque<Task> bulkQueue = new ArrayDeque<>();
   private int interactiveJobCount;
-  private boolean isPlanningScheduled;
+  private boolean isInteractivePlanningScheduled;
+  private boolean isBulkPlanningScheduled;
   private boolean isPaused;
   private String sweepCursor = "";
   private @Nullable Ticket sweepTicket;
@@ -271,9 +272,13 @@ final class TaskTable {
   }
 
   private void schedulePlanning() {
-    if (!isPlanningScheduled && (!interactiveQueue.isEmpty() || canPlanBulk() || canSweep())) {
-      isPlanningScheduled = true;
-      context.getScheduler().execute(this::planSlice);
+    if (!isInteractivePlanningScheduled && !interactiveQueue.isEmpty()) {
+      isInteractivePlanningScheduled = true;
+      context.getScheduler().execute(this::planInteractiveTasks);
+    }
+    if (!isBulkPlanningScheduled && (canPlanBulk() || canSweep())) {
+      isBulkPlanningScheduled = true;
+      context.getScheduler().executeDeferred(this::planBulkSlice);
     }
   }
 
@@ -285,32 +290,41 @@ final class TaskTable {
     return !isPaused && sweepTicket != null && awaitedTasks.isMostlyUnused();
   }
 
-  private void planSlice() {
-    for (int count = 0;
-        count < SLICE_SIZE && (!interactiveQueue.isEmpty() || canPlanBulk());
-        count++) {
-      Task task = (interactiveQueue.isEmpty() ? bulkQueue : interactiveQueue).remove();
-      // A promoted task is in both queues.
-      if (task.state == Task.State.QUEUED) {
-        planTask.accept(task);
-      }
+  private void planInteractiveTasks() {
+    for (int count = interactiveQueue.size(); count > 0; count--) {
+      planIfQueued(interactiveQueue.remove());
+    }
+    isInteractivePlanningScheduled = false;
+    schedulePlanning();
+  }
+
+  private void planBulkSlice() {
+    for (int count = 0; count < 4 * Slices.ELEMENT_COUNT && canPlanBulk(); count++) {
+      planIfQueued(bulkQueue.remove());
     }
     if (sweepTicket != null && canSweep()) {
       sweepSlice(sweepTicket);
     }
-    isPlanningScheduled = false;
+    isBulkPlanningScheduled = false;
     schedulePlanning();
   }
 
+  /** A promoted task is in both queues. */
+  private void planIfQueued(Task task) {
+    if (task.state == Task.State.QUEUED) {
+      planTask.accept(task);
+    }
+  }
+
   private void sweepSlice(Ticket ticket) {
-    List<Entry> entries = context.index().listEntriesAfter(sweepCursor, SLICE_SIZE);
+    List<Entry> entries = context.index().listEntriesAfter(sweepCursor, SWEEP_PAGE_SIZE);
     for (Entry entry : entries) {
       if (needsPlanning(entry)) {
         require(entry.path(), Lane.BULK, ticket.fork());
       }
       sweepCursor = entry.path();
     }
-    if (entries.size() < SLICE_SIZE) {
+    if (entries.size() < SWEEP_PAGE_SIZE) {
       ticket.close();
       startNextSweep();
     }
