@@ -13,12 +13,20 @@ public final class LogNotifier {
   /** Batches the changes, and lets a writer deliver its commit before a peer fetches it. */
   private static final Duration DELAY = Duration.ofSeconds(1);
 
+  /**
+   * The delay under a steady stream of commits. Each round costs 3 messages per pair of servers,
+   * and only completes commits whose writer has failed. See journal/save-latency.md.
+   */
+  private static final Duration STEADY_STATE_INTERVAL = Duration.ofSeconds(10);
+
   private static final Notification LOG_CHANGED =
       Notification.newBuilder().setLogChanged(LogChanged.getDefaultInstance()).build();
 
   private final Scheduler scheduler;
   private final Set<RpcChannel> channels = new LinkedHashSet<>();
   private boolean isScheduled;
+  private boolean isThrottled;
+  private boolean hasUnreportedCommit;
 
   LogNotifier(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -33,10 +41,26 @@ public final class LogNotifier {
     channels.remove(channel);
   }
 
+  void reportCommit() {
+    hasUnreportedCommit = isThrottled;
+    if (!isThrottled) {
+      isThrottled = true;
+      scheduler.schedule(STEADY_STATE_INTERVAL, this::endThrottling);
+      reportChange();
+    }
+  }
+
   void reportChange() {
     if (!isScheduled) {
       isScheduled = true;
       scheduler.schedule(DELAY, this::notifyPeers);
+    }
+  }
+
+  private void endThrottling() {
+    isThrottled = false;
+    if (hasUnreportedCommit) {
+      reportCommit();
     }
   }
 

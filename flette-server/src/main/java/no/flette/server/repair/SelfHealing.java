@@ -162,7 +162,7 @@ public final class SelfHealing {
   }
 
   private void handleCommit(SignedCommit commit) {
-    notifier.reportChange();
+    notifier.reportCommit();
     segmentRepairer.resume();
     if (store.getCommits().isPinned(commit)
         && trimmer.isCandidate(
