@@ -20,7 +20,9 @@ final class SealQueue {
 
   private final boolean limitsBytes;
 
-  /** The inner lists are sealed together. Changes without content are under the empty set. */
+  /**
+   * The inner lists are sealed together. Changes without stored content are under the empty set.
+   */
   private final SequencedMap<ServerSet, Deque<List<Change>>> unitsByHolders = new LinkedHashMap<>();
 
   SealQueue(Lane lane) {
@@ -33,6 +35,7 @@ final class SealQueue {
             .map(change -> change.getDraft().upload())
             .filter(Objects::nonNull)
             .map(Upload::getHolders)
+            .filter(candidate -> !candidate.equals(ServerSet.EMPTY))
             .findFirst()
             .orElse(ServerSet.EMPTY);
     unitsByHolders.computeIfAbsent(holders, _ -> new ArrayDeque<>()).add(unit);
@@ -47,7 +50,7 @@ final class SealQueue {
     return unitsByHolders.isEmpty();
   }
 
-  /** Removes the changes of one segment: those without content, and those of the oldest group. */
+  /** Removes the changes of one segment: those that fit in any, and those of the oldest group. */
   List<Change> takeSegment() {
     List<Change> changes = new ArrayList<>();
     drainGroup(ServerSet.EMPTY, changes, MAX_CHANGE_COUNT / 2);
@@ -64,11 +67,12 @@ final class SealQueue {
     if (units == null) {
       return;
     }
-    long bytes = 0;
+    boolean isInline = limitsBytes && holders.equals(ServerSet.EMPTY);
+    long bytes = isInline ? changes.stream().mapToLong(change -> change.size).sum() : 0;
     while (!units.isEmpty() && changes.size() < maxCount && bytes < MAX_INLINE_BYTES) {
       for (Change change : units.remove()) {
         changes.add(change);
-        bytes += limitsBytes ? change.size : 0;
+        bytes += isInline ? change.size : 0;
       }
     }
     if (!units.isEmpty()) {

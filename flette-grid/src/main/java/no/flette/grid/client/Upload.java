@@ -9,6 +9,9 @@ public interface Upload {
   /** Returns one content per input, in input order. */
   List<Content> getContents();
 
-  /** Returns the target servers. Uploads with equal holders belong in one segment. */
+  /**
+   * Returns the servers that store the content. Uploads with equal holders belong in one segment.
+   * An upload without holders travels with its segment, so it fits in any.
+   */
   ServerSet getHolders();
 }

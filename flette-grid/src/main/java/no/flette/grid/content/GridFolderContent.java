@@ -172,7 +172,7 @@ public final class GridFolderContent implements FolderContent {
     }
     if (lane == Lane.INTERACTIVE
         && batch.pack().getRange().length() <= PackUpload.MAX_DEFERRED_SHARE_BYTES) {
-      return completedFuture(new PackUpload(contents, placement, List.of(batch.pack())));
+      return completedFuture(new PackUpload(contents, ServerSet.EMPTY, List.of(batch.pack())));
     }
     return store
         .storePack(lane, batch.pack(), placement)
