@@ -24,7 +24,11 @@ import no.flette.platform.Scheduler;
  * again after one timeout.
  */
 final class CausalDelivery {
-  private static final Duration URGENT_TIMEOUT = Duration.ofMillis(100);
+  /** A save's context often names a large segment that is still loading, and need not wait. */
+  private static final Duration URGENT_TIMEOUT = Duration.ofMillis(5);
+
+  /** Most skipped dots arrive within this time, and a request for them goes to every server. */
+  private static final Duration GAP_REPORT_DELAY = Duration.ofMillis(500);
 
   /** The backlog waits while deliveries continue, up to {@link #MAX_BACKLOG_WAIT}. */
   private static final Duration BACKLOG_STALL_TIMEOUT = Duration.ofMillis(500);
@@ -54,11 +58,10 @@ final class CausalDelivery {
   // Each waiting item is indexed under one missing dot, so a merge examines only its dependents.
   private final NavigableMap<Dot, Set<Item>> itemsByAwaitedDot = new TreeMap<>();
   private final Map<Item, Long> backlogWaitStartNanos = new LinkedHashMap<>();
-  private final Queue<Item> readyUrgent = new ArrayDeque<>();
   private final Queue<Item> readyBacklog = new ArrayDeque<>();
   private DotSet skippedByUrgent = DotSet.EMPTY;
   private DotSet skippedByAll = DotSet.EMPTY;
-  private boolean isDeliveryScheduled;
+  private boolean isBacklogDeliveryScheduled;
   private boolean isStallCheckScheduled;
   private boolean hasBacklogProgress;
 
@@ -91,8 +94,12 @@ final class CausalDelivery {
       return false;
     }
     backlogWaitStartNanos.remove(item);
-    (item.isUrgent ? readyUrgent : readyBacklog).add(item);
-    scheduleDelivery();
+    if (item.isUrgent) {
+      scheduler.execute(() -> deliverItem(item));
+    } else {
+      readyBacklog.add(item);
+      scheduleDelivery();
+    }
     return true;
   }
 
@@ -103,19 +110,22 @@ final class CausalDelivery {
   }
 
   private void scheduleDelivery() {
-    if (!isDeliveryScheduled && !(readyUrgent.isEmpty() && readyBacklog.isEmpty())) {
-      isDeliveryScheduled = true;
-      scheduler.execute(this::deliverNext);
+    if (!isBacklogDeliveryScheduled && !readyBacklog.isEmpty()) {
+      isBacklogDeliveryScheduled = true;
+      scheduler.executeDeferred(this::deliverBacklogItem);
     }
   }
 
-  private void deliverNext() {
-    Item item = readyUrgent.isEmpty() ? readyBacklog.remove() : readyUrgent.remove();
-    hasBacklogProgress |= !item.isUrgent;
+  private void deliverBacklogItem() {
+    hasBacklogProgress = true;
+    deliverItem(readyBacklog.remove());
+    isBacklogDeliveryScheduled = false;
+    scheduleDelivery();
+  }
+
+  private void deliverItem(Item item) {
     item.merge.run();
     wakeItems(item.dots);
-    isDeliveryScheduled = false;
-    scheduleDelivery();
   }
 
   /** Examines the items that wait for some of {@code dots}. */
@@ -136,7 +146,7 @@ final class CausalDelivery {
     if (!gap.isEmpty()) {
       skippedByUrgent = skippedByUrgent.minus(knowledge.get()).union(gap);
       wakeItems(gap);
-      onGap.accept(gap);
+      scheduler.schedule(GAP_REPORT_DELAY, () -> onGap.accept(gap.minus(knowledge.get())));
     }
   }
 
