@@ -23,14 +23,15 @@ import no.flette.platform.Scheduler;
 
 /**
  * The state machine of one folder's {@link Adoption}. It decides when the log is followed, and what
- * may be installed: nothing while the log is replayed, then the {@link RecentPaths}, then all.
+ * may be installed: new versions while the log is replayed, then all {@link RecentPaths}, then all
+ * paths.
  */
 final class AdoptionRun {
   /**
    * How long the hashing may delay the subscription. Versions that are merged before their file is
    * hashed must be read a second time, which a small folder avoids by waiting.
    */
-  private static final Duration MAX_SUBSCRIPTION_DELAY = Duration.ofSeconds(5);
+  private static final Duration MAX_SUBSCRIPTION_DELAY = Duration.ofSeconds(1);
 
   /** How long a device that reaches too few servers for a barrier delays its installs (P5). */
   private static final Duration PARTIAL_VIEW_DELAY = Duration.ofSeconds(10);
@@ -83,7 +84,7 @@ final class AdoptionRun {
     this.hasUnmatchedSegments = !index.getKnowledge().isEmpty() || index.isMergingCheckpoint();
   }
 
-  /** Starts after the first scan was requested and an interrupted checkpoint merge has ended. */
+  /** Starts after the first scan was requested. */
   void start() {
     if (phase == Phase.DONE) {
       followLog();
@@ -110,10 +111,10 @@ final class AdoptionRun {
   }
 
   /** Matches the versions of a segment that is about to be merged. */
-  void matchSegment(CommittedSegment committed, Lane lane) {
+  void matchSegment(CommittedSegment committed, Lane lane, boolean isLive) {
     if (phase != Phase.DONE) {
       Adoption.matchSegment(index, committed, _ -> {});
-      recentPaths.addSegment(committed, lane);
+      recentPaths.addSegment(committed, lane, isLive);
       notifyMatching();
     }
   }
@@ -124,6 +125,11 @@ final class AdoptionRun {
       Adoption.matchEntry(index, entry, this::requestBulkInstall);
       notifyMatching();
     }
+  }
+
+  /** Implements {@link Installer.LocalChanges#hideReplayedVersions}. */
+  Entry hideReplayedVersions(Entry entry) {
+    return phase == Phase.DONE ? entry : recentPaths.hideReplayedVersions(entry);
   }
 
   /** Matches a file that was just hashed against the merged versions that are still at hand. */
@@ -167,7 +173,7 @@ final class AdoptionRun {
     hasUnmatchedSegments |= phase == Phase.HASHING;
     subscribe.run();
     if (phase != Phase.DONE) {
-      scheduler.observe(context.log().awaitBarrier(), _ -> recentPaths.startInstalling());
+      scheduler.observe(context.log().awaitBarrier(), _ -> recentPaths.finishReplay());
     }
   }
 
@@ -204,10 +210,14 @@ final class AdoptionRun {
           if (phase == Phase.DONE) {
             return;
           }
-          if (context.log().getUnmergedRecordCount() > 0 || index.isMergingCheckpoint()) {
+          if (context.log().isFarBehind()
+              || context.log().getUnmergedRecordCount() > 0
+              || index.isMergingCheckpoint()) {
             schedulePartialInstall();
-          } else if (wasHashing) {
-            recentPaths.startInstalling();
+            return;
+          }
+          recentPaths.finishReplay();
+          if (wasHashing) {
             schedulePartialInstall();
           } else {
             installer.setPaused(false);

@@ -17,6 +17,7 @@ import no.flette.device.DeviceApi.BlockedPath;
 import no.flette.device.checkpoint.CheckpointMerger;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Counter;
+import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Snapshot;
 import no.flette.device.install.Installer;
@@ -43,9 +44,6 @@ import org.jspecify.annotations.Nullable;
 final class FolderSync implements Closeable {
   /** A segment of at most this many records is taken for ordinary saves. */
   private static final int MAX_INTERACTIVE_RECORD_COUNT = 32;
-
-  /** With more unmerged records than this, the device is catching up and no segment is urgent. */
-  private static final int MAX_INTERACTIVE_BACKLOG = 8192;
 
   private static final int MAX_REPORTED_PATH_COUNT = 100;
   private static final Duration IGNORE_FILE_RETRY_DELAY = Duration.ofSeconds(5);
@@ -92,13 +90,7 @@ final class FolderSync implements Closeable {
     installer.setPaused(adoption.getPhase() != Adoption.Phase.DONE);
     installer.start();
     scanner.scanAll();
-    CompletableFuture<Void> resumed = merger.resumeMerge();
-    if (resumed.isDone()) {
-      adoption.start();
-    } else {
-      // Follows the log before the sealer, which waits for the same merge, can write to it.
-      context.getScheduler().observe(resumed.thenRun(adoption::start), _ -> {});
-    }
+    adoption.start();
   }
 
   DeviceApi.FolderStatus getStatus() {
@@ -294,15 +286,14 @@ final class FolderSync implements Closeable {
     }
 
     @Override
-    public void onSegment(CommittedSegment committed) {
+    public void onSegment(CommittedSegment committed, boolean isLive) {
       Segment segment = committed.segment();
       if (merger.isApplying(segment.getDots())) {
         return;
       }
       boolean isSave = segment.records().size() <= MAX_INTERACTIVE_RECORD_COUNT;
-      boolean isUrgent =
-          isSave && context.log().getUnmergedRecordCount() <= MAX_INTERACTIVE_BACKLOG;
-      adoption.matchSegment(committed, isSave ? Lane.INTERACTIVE : Lane.BULK);
+      boolean isUrgent = isSave && (isLive || !context.log().isFarBehind());
+      adoption.matchSegment(committed, isSave ? Lane.INTERACTIVE : Lane.BULK, isLive);
       index.merge(
           committed, path -> installer.request(path, isUrgent ? Lane.INTERACTIVE : Lane.BULK));
       installer.linkRenames(segment);
@@ -312,6 +303,11 @@ final class FolderSync implements Closeable {
     @Override
     public CompletableFuture<Void> mergeCheckpoint(CheckpointReader checkpoint) {
       return merger.mergeCheckpoint(checkpoint);
+    }
+
+    @Override
+    public Optional<CompletableFuture<DotSet>> resumeCheckpointMerge() {
+      return merger.resumeMerge();
     }
 
     @Override
@@ -386,6 +382,11 @@ final class FolderSync implements Closeable {
     @Override
     public void rescan(String path, Lane lane, Ticket ticket) {
       scanner.scanPath(path, lane, ticket);
+    }
+
+    @Override
+    public Entry hideReplayedVersions(Entry entry) {
+      return adoption.hideReplayedVersions(entry);
     }
 
     @Override

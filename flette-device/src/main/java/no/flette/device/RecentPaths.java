@@ -4,12 +4,19 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import no.flette.core.CommittedSegment;
+import no.flette.core.DotSet;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
+import no.flette.core.PathState;
+import no.flette.core.Segment;
 import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
 import no.flette.device.install.Installer;
 import no.flette.device.scan.Scanner;
 import no.flette.device.work.FolderContext;
@@ -18,8 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The paths that other devices change during an adoption, which are hashed and installed ahead of
- * the rest (P5). Membership only sets a priority: once the log is replayed, every path is safe to
- * install. A wrong wall clock or an eviction therefore costs time, never correctness.
+ * the rest (P5). Membership only sets a priority, so a wrong wall clock or an eviction costs time.
+ *
+ * <p>During the replay of the log, a merged version may have been replaced in this working copy
+ * long ago. Only <em>new</em> versions, which were written after the subscription, are installed
+ * then. After the replay every version is safe to install.
  */
 final class RecentPaths {
   /** Covers clock skew, and segments that were sealed before the start and acknowledged after. */
@@ -29,14 +39,16 @@ final class RecentPaths {
   private static final int MAX_VERSION_COUNT_PER_PATH = 16;
 
   /** {@code versions} includes replaced ones, which a file that is not hashed yet may have. */
-  private record RecentPath(Lane lane, List<Version> versions) {}
+  private record RecentPath(Lane lane, List<Version> versions, boolean isInstallable) {}
 
   private final FolderContext context;
   private final Installer installer;
   private final Scanner scanner;
   private final long minTimeMillis;
   private final SequencedMap<String, RecentPath> recentByPath = new LinkedHashMap<>();
-  private boolean isInstalling;
+  private DotSet newDots = DotSet.EMPTY;
+  private boolean hasHiddenVersions;
+  private boolean isReplayed;
 
   RecentPaths(FolderContext context, Installer installer, Scanner scanner) {
     this.context = context;
@@ -47,31 +59,56 @@ final class RecentPaths {
   }
 
   /** Adds the recent paths of a segment that is about to be merged. */
-  void addSegment(CommittedSegment committed, Lane lane) {
+  void addSegment(CommittedSegment committed, Lane lane, boolean isLive) {
+    Segment segment = committed.segment();
+    boolean isInstallable = isReplayed || isNewSegment(segment, isLive);
+    if (isInstallable && !isReplayed) {
+      newDots = newDots.union(segment.getDots());
+    }
     SegmentMerge merge = new SegmentMerge(committed, context.index().getKnowledge());
-    List<LogRecord> records = committed.segment().records();
-    for (int position = 0; position < records.size(); position++) {
-      LogRecord record = records.get(position);
-      if (isInstalling
+    for (int position = 0; position < segment.records().size(); position++) {
+      LogRecord record = segment.records().get(position);
+      if (isInstallable
           || record.timeMillis() >= minTimeMillis
           || recentByPath.containsKey(record.path())) {
-        addPath(record.path(), lane, merge.getVersion(position));
+        addPath(record.path(), lane, merge.getVersion(position), isInstallable);
       }
     }
   }
 
   /** Reports that the merged state is no longer an intermediate state of the log. */
-  void startInstalling() {
-    if (!isInstalling) {
-      isInstalling = true;
+  void finishReplay() {
+    if (!isReplayed) {
+      isReplayed = true;
+      newDots = DotSet.EMPTY;
       recentByPath.forEach((path, recent) -> expeditePath(path, recent.lane()));
+      if (hasHiddenVersions) {
+        installer.requestAll();
+      }
     }
+  }
+
+  /** Returns {@code entry} with only the versions that are safe to install or already shown. */
+  Entry hideReplayedVersions(Entry entry) {
+    if (isReplayed) {
+      return entry;
+    }
+    DotSet shownDots =
+        Stream.concat(Stream.of(entry.path()), entry.copyPaths().stream())
+            .map(path -> context.index().getEntry(path).local())
+            .filter(Objects::nonNull)
+            .map(LocalFile::base)
+            .reduce(newDots, DotSet::union);
+    List<Version> shown =
+        entry.getLive().stream().filter(version -> shownDots.contains(version.dot())).toList();
+    hasHiddenVersions |= shown.size() < entry.getLive().size();
+    return entry.withState(new PathState(shown, entry.state().pending()));
   }
 
   /** Plans {@code path} again if it is recent, even while the installer is paused. */
   void requestInstall(String path) {
     RecentPath recent = recentByPath.get(path);
-    if (isInstalling && recent != null) {
+    if (recent != null && (isReplayed || recent.isInstallable())) {
       installer.expedite(path, recent.lane());
     }
   }
@@ -83,9 +120,16 @@ final class RecentPaths {
 
   void clear() {
     recentByPath.clear();
+    finishReplay();
   }
 
-  private void addPath(String path, Lane lane, @Nullable Version version) {
+  /** The time excludes an old commit that a restarted writer sends again. */
+  private boolean isNewSegment(Segment segment, boolean isLive) {
+    return (isLive && segment.records().getFirst().timeMillis() >= minTimeMillis)
+        || !newDots.minus(segment.context()).equals(newDots);
+  }
+
+  private void addPath(String path, Lane lane, @Nullable Version version, boolean isInstallable) {
     RecentPath previous = recentByPath.get(path);
     List<Version> versions =
         previous == null
@@ -94,13 +138,18 @@ final class RecentPaths {
     if (version != null && versions.size() < MAX_VERSION_COUNT_PER_PATH) {
       versions.add(version);
     }
-    recentByPath.putLast(path, new RecentPath(lane, versions));
+    // An older segment of the backlog must not demote the path of a new version.
+    RecentPath recent =
+        previous != null && previous.isInstallable() && !isInstallable
+            ? previous
+            : new RecentPath(lane, versions, isInstallable);
+    recentByPath.putLast(path, recent);
     if (recentByPath.size() > MAX_PATH_COUNT) {
       recentByPath.pollFirstEntry();
     }
-    if (isInstalling) {
+    if (recent.isInstallable()) {
       // A new task, so that the segment is merged first.
-      context.getScheduler().execute(() -> expeditePath(path, lane));
+      context.getScheduler().execute(() -> expeditePath(path, recent.lane()));
     }
   }
 

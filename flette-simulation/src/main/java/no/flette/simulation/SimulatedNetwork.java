@@ -56,6 +56,7 @@ public final class SimulatedNetwork {
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Set<SimulatedNode> isolatedNodes = new HashSet<>();
   private final Map<SimulatedNode, Uplink> uplinks = new HashMap<>();
+  private final Map<SimulatedNode, Long> connectionRates = new HashMap<>();
   private DelayRange latency = DEFAULT_LATENCY;
   private long sentBytes;
 
@@ -80,6 +81,11 @@ public final class SimulatedNetwork {
   /** Limits what {@code node} sends. Its connections share the capacity equally. */
   public void limitUplink(SimulatedNode node, long bytesPerSecond) {
     uplinks.put(node, new Uplink(bytesPerSecond));
+  }
+
+  /** Limits what {@code node} receives on each connection, as a small TCP window does. */
+  public void limitConnections(SimulatedNode node, long bytesPerSecond) {
+    connectionRates.put(node, bytesPerSecond);
   }
 
   /** Holds frames in one direction, as TCP does while packets are lost, and fails new connects. */
@@ -108,11 +114,12 @@ public final class SimulatedNetwork {
     }
   }
 
-  /** Removes all blocks, isolations and uplink limits. Stalled connections stay stalled. */
+  /** Removes all blocks, isolations and rate limits. Stalled connections stay stalled. */
   public void heal() {
     blockedLinks.clear();
     isolatedNodes.clear();
     uplinks.clear();
+    connectionRates.clear();
     resumeTransmission();
   }
 
@@ -144,6 +151,12 @@ public final class SimulatedNetwork {
     return isolatedNodes.contains(sender)
         || isolatedNodes.contains(receiver)
         || (!blockedLinks.isEmpty() && blockedLinks.contains(new Link(sender, receiver)));
+  }
+
+  /** Returns how long one connection of {@code receiver} takes for {@code length} bytes. */
+  long getTransferNanos(SimulatedNode receiver, int length) {
+    Long bytesPerSecond = connectionRates.get(receiver);
+    return bytesPerSecond == null ? 0 : length * 1_000_000_000L / bytesPerSecond;
   }
 
   /** Queues {@code length} bytes on the uplink of {@code sender}; returns the delay until sent. */

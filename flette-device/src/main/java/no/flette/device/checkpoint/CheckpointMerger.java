@@ -3,6 +3,7 @@ package no.flette.device.checkpoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import no.flette.core.Causality;
@@ -64,13 +65,14 @@ public final class CheckpointMerger {
     this.onMerged = onMerged;
   }
 
-  /** Finishes the merge of an earlier run, or discards its incomplete download. */
-  public CompletableFuture<Void> resumeMerge() {
-    if (staged.getVector() != null) {
-      return new Application().start();
+  /** Implements {@link FolderLog.Listener#resumeCheckpointMerge}; discards a partial download. */
+  public Optional<CompletableFuture<DotSet>> resumeMerge() {
+    DotSet vector = staged.getVector();
+    if (vector == null) {
+      staged.removePages();
+      return Optional.empty();
     }
-    staged.removePages();
-    return CompletableFuture.completedFuture(null);
+    return Optional.of(new Application().start().thenApply(_ -> vector));
   }
 
   /** Implements {@link FolderLog.Listener#mergeCheckpoint}. */

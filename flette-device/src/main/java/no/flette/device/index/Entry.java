@@ -91,7 +91,7 @@ public record Entry(
     return !exists() && state.pending().isEmpty() && local == null && copyPaths.isEmpty();
   }
 
-  Entry withState(PathState newState) {
+  public Entry withState(PathState newState) {
     return new Entry(path, newState, childCount, local, copyPaths);
   }
 

@@ -57,6 +57,9 @@ public final class Installer {
 
     void onDirectoryInstalled(String path);
 
+    /** Removes the versions that the unread part of the log may have replaced long ago. */
+    Entry hideReplayedVersions(Entry entry);
+
     default void rescan(String path, Ticket ticket) {
       rescan(path, Lane.INTERACTIVE, ticket);
     }
@@ -204,7 +207,7 @@ public final class Installer {
     Entry entry = index.getEntry(path);
     return context.filter().classify(entry) == PathFilter.Verdict.UNSELECTED
         ? new Entry(path, PathState.EMPTY, 0, entry.local(), entry.copyPaths())
-        : entry;
+        : localChanges.hideReplayedVersions(entry);
   }
 
   private void planOperations(Task task) {
@@ -275,8 +278,7 @@ public final class Installer {
     long heldSinceNanos =
         Objects.requireNonNullElseGet(task.heldSinceNanos, context::getMonotonicNanos);
     task.heldSinceNanos = heldSinceNanos;
-    if (!context.hasElapsed(heldSinceNanos, HOLD_GRACE_PERIOD)
-        || (isUnpublished && context.log().getUnmergedRecordCount() > 0 && index.isAdopting())) {
+    if (!context.hasElapsed(heldSinceNanos, HOLD_GRACE_PERIOD)) {
       return null;
     }
     return localChanges.isModified(task.path) ? Hold.MODIFIED : Hold.IN_USE;

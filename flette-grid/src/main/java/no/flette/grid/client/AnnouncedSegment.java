@@ -23,10 +23,17 @@ import no.flette.grid.trust.SignedCommit;
 final class AnnouncedSegment {
   private final SignedCommit commit;
   private final boolean isUrgent;
+  private final boolean isLive;
   private final List<ReceivedShare> inlineShares = new ArrayList<>(FRAGMENT_COUNT);
 
-  /** Creates a segment. An urgent one is loaded and delivered ahead of the backlog. */
-  AnnouncedSegment(SignedCommit commit, boolean isUrgent) {
+  /**
+   * Creates a segment.
+   *
+   * @param isUrgent whether it is loaded at once and delivered ahead of all others
+   * @param isLive whether it was announced as its writer sent it; it then overtakes the backlog
+   */
+  AnnouncedSegment(SignedCommit commit, boolean isUrgent, boolean isLive) {
+    this.isLive = isLive;
     this.commit = commit;
     this.isUrgent = isUrgent && commit.body().size() == 1;
   }
@@ -63,6 +70,10 @@ final class AnnouncedSegment {
 
   boolean isUrgent() {
     return isUrgent;
+  }
+
+  boolean isLive() {
+    return isLive;
   }
 
   long getBodyBytes() {

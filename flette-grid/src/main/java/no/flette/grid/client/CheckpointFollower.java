@@ -7,17 +7,16 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import no.flette.core.DotSet;
 import no.flette.grid.FolderId;
-import no.flette.grid.client.FeedSet.Feed;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.platform.RetryTimer;
 import no.flette.platform.Scheduler;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
  * Makes the knowledge cover every checkpoint in the catalog. The missing dots are requested from
  * the log, and the checkpoint is merged if they are many or stop arriving. If too few servers have
- * its pages, a base is merged instead, and the log supplies the remaining dots.
+ * its pages, a base is merged instead, and the log supplies the remaining dots. The feeds announce
+ * new commits throughout (P5).
  */
 final class CheckpointFollower {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
@@ -29,11 +28,10 @@ final class CheckpointFollower {
   private final FolderLog.Listener listener;
   private final SegmentInbox inbox;
   private final Consumer<DotSet> onGap;
-  private final Supplier<List<Feed>> subscribedFeeds;
+  private final Supplier<FeedSet> feeds;
   private final RetryTimer retryTimer;
 
-  /** Completes when the running merge ends, with or without success. */
-  private @Nullable CompletableFuture<Void> merge;
+  private boolean isMerging;
 
   private int attemptCount;
   private boolean hasFailed;
@@ -47,7 +45,7 @@ final class CheckpointFollower {
       FolderLog.Listener listener,
       SegmentInbox inbox,
       Consumer<DotSet> onGap,
-      Supplier<List<Feed>> subscribedFeeds) {
+      Supplier<FeedSet> feeds) {
     this.scheduler = scheduler;
     this.folderId = folderId;
     this.transfer = transfer;
@@ -56,32 +54,31 @@ final class CheckpointFollower {
     this.inbox = inbox;
     this.onGap = onGap;
     this.retryTimer = new RetryTimer(scheduler, ServerPool.RETRY_DELAYS, this::mergeUncovered);
-    this.subscribedFeeds = subscribedFeeds;
+    this.feeds = feeds;
   }
 
-  /**
-   * Completes when a feed that listed {@code checkpoint} may subscribe: after an attempt to merge
-   * it, if that is cheaper than the log or the log no longer has its dots.
-   *
-   * @param checkpoint null if it is superseded
-   */
-  CompletableFuture<Void> prepareSubscription(
-      @Nullable ParsedCheckpoint checkpoint, boolean isBase) {
-    if (merge != null || checkpoint == null) {
-      return merge != null ? merge : CompletableFuture.completedFuture(null);
+  /** Finishes the merge that the listener's previous run left incomplete, if there is one. */
+  void resumeMerge() {
+    listener.resumeCheckpointMerge().ifPresent(this::observeMerge);
+  }
+
+  /** Merges {@code checkpoint} if that is cheaper than the log, or the log lacks its dots. */
+  void offerCheckpoint(ParsedCheckpoint checkpoint, boolean isBase) {
+    if (isMerging || hasFailed || inbox.isCatchingUp()) {
+      return;
     }
     DotSet missing = checkpoint.vector().minus(listener.getKnowledge());
-    boolean isPreferred =
-        isBase || CheckpointPolicy.isFarBehind(missing, checkpoint.checkpoint().entryCount());
-    return isPreferred && !missing.isEmpty() && !hasFailed && !inbox.isCatchingUp()
-        ? startMerge(checkpoint)
-        : CompletableFuture.completedFuture(null);
+    if (isBase
+        ? !missing.isEmpty()
+        : CheckpointPolicy.isFarBehind(missing, checkpoint.checkpoint().entryCount())) {
+      startMerge(checkpoint);
+    }
   }
 
   /** Requests the dots that the catalog covers and the knowledge lacks. */
   void requestMissingDots() {
     DotSet missing = findMissingDots();
-    if (merge != null || missing.isEmpty()) {
+    if (isMerging || missing.isEmpty()) {
       return;
     }
     onGap.accept(missing);
@@ -93,7 +90,7 @@ final class CheckpointFollower {
 
   /** Retries early, because a new connection or a new key may make the pages readable. */
   void expediteRetry() {
-    if (hasFailed && merge == null) {
+    if (hasFailed && !isMerging) {
       retryTimer.expedite();
     }
   }
@@ -108,7 +105,7 @@ final class CheckpointFollower {
   }
 
   private void mergeUncovered() {
-    if (merge != null) {
+    if (isMerging) {
       return;
     }
     List<ParsedCheckpoint> uncovered =
@@ -121,39 +118,51 @@ final class CheckpointFollower {
       retryTimer.reset();
     } else {
       // Rotates, so that an unreadable checkpoint does not block a concurrent one.
-      var _ = startMerge(uncovered.get(Math.floorMod(attemptCount++, uncovered.size())));
+      startMerge(uncovered.get(Math.floorMod(attemptCount++, uncovered.size())));
     }
   }
 
-  private CompletableFuture<Void> startMerge(ParsedCheckpoint checkpoint) {
-    CompletableFuture<Void> started = new CompletableFuture<>();
-    merge = started;
-    scheduler.observe(
+  private void startMerge(ParsedCheckpoint checkpoint) {
+    observeMerge(
         chooseSource(checkpoint)
             .thenCompose(source ->
                 listener
                     .mergeCheckpoint(new CheckpointReader(scheduler, transfer, source))
-                    .thenApply(_ -> source)),
-        source -> {
+                    .thenApply(_ -> source.vector())));
+  }
+
+  /**
+   * The backlog follows the checkpoint, because a segment that precedes its context rewrites its
+   * rows twice. After a failure it no longer waits, since the checkpoint may stay unreadable.
+   */
+  private void observeMerge(CompletableFuture<DotSet> mergedVector) {
+    isMerging = true;
+    setBacklogPaused(!hasFailed);
+    scheduler.observe(
+        mergedVector,
+        vector -> {
           hasFailed = false;
           retryTimer.reset();
-          inbox.acceptCheckpoint(source.vector());
-          finishMerge(started);
+          inbox.acceptCheckpoint(vector);
+          finishMerge();
         },
         error -> {
           if (!hasFailed) {
             LoggerFactory.getLogger(CheckpointFollower.class)
                 .warn(
-                    "folder {}: checkpoint {} is unreadable and will be retried: {}",
+                    "folder {}: a checkpoint is unreadable and will be retried: {}",
                     folderId,
-                    checkpoint.getId(),
                     error.getMessage());
           }
           hasFailed = true;
           retryTimer.schedule();
-          finishMerge(started);
+          finishMerge();
         });
-    return started;
+  }
+
+  private void setBacklogPaused(boolean isPaused) {
+    inbox.setAwaitingCheckpoint(isPaused);
+    feeds.get().updateBacklogPause();
   }
 
   /** Only a base is confirmed by every server, so a newer checkpoint may never become readable. */
@@ -161,7 +170,7 @@ final class CheckpointFollower {
     if (!hasFailed) {
       return CompletableFuture.completedFuture(checkpoint);
     }
-    return BaseCheckpoints.listFallbacks(subscribedFeeds.get(), catalog, checkpoint)
+    return BaseCheckpoints.listFallbacks(feeds.get().listSubscribedFeeds(), catalog, checkpoint)
         .thenApply(bases ->
             bases.reversed().stream()
                 .filter(base -> !listener.getKnowledge().containsAll(base.vector()))
@@ -169,9 +178,9 @@ final class CheckpointFollower {
                 .orElse(checkpoint));
   }
 
-  private void finishMerge(CompletableFuture<Void> finished) {
-    merge = null;
-    finished.complete(null);
+  private void finishMerge() {
+    isMerging = false;
+    setBacklogPaused(false);
     requestMissingDots();
   }
 

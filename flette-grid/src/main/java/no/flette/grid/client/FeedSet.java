@@ -27,8 +27,11 @@ final class FeedSet {
   /** The number of batches that a server may send ahead. Credit returns in halves of this. */
   private static final int CREDIT_BATCH_COUNT = 6;
 
-  /** A feed with more announcements than this in the inbox gets no credit. */
-  private static final int MAX_UNSETTLED_COUNT = 512;
+  /** A feed with more announcements than this in the inbox is told to pause its backlog. */
+  private static final int MAX_BACKLOG_COUNT = 512;
+
+  /** Above this a feed gets no credit. The backlog that is in flight at a pause stays below it. */
+  private static final int MAX_UNSETTLED_COUNT = 3072;
 
   private static final Duration HEADER_RETRY_DELAY = Duration.ofSeconds(2);
 
@@ -44,6 +47,7 @@ final class FeedSet {
 
     private long announcementCount;
     private boolean isSubscribed;
+    private boolean isBacklogPaused;
     private int usedCredit;
     private int unsettledCount;
 
@@ -80,18 +84,19 @@ final class FeedSet {
       }
       scheduler.observe(
           CheckpointCatalog.listCheckpoints(this::send)
-              .thenCompose(this::prepareSubscription)
+              .thenCompose(this::loadNewestCheckpoint)
               .thenCompose(this::subscribe),
           _ -> {
             isSubscribed = true;
+            returnCredit();
             follower.requestMissingDots();
             onSubscribed.run();
           },
           _ -> retryTimer.schedule());
     }
 
-    /** Returns the server's newest checkpoint, once it is merged if it is worth merging. */
-    private CompletableFuture<Optional<ParsedCheckpoint>> prepareSubscription(
+    /** Returns the server's newest checkpoint, and starts its merge if that is worth it. */
+    private CompletableFuture<Optional<ParsedCheckpoint>> loadNewestCheckpoint(
         List<CheckpointStatus> statuses) {
       List<CheckpointStatus> newest =
           statuses.stream().filter(status -> !status.getIsSuperseded()).toList();
@@ -100,19 +105,22 @@ final class FeedSet {
       }
       return catalog
           .loadCheckpoint(newest.getLast(), this::send)
-          .thenCompose(checkpoint ->
-              follower
-                  .prepareSubscription(checkpoint.orElse(null), newest.getLast().getIsBase())
-                  .thenApply(_ -> checkpoint));
+          .thenApply(checkpoint -> {
+            checkpoint.ifPresent(
+                known -> follower.offerCheckpoint(known, newest.getLast().getIsBase()));
+            return checkpoint;
+          });
     }
 
     /** The follower obtains what {@code checkpoint} covers, so the feed need not announce that. */
     private CompletableFuture<Response> subscribe(Optional<ParsedCheckpoint> checkpoint) {
       DotSet covered = checkpoint.map(ParsedCheckpoint::vector).orElse(DotSet.EMPTY);
+      isBacklogPaused = inbox.isAwaitingCheckpoint();
       Subscribe.Builder subscribe =
           Subscribe.newBuilder()
               .setKnown(WireTypes.toProto(inbox.getKnowledge().minus(covered)))
-              .setCredit(CREDIT_BATCH_COUNT);
+              .setCredit(CREDIT_BATCH_COUNT)
+              .setIsBacklogPaused(isBacklogPaused);
       checkpoint.ifPresent(
           known -> subscribe.setKnownCheckpointId(WireTypes.toProto(known.getId())));
       return send(Request.newBuilder().setSubscribe(subscribe));
@@ -155,14 +163,21 @@ final class FeedSet {
       returnCredit();
     }
 
+    /** The backlog is paused instead of starved of credit, so that new commits still arrive. */
     private void returnCredit() {
-      if (usedCredit >= CREDIT_BATCH_COUNT / 2 && unsettledCount <= MAX_UNSETTLED_COUNT) {
+      boolean shouldPause =
+          inbox.isAwaitingCheckpoint()
+              || unsettledCount > (isBacklogPaused ? MAX_BACKLOG_COUNT / 2 : MAX_BACKLOG_COUNT);
+      int credit = unsettledCount <= MAX_UNSETTLED_COUNT ? usedCredit : 0;
+      if (credit >= CREDIT_BATCH_COUNT / 2 || shouldPause != isBacklogPaused) {
+        isBacklogPaused = shouldPause;
         channel.sendNotification(
             Notification.newBuilder()
                 .setFolderId(folderId)
-                .setFeedCredit(FeedCredit.newBuilder().setCredit(usedCredit))
+                .setFeedCredit(
+                    FeedCredit.newBuilder().setCredit(credit).setIsBacklogPaused(shouldPause))
                 .build());
-        usedCredit = 0;
+        usedCredit -= credit;
       }
     }
   }
@@ -214,6 +229,11 @@ final class FeedSet {
     return feeds.values().stream()
         .filter(feed -> feed.isSubscribed && feed.channel.isOpen())
         .toList();
+  }
+
+  /** Reports that {@link SegmentInbox#isAwaitingCheckpoint} has changed. */
+  void updateBacklogPause() {
+    listSubscribedFeeds().forEach(Feed::returnCredit);
   }
 
   void acceptNotification(GridServer server, Notification notification) {

@@ -20,8 +20,10 @@ public interface FolderLog {
     /**
      * Merges a verified segment that the knowledge does not cover, one per loop task. Segments come
      * in causal order when their predecessors are readable, and out of order otherwise.
+     *
+     * @param isLive whether a server announced it as its writer sent it. It overtakes the backlog.
      */
-    void onSegment(CommittedSegment segment);
+    void onSegment(CommittedSegment segment, boolean isLive);
 
     /**
      * Merges a checkpoint that the knowledge does not cover, one at a time. A failure leaves the
@@ -29,6 +31,9 @@ public interface FolderLog {
      * checkpoint covers once it can no longer fail.
      */
     CompletableFuture<Void> mergeCheckpoint(CheckpointReader checkpoint);
+
+    /** Continues a merge that the previous run started, if any. The result is its vector. */
+    Optional<CompletableFuture<DotSet>> resumeCheckpointMerge();
 
     /** Returns the bytes of the last {@link #saveBaseVector}, or none. */
     ByteString loadBaseVector();
@@ -97,4 +102,9 @@ public interface FolderLog {
 
   /** Returns the number of announced records that are not merged yet. */
   long getUnmergedRecordCount();
+
+  /**
+   * Returns whether a checkpoint or thousands of records await their merge. Takes constant time.
+   */
+  boolean isFarBehind();
 }

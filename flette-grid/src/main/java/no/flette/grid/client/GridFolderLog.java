@@ -73,7 +73,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             listener,
             inbox,
             onGap,
-            () -> getReader().feeds().listSubscribedFeeds());
+            () -> getReader().feeds());
     FeedSet feeds =
         new FeedSet(
             pool,
@@ -89,6 +89,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
     reader =
         new Reader(
             listener, inbox, feeds, new Barriers(pool, feeds, inbox, catalog), gapRepair, follower);
+    follower.resumeMerge();
     feeds.reconcile();
   }
 
@@ -153,6 +154,11 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   @Override
   public long getUnmergedRecordCount() {
     return reader == null ? 0 : reader.inbox().countUnmergedRecords();
+  }
+
+  @Override
+  public boolean isFarBehind() {
+    return reader != null && reader.inbox().isFarBehind();
   }
 
   @Override

@@ -34,8 +34,10 @@ import org.slf4j.LoggerFactory;
  * fails.
  */
 final class SegmentInbox implements SegmentLoader.Listener {
-  /** While the inbox holds at most this many entries, every new one is urgent. */
+  /** A new entry is urgent if there are at most this many, or it is one of this many live ones. */
   private static final int MAX_STEADY_STATE_COUNT = 32;
+
+  private static final int MAX_STEADY_STATE_RECORD_COUNT = 8192;
 
   /** Includes the signature, so that a forged copy cannot shadow the real commit. */
   private record Key(ByteString payload, ByteString signature) {
@@ -73,6 +75,10 @@ final class SegmentInbox implements SegmentLoader.Listener {
   private DotSet failedDots = DotSet.EMPTY;
   private DotSet malformedDots = DotSet.EMPTY;
 
+  private int liveEntryCount;
+  private long entryRecordCount;
+  private boolean isAwaitingCheckpoint;
+
   /**
    * Creates an empty inbox.
    *
@@ -103,7 +109,22 @@ final class SegmentInbox implements SegmentLoader.Listener {
   }
 
   boolean isCatchingUp() {
-    return entries.size() > MAX_STEADY_STATE_COUNT;
+    return isAwaitingCheckpoint || entries.size() > MAX_STEADY_STATE_COUNT;
+  }
+
+  /** Implements {@link FolderLog#isFarBehind}. */
+  boolean isFarBehind() {
+    return isAwaitingCheckpoint || entryRecordCount > MAX_STEADY_STATE_RECORD_COUNT;
+  }
+
+  boolean isAwaitingCheckpoint() {
+    return isAwaitingCheckpoint;
+  }
+
+  /** While a checkpoint is awaited, segments are still merged, but no waiter completes. */
+  void setAwaitingCheckpoint(boolean isAwaitingCheckpoint) {
+    this.isAwaitingCheckpoint = isAwaitingCheckpoint;
+    completeWaiters();
   }
 
   /** Returns those of {@code dots} that are neither merged nor in a malformed segment. */
@@ -152,8 +173,13 @@ final class SegmentInbox implements SegmentLoader.Listener {
           onSettled.run();
           continue;
         }
-        boolean isUrgent = isSteadyState || announcement.hasBodyShare();
-        entry = new Entry(new AnnouncedSegment(commit.get(), isUrgent), new ArrayList<>());
+        boolean isLive = announcement.getIsLive();
+        boolean isUrgent =
+            isSteadyState
+                || announcement.hasBodyShare()
+                || (isLive && liveEntryCount < MAX_STEADY_STATE_COUNT);
+        entry = new Entry(new AnnouncedSegment(commit.get(), isUrgent, isLive), new ArrayList<>());
+        countEntry(entry.segment(), 1);
         entries.put(new Key(commit.get().signed()), entry);
         added.add(entry.segment());
       }
@@ -175,7 +201,8 @@ final class SegmentInbox implements SegmentLoader.Listener {
         () -> {
           if (!getKnowledge().containsAll(dots)) {
             listener.onSegment(
-                new CommittedSegment(segment.toSegment(), commit.device(), commit.holders()));
+                new CommittedSegment(segment.toSegment(), commit.device(), commit.holders()),
+                announced.isLive());
             onMerged.run();
           }
           failedDots = failedDots.minus(dots);
@@ -267,8 +294,14 @@ final class SegmentInbox implements SegmentLoader.Listener {
     }
   }
 
+  private void countEntry(AnnouncedSegment segment, int delta) {
+    liveEntryCount += segment.isLive() ? delta : 0;
+    entryRecordCount += delta * segment.getCommit().getDots().countDots();
+  }
+
   private void settleEntry(AnnouncedSegment segment) {
     Entry entry = entries.remove(new Key(segment.getCommit().signed()));
+    countEntry(segment, -1);
     loader.releaseSegment(segment);
     Objects.requireNonNull(entry).settleCallbacks().forEach(Runnable::run);
     waiters.forEach(waiter -> waiter.unsettled.remove(segment));
@@ -278,7 +311,9 @@ final class SegmentInbox implements SegmentLoader.Listener {
   private void completeWaiters() {
     for (MergeWaiter waiter : List.copyOf(waiters)) {
       if (waiter.result.isDone()
-          || (waiter.unsettled.isEmpty() && getKnowledge().containsAll(waiter.requiredDots))) {
+          || (!isAwaitingCheckpoint
+              && waiter.unsettled.isEmpty()
+              && getKnowledge().containsAll(waiter.requiredDots))) {
         waiters.remove(waiter);
         waiter.result.complete(null);
       }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and decodes the bodies of verified commits. Urgent ones start at once, on the interactive
- * lane. The backlog is read in batches, within a memory budget.
+ * lane. The others are read in batches, live ones first, within a memory budget.
  */
 final class SegmentLoader {
   /** The holders announce a commit at nearly the same time, so a third share is prompt or lost. */
@@ -55,6 +55,7 @@ final class SegmentLoader {
   private final ShareTransfer transfer;
   private final Listener listener;
   private final Map<AnnouncedSegment, Scheduler.Timer> awaitingShares = new LinkedHashMap<>();
+  private final SegmentBacklog liveQueue = new SegmentBacklog();
   private final SegmentBacklog backlog = new SegmentBacklog();
   private final Set<AnnouncedSegment> charged = new LinkedHashSet<>();
   private final SharedBudget.Account chargedBytes;
@@ -76,7 +77,7 @@ final class SegmentLoader {
     for (AnnouncedSegment segment : segments) {
       int shareCount = segment.listInlineShares().size();
       if (!segment.isUrgent()) {
-        backlog.add(segment);
+        (segment.isLive() ? liveQueue : backlog).add(segment);
       } else if (shareCount == 0) {
         withoutShares.add(segment);
       } else if (shareCount == FRAGMENT_COUNT) {
@@ -116,11 +117,15 @@ final class SegmentLoader {
     }
   }
 
+  private boolean canReadBacklog() {
+    return !(liveQueue.isEmpty() && backlog.isEmpty()) && !chargedBytes.isExhausted();
+  }
+
   private void readBacklog() {
-    while (!backlog.isEmpty() && !chargedBytes.isExhausted()) {
+    while (canReadBacklog()) {
       List<AnnouncedSegment> batch = new ArrayList<>();
-      while (!backlog.isEmpty() && !chargedBytes.isExhausted() && batch.size() < MAX_BATCH_COUNT) {
-        AnnouncedSegment segment = backlog.remove();
+      while (canReadBacklog() && batch.size() < MAX_BATCH_COUNT) {
+        AnnouncedSegment segment = (liveQueue.isEmpty() ? backlog : liveQueue).remove();
         charged.add(segment);
         chargedBytes.addUsage(segment.getBodyBytes());
         batch.add(segment);

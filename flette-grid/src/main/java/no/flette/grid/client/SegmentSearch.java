@@ -201,7 +201,7 @@ final class SegmentSearch implements SegmentLoader.Listener {
       if (commit == null || !commit.folder().equals(permissions.getFolderId())) {
         missing.add(match);
       } else {
-        segments.add(new AnnouncedSegment(commit, /* isUrgent= */ false));
+        segments.add(new AnnouncedSegment(commit, /* isUrgent= */ false, /* isLive= */ false));
         loading.put(segments.getLast(), match);
       }
     }

@@ -55,20 +55,40 @@ public final class CommitLog {
     listeners.add(listener);
   }
 
+  /** Admits a commit that a device sent. Completes like {@link #importCommit}. */
+  public CompletableFuture<Void> admitLiveCommit(
+      SignedCommit commit, ParsedHeader header, @Nullable Share bodyShare) {
+    Announcement.Builder announcement = Announcement.newBuilder().setIsLive(true);
+    if (bodyShare != null) {
+      announcement.setBodyShare(bodyShare);
+    }
+    return admitCommit(commit, header, true, announcement);
+  }
+
   /**
-   * Completes when {@code commit} is durable or covered by the base, or fails with {@code
-   * DOTS_TAKEN}.
+   * Admits a peer's commit. Completes when {@code commit} is durable or covered by the base, or
+   * fails with {@code DOTS_TAKEN}.
    *
    * @param isPinning whether this server keeps the references even if it is no listed holder
    */
-  public CompletableFuture<Void> admitCommit(
-      SignedCommit commit, ParsedHeader header, boolean isPinning, @Nullable Share bodyShare) {
+  public CompletableFuture<Void> importCommit(
+      SignedCommit commit, ParsedHeader header, boolean isPinning) {
+    return admitCommit(commit, header, isPinning, Announcement.newBuilder());
+  }
+
+  private CompletableFuture<Void> admitCommit(
+      SignedCommit commit,
+      ParsedHeader header,
+      boolean isPinning,
+      Announcement.Builder announcement) {
     if (store.getCheckpoints().getBaseVector(commit.folder()).containsAll(commit.getDots())) {
       return CompletableFuture.completedFuture(null);
     }
     Write competing = findWrite(commit);
     if (competing != null) {
-      return competing.result().thenCompose(_ -> admitCommit(commit, header, isPinning, bodyShare));
+      return competing
+          .result()
+          .thenCompose(_ -> admitCommit(commit, header, isPinning, announcement));
     }
     StoredCommit stored = store.getCommits().findOverlap(commit);
     if (stored != null && !stored.commit().hash().equals(commit.hash())) {
@@ -81,10 +101,7 @@ public final class CommitLog {
     if (stored != null && !isNewPin) {
       return CompletableFuture.completedFuture(null);
     }
-    Announcement.Builder announcement = Announcement.newBuilder().setCommit(commit.signed());
-    if (bodyShare != null) {
-      announcement.setBodyShare(bodyShare);
-    }
+    announcement.setCommit(commit.signed());
     Write write =
         new Write(
             new Admission(commit, announcement.build(), store.getCommits().getHead().getSequence()),

@@ -22,8 +22,8 @@ import no.flette.server.store.CommitKey;
 /**
  * The feed of one folder on one connection. While it is live it sends commits from memory as they
  * are admitted. A subscriber that falls behind is served from the log, so its memory is bounded.
- * The backlog from before the subscription fills the rest of each batch, so it never delays a new
- * commit (P5). A commit may be sent twice.
+ * The backlog from before the subscription fills the rest of each batch unless the subscriber
+ * pauses it, so it never delays a new commit (P5). A commit may be sent twice.
  */
 public final class Subscription {
   private static final int MAX_QUEUED_COUNT = 256;
@@ -46,6 +46,7 @@ public final class Subscription {
   private long logSequence;
   private long credit;
   private boolean isLive;
+  private boolean isBacklogPaused;
   private boolean isSendScheduled;
   private boolean isClosed;
 
@@ -68,7 +69,8 @@ public final class Subscription {
   }
 
   /** Adds {@code batchCount}, which is unsigned, to the credit. */
-  public void addCredit(int batchCount) {
+  public void addCredit(int batchCount, boolean isBacklogPaused) {
+    this.isBacklogPaused = isBacklogPaused;
     credit = Math.min(credit + Integer.toUnsignedLong(batchCount), Integer.MAX_VALUE);
     scheduleSend();
   }
@@ -141,7 +143,7 @@ public final class Subscription {
     }
     isSendScheduled = false;
     if (isLive
-        ? credit > 0 && !(queue.isEmpty() && backlog.isEmpty())
+        ? credit > 0 && !(queue.isEmpty() && (isBacklogPaused || backlog.isEmpty()))
         : credit > 0 || batch.getAnnouncementsCount() > 0) {
       scheduleSend();
     }
@@ -164,7 +166,9 @@ public final class Subscription {
     } else {
       collectFromLog(batch);
     }
-    backlog.fillBatch(batch);
+    if (!isBacklogPaused) {
+      backlog.fillBatch(batch);
+    }
     return batch.build();
   }
 

@@ -111,7 +111,7 @@ final class CommitImporter {
       int peer, VerifiedSegment segment, ServerSet available) {
     SignedCommit commit = segment.commit();
     return commitLog
-        .admitCommit(commit, segment.header(), shouldHold(commit, available), null)
+        .importCommit(commit, segment.header(), shouldHold(commit, available))
         .exceptionallyCompose(error -> {
           IOException failure = Futures.requireIoException(error);
           if (!RemoteException.hasCode(failure, Failure.Code.DOTS_TAKEN)) {

@@ -254,7 +254,7 @@ final class SegmentService {
   private CompletableFuture<Void> admitCommit(SignedCommit commit, ParsedHeader header) {
     PackRange body = commit.body().getFirst().range();
     if (commit.body().size() > 1 || body.length() > MAX_BODY_SHARE_BYTES) {
-      return context.commitLog().admitCommit(commit, header, true, null);
+      return context.commitLog().admitLiveCommit(commit, header, null);
     }
     return store
         .readShares(Lane.INTERACTIVE, commit.folder(), List.of(body))
@@ -264,7 +264,7 @@ final class SegmentService {
                     Failure.Code.NOT_PREPARED, "the share of the body " + body + " is damaged")
                 : context
                     .commitLog()
-                    .admitCommit(
-                        commit, header, true, ShareMessages.createShare(body, data.getFirst())));
+                    .admitLiveCommit(
+                        commit, header, ShareMessages.createShare(body, data.getFirst())));
   }
 }

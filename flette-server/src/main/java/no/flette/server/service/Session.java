@@ -11,6 +11,7 @@ import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.Failure;
+import no.flette.grid.proto.FeedCredit;
 import no.flette.grid.proto.LogPage;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.proto.ReadLog;
@@ -87,7 +88,8 @@ public final class Session implements RpcChannel.Handler {
     }
     Subscription subscription = subscriptions.get(folderId);
     if (subscription != null && notification.hasFeedCredit()) {
-      subscription.addCredit(notification.getFeedCredit().getCredit());
+      FeedCredit credit = notification.getFeedCredit();
+      subscription.addCredit(credit.getCredit(), credit.getIsBacklogPaused());
     }
   }
 
@@ -196,7 +198,7 @@ public final class Session implements RpcChannel.Handler {
       replaced.close(new RemoteException(Failure.Code.UNAVAILABLE, "the feed was opened again"));
     }
     context.checkpointLog().announceCheckpoints(folderId, subscription);
-    subscription.addCredit(request.getCredit());
+    subscription.addCredit(request.getCredit(), request.getIsBacklogPaused());
     return Response.getDefaultInstance();
   }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -92,7 +93,7 @@ final class TestClient implements FolderLog.Listener {
   }
 
   @Override
-  public void onSegment(CommittedSegment committed) {
+  public void onSegment(CommittedSegment committed, boolean isLive) {
     DotSet dots = committed.segment().getDots();
     assertThat(knowledge.containsAll(dots)).as("%s is delivered twice", dots).isFalse();
     outOfOrderCount += knowledge.containsAll(committed.segment().context()) ? 0 : 1;
@@ -105,6 +106,11 @@ final class TestClient implements FolderLog.Listener {
     return checkpoint
         .readPages(0, "", _ -> {})
         .thenRun(() -> knowledge = knowledge.union(checkpoint.getVector()));
+  }
+
+  @Override
+  public Optional<CompletableFuture<DotSet>> resumeCheckpointMerge() {
+    return Optional.empty();
   }
 
   @Override

@@ -1,0 +1,128 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** {@code gamma} reads a backlog over a slow link, while {@code alpha} saves (P5). */
+class CatchUpScenarioTest extends BaseScenarioTest {
+  private static final int BACKLOG_FILE_COUNT = 2000;
+  private static final int BYTES_PER_SECOND = 4 << 10;
+
+  private final Map<String, String> expected = new TreeMap<>();
+
+  @Test
+  void newVersionOvertakesTheCheckpointOnANewDevice() throws IOException {
+    gamma.getNode().wipe();
+    writeBacklog();
+    runFor(200);
+
+    startOnSlowLink();
+    writeExpected("new/file", "created");
+
+    waitUntil(() -> containsText(gamma, "created"));
+    finishCatchUp();
+  }
+
+  @Test
+  void editOfAVersionThatOvertookTheCheckpointReplacesItsPredecessors() throws IOException {
+    writeExpected("plan", "first");
+    cluster.awaitSynced();
+    gamma.getNode().crash();
+    writeExpected("plan", "second");
+    writeBacklog();
+    runFor(200);
+
+    startOnSlowLink();
+    writeExpected("plan", "third");
+    waitUntil(() -> containsText(gamma, "third"));
+    runFor(1);
+
+    gamma.writeText("plan", "fourth");
+    expected.put("plan", "fourth");
+
+    waitUntil(() -> containsText(alpha, "fourth"));
+    finishCatchUp();
+  }
+
+  @Test
+  void newVersionOvertakesTheCheckpointDuringARebuild() throws IOException {
+    writeExpected("plan", "first");
+    cluster.awaitSynced();
+    gamma.getNode().wipeStores();
+    writeBacklog();
+    runFor(200);
+
+    startOnSlowLink();
+    writeExpected("plan", "second");
+    writeExpected("new/file", "created");
+
+    waitUntil(() -> containsText(gamma, "second") && containsText(gamma, "created"));
+    finishCatchUp();
+  }
+
+  /**
+   * The stale writer's record leaves {@code "deleted"} live until the replay reaches its delete.
+   */
+  @Test
+  void rebuildShowsANewVersionWithoutASiblingThatTheUnreadLogDeletes() throws IOException {
+
+    writeExpected("kept", "kept");
+    writeAndSync(alpha, "plan", "original");
+    beta.getNode().crash();
+    writeAndSync(alpha, "plan", "deleted");
+    writeBacklog();
+    alpha.getDisk().deleteFile("plan");
+    cluster.awaitSynced();
+    alpha.getNode().crash();
+    gamma.getNode().wipeStores();
+
+    startOnSlowLink();
+    beta.writeText("plan", "concurrent");
+    expected.put("plan", "concurrent");
+    beta.start();
+
+    waitUntil(() -> gamma.listEntries().containsKey("plan"));
+    assertThat(gamma.getFolderStatus().fileCount()).isLessThan(BACKLOG_FILE_COUNT);
+    assertThat(gamma.readText("plan")).isEqualTo("concurrent");
+    assertThat(containsText(gamma, "deleted")).isFalse();
+    alpha.start();
+    finishCatchUp();
+  }
+
+  /** Random names do not compress, so the metadata needs many seconds on the slow link. */
+  private void writeBacklog() throws IOException {
+    for (int index = 0; index < BACKLOG_FILE_COUNT; index++) {
+      String path = "backlog/" + HexFormat.of().formatHex(createRandomBytes(120, index));
+      alpha.writeText(path, "");
+      expected.put(path, "");
+    }
+    alpha.awaitAcknowledged();
+  }
+
+  private void startOnSlowLink() throws IOException {
+    cluster.getWorld().getNetwork().limitConnections(gamma.getNode(), BYTES_PER_SECOND);
+
+    gamma.start();
+    cluster.getWorld().runFor(Duration.ofSeconds(2));
+  }
+
+  private void writeExpected(String path, String text) throws IOException {
+    alpha.writeText(path, text);
+    alpha.awaitAcknowledged();
+    expected.put(path, text);
+  }
+
+  private void finishCatchUp() throws IOException {
+    assertThat(gamma.getFolderStatus().fileCount())
+        .as("files listed before the catch-up ends")
+        .isLessThan(BACKLOG_FILE_COUNT);
+    cluster.getWorld().getNetwork().heal();
+    assertEverywhere(expected);
+  }
+}
