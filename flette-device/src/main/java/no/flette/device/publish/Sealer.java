@@ -34,11 +34,10 @@ import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
-/** Turns drafts into segments, one at a time, and sees each through to its acknowledgement. */
+/**
+ * Turns drafts into segments, one at a time per lane, and sees each through to its acknowledgement.
+ */
 final class Sealer {
-  /** Saves go first, but bulk changes get a segment at least this often. */
-  private static final Duration MAX_BULK_WAIT = Duration.ofMillis(200);
-
   /** Bulk changes accumulate for this long, since a segment costs 10 servers two fsyncs each. */
   private static final Duration BULK_LINGER = Duration.ofMillis(100);
 
@@ -54,18 +53,14 @@ final class Sealer {
   private final ChangeQueue queue;
   private final Spool spool;
   private final ChangeQueue.Listener listener;
-  private final SealQueue interactive = new SealQueue(Lane.INTERACTIVE);
-  private final SealQueue bulk = new SealQueue(Lane.BULK);
+  private final LaneSealer interactive = new LaneSealer(Lane.INTERACTIVE, Duration.ZERO);
+  private final LaneSealer bulk = new LaneSealer(Lane.BULK, BULK_LINGER);
   private final WorkTracker commits;
 
   /** Unlike in {@link #commits}, the ticket of a lost segment closes before its replacement. */
   private final WorkTracker transmissions;
 
   private final RecentSaves recentSaves = new RecentSaves();
-  private boolean isBusy;
-  private boolean wasBulk;
-  private long lastBulkNanos;
-  private Scheduler.@Nullable Timer lingerTimer;
   private long nextCommitSequence;
   private long unacknowledgedCount;
 
@@ -102,54 +97,16 @@ final class Sealer {
 
   /** Queues changes that must be in the same segment. */
   void add(List<Change> unit) {
-    (unit.getFirst().lane == Lane.INTERACTIVE ? interactive : bulk).add(unit);
-    scheduleSealing();
+    (unit.getFirst().lane == Lane.INTERACTIVE ? interactive : bulk).addUnit(unit);
   }
 
-  private void scheduleSealing() {
-    if (!isBusy) {
-      isBusy = true;
-      context.getScheduler().execute(this::sealNext);
-    }
-  }
-
-  private void sealNext() {
-    isBusy =
-        !interactive.isEmpty()
-            || bulk.isFull()
-            || (!bulk.isEmpty() && context.hasElapsed(lastBulkNanos, BULK_LINGER));
-    if (!isBusy) {
-      if (!bulk.isEmpty() && lingerTimer == null) {
-        lingerTimer =
-            context
-                .getScheduler()
-                .schedule(
-                    BULK_LINGER.dividedBy(2),
-                    () -> {
-                      lingerTimer = null;
-                      scheduleSealing();
-                    });
-      }
-      return;
-    }
-    if (index.isMergingCheckpoint()) {
-      context.getScheduler().observe(index.awaitCheckpointMerge(), _ -> sealNext());
-      return;
-    }
-    boolean isBulk =
-        interactive.isEmpty()
-            || (bulk.isFull() && !wasBulk)
-            || (!bulk.isEmpty() && context.hasElapsed(lastBulkNanos, MAX_BULK_WAIT));
-    wasBulk = isBulk;
-    if (isBulk || bulk.isEmpty()) {
-      lastBulkNanos = context.getMonotonicNanos();
-    }
-    List<Change> changes = (isBulk ? bulk : interactive).takeSegment();
+  /** Runs {@code onDone} once the lane's next segment may be sealed. */
+  private void sealSegment(Lane lane, List<Change> changes, Runnable onDone) {
     Map<String, Edit> edits = new LinkedHashMap<>();
     changes.forEach(change -> addEdits(change, edits));
     if (edits.isEmpty()) {
       changes.forEach(change -> recordChange(change, DotSet.EMPTY, null));
-      context.getScheduler().execute(this::sealNext);
+      onDone.run();
       return;
     }
     edits.keySet().forEach(path -> SaveTrace.SEALED.record(context, path));
@@ -175,11 +132,14 @@ final class Sealer {
     context
         .getScheduler()
         .observe(
-            context.log().prepare(knowledge, records, uploads),
-            prepared -> persistCommit(prepared, changes, edits),
+            context.log().prepare(lane, knowledge, records, uploads),
+            prepared -> {
+              persistCommit(prepared, changes, edits);
+              onDone.run();
+            },
             error -> {
               changes.forEach(change -> queue.retry(change, error));
-              sealNext();
+              onDone.run();
             });
   }
 
@@ -248,7 +208,6 @@ final class Sealer {
           edits.keySet().forEach(path -> SaveTrace.COMMITTED.record(context, path));
           sendCommit(commit, ticket, transmission);
           context.discardFiles(spoolPaths);
-          sealNext();
         });
   }
 
@@ -313,5 +272,56 @@ final class Sealer {
             .republishPaths()
             .thenCompose(_ -> transmissions.awaitOpenTickets())
         : CompletableFuture.failedFuture(error);
+  }
+
+  /** The queue of one lane, and its one segment in flight. */
+  private final class LaneSealer {
+    private final Lane lane;
+    private final Duration linger;
+    private final SealQueue units;
+    private boolean isBusy;
+    private boolean isLingering;
+
+    LaneSealer(Lane lane, Duration linger) {
+      this.lane = lane;
+      this.linger = linger;
+      this.units = new SealQueue(lane);
+    }
+
+    void addUnit(List<Change> unit) {
+      units.add(unit);
+      scheduleSealing();
+    }
+
+    private void scheduleSealing() {
+      if (!isBusy && !units.isEmpty() && (!isLingering || units.isFull())) {
+        isBusy = true;
+        context.getScheduler().execute(this::sealNextSegment);
+      }
+    }
+
+    private void sealNextSegment() {
+      Scheduler scheduler = context.getScheduler();
+      if (index.isMergingCheckpoint()) {
+        scheduler.observe(index.awaitCheckpointMerge(), _ -> sealNextSegment());
+        return;
+      }
+      if (!isLingering && linger.isPositive()) {
+        isLingering = true;
+        scheduler.schedule(
+            linger,
+            () -> {
+              isLingering = false;
+              scheduleSealing();
+            });
+      }
+      sealSegment(
+          lane,
+          units.takeSegment(),
+          () -> {
+            isBusy = false;
+            scheduleSealing();
+          });
+    }
   }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.core.LogRecord;
+import no.flette.platform.Lane;
 
 /**
  * Appends to this device's log of one folder and follows all other logs. Confined to the event
@@ -78,14 +79,15 @@ public interface FolderLog {
 
   /**
    * Assigns dots to {@code records} and prepares them as one segment on 10 servers. Nothing is
-   * visible yet. At most one call is in progress; the next may start once the caller has made the
-   * result durable. A failure discards the segment and its dots are never assigned again.
+   * visible yet. Each lane appends to its own replica, and has at most one call in progress. A
+   * result must not become durable before an earlier one whose dots are in its context. A failure
+   * discards the segment and its dots are never assigned again.
    *
    * @param uploads the source of all content in {@code records}; an upload may span several
    *     segments
    */
   CompletableFuture<PreparedSegment> prepare(
-      DotSet context, List<LogRecord> records, List<Upload> uploads);
+      Lane lane, DotSet context, List<LogRecord> records, List<Upload> uploads);
 
   /**
    * Publishes a commit that the caller has made durable. Completes when 10 servers durably hold the

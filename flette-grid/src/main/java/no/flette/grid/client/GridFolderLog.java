@@ -1,7 +1,9 @@
 package no.flette.grid.client;
 
 import com.google.protobuf.ByteString;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +14,7 @@ import no.flette.core.LogRecord;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.trust.Identity;
 import no.flette.platform.Environment;
+import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +31,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   private final ServerPool pool;
   private final FolderPermissions permissions;
   private final ShareTransfer transfer;
-  private final SegmentWriter writer;
+  private final Map<Lane, SegmentWriter> writers = new EnumMap<>(Lane.class);
   private final CommitPublisher publisher;
   private final Identity identity;
   private final CheckpointCatalog catalog;
@@ -40,7 +43,9 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
     this.pool = pool;
     this.permissions = permissions;
     this.transfer = transfer;
-    this.writer = new SegmentWriter(pool, identity, permissions, transfer);
+    for (Lane lane : Lane.values()) {
+      writers.put(lane, new SegmentWriter(pool, identity, permissions, transfer));
+    }
     this.identity = identity;
     this.catalog =
         new CheckpointCatalog(pool.getEnvironment(), permissions, this::notifyCheckpointWriter);
@@ -61,7 +66,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             permissions,
             transfer,
             listener,
-            writer::observeCommit,
+            commit -> writers.values().forEach(writer -> writer.observeCommit(commit)),
             this::notifyCheckpointWriter,
             onGap);
     CheckpointFollower follower =
@@ -111,7 +116,10 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             pool,
             permissions,
             () -> source.awaitCommits().thenCompose(_ -> awaitBarrier()),
-            dot -> knowledge.get().contains(dot) || writer.isCurrentReplica(dot.replicaId()))
+            dot ->
+                knowledge.get().contains(dot)
+                    || writers.values().stream()
+                        .anyMatch(writer -> writer.isCurrentReplica(dot.replicaId())))
         .start();
   }
 
@@ -136,8 +144,8 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
 
   @Override
   public CompletableFuture<PreparedSegment> prepare(
-      DotSet context, List<LogRecord> records, List<Upload> uploads) {
-    return writer.prepare(context, records, uploads);
+      Lane lane, DotSet context, List<LogRecord> records, List<Upload> uploads) {
+    return Objects.requireNonNull(writers.get(lane)).prepare(context, records, uploads);
   }
 
   @Override

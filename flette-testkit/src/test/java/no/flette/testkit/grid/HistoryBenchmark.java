@@ -23,6 +23,7 @@ import no.flette.grid.history.RecentChanges;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.EventLoop;
+import no.flette.platform.Lane;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.FileSystems;
 import no.flette.platform.net.NettyNetwork;
@@ -141,7 +142,7 @@ public final class HistoryBenchmark {
             .toList();
     FolderLog log = client.openLog(folderId);
     loop.observe(
-        log.prepare(context, records, List.of())
+        log.prepare(Lane.BULK, context, records, List.of())
             .thenCompose(prepared -> log.commit(prepared.commit())),
         _ -> writeSegments(context, remainingCount - 1, done),
         _ ->

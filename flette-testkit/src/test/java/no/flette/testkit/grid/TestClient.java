@@ -153,7 +153,8 @@ final class TestClient implements FolderLog.Listener {
   }
 
   PreparedSegment prepare(List<LogRecord> records, List<Upload> uploads) throws IOException {
-    PreparedSegment prepared = host.await(() -> log.prepare(knowledge, records, uploads));
+    PreparedSegment prepared =
+        host.await(() -> log.prepare(Lane.INTERACTIVE, knowledge, records, uploads));
     knowledge = knowledge.union(prepared.segment().segment().getDots());
     return prepared;
   }
