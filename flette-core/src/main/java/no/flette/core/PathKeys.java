@@ -5,7 +5,9 @@ import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Operations on path keys: case-sensitive NFC names joined by '/', relative to the folder root. The
@@ -49,6 +51,18 @@ public final class PathKeys {
 
   public static String join(String parent, String name) {
     return parent.isEmpty() ? name : parent + '/' + name;
+  }
+
+  /** Returns the nearest of {@code path} and its ancestors, the root included, that matches. */
+  public static @Nullable String findAncestor(String path, Predicate<String> isMatch) {
+    for (String candidate = path; ; candidate = getParent(candidate)) {
+      if (isMatch.test(candidate)) {
+        return candidate;
+      }
+      if (candidate.isEmpty()) {
+        return null;
+      }
+    }
   }
 
   /** Returns whether {@code path} is {@code directory} or one of its descendants. */

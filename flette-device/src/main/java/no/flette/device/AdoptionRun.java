@@ -1,6 +1,7 @@
 package no.flette.device;
 
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
@@ -54,6 +55,7 @@ final class AdoptionRun {
   private final RecentPaths recentPaths;
   private final CompletableFuture<Void> adopted = new CompletableFuture<>();
 
+  private final LateAdoption late;
   private Phase phase;
   private boolean isSubscribed;
   private boolean hasStartedMatching;
@@ -79,6 +81,13 @@ final class AdoptionRun {
     this.subscribe = subscribe;
     this.reloadIgnoreFile = reloadIgnoreFile;
     this.recentPaths = new RecentPaths(context, installer, scanner);
+    this.late =
+        new LateAdoption(
+            context,
+            changes,
+            scanner,
+            () -> HistoryMatcher.matchHistory(context, search, true, this::requestBulkInstall),
+            adopted);
     this.phase =
         !index.isAdopting() ? Phase.DONE : index.isHashing() ? Phase.HASHING : Phase.MATCHING;
     this.hasUnmatchedSegments = !index.getKnowledge().isEmpty() || index.isMergingCheckpoint();
@@ -103,6 +112,16 @@ final class AdoptionRun {
 
   Phase getPhase() {
     return phase;
+  }
+
+  /** Returns the phase that applies to {@code path}, which lags if the path was unreadable. */
+  Phase getPhase(String path) {
+    return Objects.requireNonNullElse(late.findPhase(path), phase);
+  }
+
+  /** See {@link LateAdoption#awaitMatching}. */
+  CompletableFuture<Void> awaitLateMatching() {
+    return late.awaitMatching();
   }
 
   /** Completes once every file that predates the index is matched or queued. */
@@ -141,17 +160,16 @@ final class AdoptionRun {
     }
   }
 
-  /** Retries what was unreadable, since a file that is hashed after the matching is republished. */
+  /** Retries what was unreadable, since a {@link LateAdoption} reads the log once more. */
   private void awaitHashing(int retryCount) {
     ChangeDetector detector = scanner.getDetector();
     scheduler.observe(
-        context.localWork().awaitOpenTickets(),
-        _ -> {
+        late.awaitHashing(),
+        unreadablePaths -> {
           boolean isIncomplete =
-              detector.hasUnreadableDirectories()
-                  || changes.getBlocked().getCount() > 0
-                  || context.filter().getProblem().isPresent();
+              !unreadablePaths.isEmpty() || context.filter().getProblem().isPresent();
           if (!isIncomplete || retryCount == MAX_HASHING_RETRY_COUNT) {
+            unreadablePaths.forEach(late::addRoot);
             startMatching();
             return;
           }

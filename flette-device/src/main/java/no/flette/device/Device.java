@@ -3,6 +3,7 @@ package no.flette.device;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -127,7 +128,22 @@ public final class Device implements DeviceApi, Closeable {
 
   @Override
   public CompletableFuture<Void> awaitSynced() {
-    return awaitAllFolders(FolderSync::awaitSynced);
+    // A blocked path that recovers while another folder is awaited is neither complete nor
+    // reported.
+    Map<FolderSync, Long> recoveryCounts = new HashMap<>();
+    return Futures.composeCancellable(
+        awaitAllFolders(sync ->
+            Futures.composeCancellable(
+                sync.awaitSynced(),
+                _ -> {
+                  recoveryCounts.put(sync, sync.getInstallRecoveryCount());
+                  return CompletableFuture.completedFuture(null);
+                })),
+        _ ->
+            recoveryCounts.entrySet().stream()
+                    .allMatch(entry -> entry.getKey().getInstallRecoveryCount() == entry.getValue())
+                ? CompletableFuture.completedFuture(null)
+                : awaitSynced());
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
+import no.flette.device.disk.Orphans;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.RootMarker;
 import no.flette.device.disk.WorkingCopy;
@@ -81,7 +82,7 @@ final class FolderOpener {
                 Lane.INTERACTIVE,
                 () -> {
                   if (!isKnown) {
-                    PrivateArea.preserveOrphans(root, environment.random());
+                    Orphans.preservePrivateArea(root, environment.random());
                   }
                   RootMarker.write(root, oldName, newName);
                   PrivateArea.prepare(root, usedPaths);

@@ -24,10 +24,10 @@ import no.flette.device.install.Installer;
 import no.flette.device.install.Restorations;
 import no.flette.device.publish.Adoption;
 import no.flette.device.publish.ChangeQueue;
+import no.flette.device.publish.OrphanRescuer;
 import no.flette.device.publish.Spool;
 import no.flette.device.scan.ChangeMonitor;
 import no.flette.device.scan.Scanner;
-import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Ticket;
@@ -57,6 +57,10 @@ final class FolderSync implements Closeable {
   private final Scanner scanner;
   private final AdoptionRun adoption;
   private final CheckpointMerger merger;
+  private final OrphanRescuer orphans;
+
+  /** Completes once every file that predates the index is matched, queued or reported. */
+  private final CompletableFuture<Void> adopted;
 
   /** Completes once the log is followed. */
   private final CompletableFuture<Void> subscribed = new CompletableFuture<>();
@@ -80,6 +84,8 @@ final class FolderSync implements Closeable {
     this.adoption =
         new AdoptionRun(
             context, changes, installer, scanner, search, this::followLog, this::reloadIgnoreFile);
+    this.orphans = new OrphanRescuer(context, spool, changes);
+    this.adopted = adoption.awaitAdopted().thenCompose(_ -> orphans.rescueSaves());
     this.merger = new CheckpointMerger(context, adoption::matchEntry, installer::requestAll);
   }
 
@@ -90,6 +96,7 @@ final class FolderSync implements Closeable {
     installer.setPaused(adoption.getPhase() != Adoption.Phase.DONE);
     installer.start();
     scanner.scanAll();
+    context.getScheduler().observe(adopted, _ -> {});
     adoption.start();
   }
 
@@ -101,7 +108,8 @@ final class FolderSync implements Closeable {
                 changes.findProblem(),
                 scanner.getDetector().getWatchProblem(),
                 scanner.getDetector().getSigns().findWorksharingWarning(),
-                findAdoptionProblem())
+                findAdoptionProblem(),
+                orphans.getProblem())
             .flatMap(Optional::stream)
             .toList();
     List<BlockedPath> blocked =
@@ -162,6 +170,11 @@ final class FolderSync implements Closeable {
         });
   }
 
+  /** Returns how many times a blocked install has been unblocked. */
+  long getInstallRecoveryCount() {
+    return installer.getBlocked().getRecoveryCount();
+  }
+
   Restorations createRestorations() {
     return installer.createRestorations();
   }
@@ -177,40 +190,20 @@ final class FolderSync implements Closeable {
 
   private CompletableFuture<List<BlockedPath>> awaitReadableChanges() {
     return Futures.composeCancellable(
-        adoption.awaitAdopted().thenCompose(_ -> monitor.flushEvents()),
+        adopted.thenCompose(_ -> monitor.flushEvents()),
         _ -> {
           if (context.filter().getProblem().isPresent()) {
             reloadIgnoreFile();
           }
           changes.retryWaiting();
-          return awaitQueuedChanges();
+          return new UnreadablePaths(changes, scanner)
+              .awaitWork(() ->
+                  Futures.composeCancellable(
+                      adoption.awaitLateMatching(), _ -> changes.awaitAcknowledged()));
         });
   }
 
-  /**
-   * A blocked path closes its ticket, and its retry opens a newer one. The wait therefore repeats
-   * after a recovery, so that each path is either complete or still reported.
-   */
-  private CompletableFuture<List<BlockedPath>> awaitQueuedChanges() {
-    List<BlockedPaths> sources =
-        List.of(changes.getUnreadable(), scanner.getDetector().getUnreadable());
-    long recoveryCount = sumRecoveryCounts(sources);
-    return Futures.composeCancellable(
-        changes.awaitAcknowledged(),
-        _ -> {
-          List<BlockedPath> unreadable =
-              sources.stream().flatMap(BlockedPaths::streamPaths).toList();
-          return unreadable.isEmpty() && sumRecoveryCounts(sources) != recoveryCount
-              ? awaitQueuedChanges()
-              : CompletableFuture.completedFuture(unreadable);
-        });
-  }
-
-  private static long sumRecoveryCounts(List<BlockedPaths> sources) {
-    return sources.stream().mapToLong(BlockedPaths::getRecoveryCount).sum();
-  }
-
-  /** Repeats after a recovery, like {@link #awaitQueuedChanges}. */
+  /** Repeats after a recovery, like {@link UnreadablePaths#awaitWork}. */
   private CompletableFuture<Void> awaitInstalls() {
     long recoveryCount = installer.getBlocked().getRecoveryCount();
     return Futures.composeCancellable(
@@ -358,8 +351,8 @@ final class FolderSync implements Closeable {
     }
 
     @Override
-    public Adoption.Phase getAdoptionPhase() {
-      return adoption.getPhase();
+    public Adoption.Phase getAdoptionPhase(String path) {
+      return adoption.getPhase(path);
     }
   }
 

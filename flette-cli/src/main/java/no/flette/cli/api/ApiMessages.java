@@ -2,6 +2,7 @@ package no.flette.cli.api;
 
 import java.util.List;
 import no.flette.device.DeviceApi.Conflict;
+import no.flette.device.DeviceApi.Status;
 import no.flette.device.history.HistoryApi.MassDelete;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ public final class ApiMessages {
    * The outcome of a wait.
    *
    * @param isReached false after a timeout or an error
+   * @param status the state when the condition was reached, with the paths that it does not cover
    */
-  public record WaitResult(boolean isReached, @Nullable String error) {}
+  public record WaitResult(boolean isReached, @Nullable Status status, @Nullable String error) {}
 }

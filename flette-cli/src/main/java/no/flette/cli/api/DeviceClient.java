@@ -3,8 +3,10 @@ package no.flette.cli.api;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import no.flette.cli.api.ApiMessages.ConflictList;
 import no.flette.cli.api.ApiMessages.Empty;
 import no.flette.cli.api.ApiMessages.WaitResult;
@@ -89,14 +91,23 @@ public final class DeviceClient {
    * starting or restarted meanwhile, the request goes to the next daemon that becomes ready.
    */
   public boolean waitUntil(WaitCondition condition, Duration timeout) throws IOException {
+    return waitForStatus(condition, timeout).isPresent();
+  }
+
+  /** Like {@link #waitUntil}, and returns the status at the moment when the wait ended. */
+  public Optional<Status> waitForStatus(WaitCondition condition, Duration timeout)
+      throws IOException {
     Deadline deadline = new Deadline(timeout);
-    return deadline.pollUntil(() -> {
+    List<Status> reached = new ArrayList<>();
+    deadline.pollUntil(() -> {
       try {
-        return sendWaitRequest(condition, deadline);
+        sendWaitRequest(condition, deadline).ifPresent(reached::add);
+        return !reached.isEmpty();
       } catch (UnavailableException _) {
         return false;
       }
     });
+    return reached.stream().findFirst();
   }
 
   /** Sends a request to any route. A daemon that is starting gets time to become ready. */
@@ -118,7 +129,8 @@ public final class DeviceClient {
     }
   }
 
-  private boolean sendWaitRequest(WaitCondition condition, Deadline deadline) throws IOException {
+  private Optional<Status> sendWaitRequest(WaitCondition condition, Deadline deadline)
+      throws IOException {
     long timeoutMillis = Math.max(deadline.getRemaining().toMillis(), MIN_WAIT_TIMEOUT.toMillis());
     Duration readTimeout =
         WAIT_RESPONSE_MARGIN.plusMillis(Math.min(timeoutMillis, RESPONSE_TIMEOUT.toMillis()));
@@ -133,7 +145,7 @@ public final class DeviceClient {
     if (result.error() != null) {
       throw new IOException(result.error());
     }
-    return result.isReached();
+    return Optional.ofNullable(result.status());
   }
 
   private LocalApiClient findApi() throws IOException {

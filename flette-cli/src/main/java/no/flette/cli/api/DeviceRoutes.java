@@ -84,23 +84,28 @@ public final class DeviceRoutes {
   private WaitResult waitUntil(ApiRequest request, Supplier<CompletableFuture<Void>> condition)
       throws IOException {
     long timeoutMillis = request.getNumber("timeout_millis");
-    CompletableFuture<Void> future = loop.startOperation(condition::get);
+    // The status is read in the task that ends the wait, before any blocked path can recover.
+    CompletableFuture<DeviceApi.Status> future =
+        loop.startOperation(() ->
+            Futures.composeCancellable(
+                condition.get(), _ -> CompletableFuture.completedFuture(device.getStatus())));
     try {
       for (long remainingMillis = timeoutMillis;
           remainingMillis > 0;
           remainingMillis -= HEARTBEAT_INTERVAL.toMillis()) {
         try {
-          future.get(
-              Math.min(remainingMillis, HEARTBEAT_INTERVAL.toMillis()), TimeUnit.MILLISECONDS);
-          return new WaitResult(true, null);
+          DeviceApi.Status status =
+              future.get(
+                  Math.min(remainingMillis, HEARTBEAT_INTERVAL.toMillis()), TimeUnit.MILLISECONDS);
+          return new WaitResult(true, status, null);
         } catch (TimeoutException _) {
           request.sendHeartbeat();
         }
       }
-      return new WaitResult(false, null);
+      return new WaitResult(false, null, null);
     } catch (ExecutionException error) {
       Throwable cause = error.getCause() == null ? error : error.getCause();
-      return new WaitResult(false, Errors.describe(Futures.requireIoException(cause)));
+      return new WaitResult(false, null, Errors.describe(Futures.requireIoException(cause)));
     } catch (InterruptedException _) {
       throw new InterruptedIOException("the daemon is stopping");
     } finally {

@@ -2,6 +2,7 @@ package no.flette.cli.command;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import no.flette.cli.api.DeviceClient;
@@ -58,20 +59,20 @@ final class WaitCommand extends HomeCommand {
     DeviceClient client = createDeviceClient();
     Duration timeout =
         Duration.ofMillis(Math.round(Math.min(timeoutSeconds, MAX_TIMEOUT_SECONDS) * 1000));
-    boolean isReached;
+    Optional<Status> reached;
     try (ProgressBar bar = createProgressBar()) {
       if (bar.isEnabled()) {
         Thread.startVirtualThread(() -> showProgress(client, bar));
       }
-      isReached = client.waitUntil(condition, timeout);
+      reached = client.waitForStatus(condition, timeout);
     }
-    if (!isReached) {
+    if (reached.isEmpty()) {
       throw new IOException(
           "not %s after %s seconds: %s"
               .formatted(condition, timeoutSeconds, describeState(client)));
     }
-    client
-        .getStatus()
+    reached
+        .get()
         .folders()
         .forEach(
             (name, folder) -> StatusText.formatProblems(name, folder).forEach(this::printLine));

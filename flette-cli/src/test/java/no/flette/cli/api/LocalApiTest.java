@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LocalApiTest {
+  private static final DeviceApi.Status STATUS = new DeviceApi.Status(10, 12, false, Map.of());
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private final CompletableFuture<Void> synced = new CompletableFuture<>();
@@ -38,10 +39,13 @@ class LocalApiTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {DeviceApi.class},
                 (_, method, arguments) ->
-                    method.getName().equals("awaitSynced")
-                        ? synced
-                        : CompletableFuture.failedFuture(
-                            new IOException("refused " + List.of(arguments))));
+                    switch (method.getName()) {
+                      case "awaitSynced" -> synced;
+                      case "getStatus" -> STATUS;
+                      default ->
+                          CompletableFuture.failedFuture(
+                              new IOException("refused " + List.of(arguments)));
+                    });
     server = LocalApiServer.start(DeviceRoutes.create(device, new LoopBridge(loop)));
     client = new LocalApiClient(server.getEndpoint());
   }
@@ -66,12 +70,12 @@ class LocalApiTest {
   @Test
   void reportsAReachedCondition() throws IOException {
     synced.complete(null);
-    assertThat(sendWaitRequest("60000")).isEqualTo(new WaitResult(true, null));
+    assertThat(sendWaitRequest("60000")).isEqualTo(new WaitResult(true, STATUS, null));
   }
 
   @Test
   void cancelsAWaitAfterItsTimeout() throws IOException {
-    assertThat(sendWaitRequest("10")).isEqualTo(new WaitResult(false, null));
+    assertThat(sendWaitRequest("10")).isEqualTo(new WaitResult(false, null, null));
     assertThat(new Deadline(TIMEOUT).pollUntil(synced::isCancelled)).isTrue();
   }
 

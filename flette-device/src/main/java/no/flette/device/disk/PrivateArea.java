@@ -18,7 +18,7 @@ import no.flette.platform.fs.FileSystem;
  * directories, because the operating system serializes the changes to one directory.
  */
 public final class PrivateArea {
-  private static final String ROOT = PathKeys.METADATA_DIRECTORY + "/files";
+  static final String ROOT = PathKeys.METADATA_DIRECTORY + "/files";
   private static final int BULK_DIRECTORY_COUNT = 7;
 
   private final String runPrefix;
@@ -61,21 +61,14 @@ public final class PrivateArea {
     fileSystem.sync(List.of(ROOT, PathKeys.METADATA_DIRECTORY));
   }
 
-  /** Moves aside the files of a lost index, since some may exist nowhere else (I8). Blocking. */
-  public static void preserveOrphans(FileSystem fileSystem, RandomGenerator random)
-      throws IOException {
+  static boolean hasFiles(FileSystem fileSystem) throws IOException {
     for (int index = 0; index <= BULK_DIRECTORY_COUNT; index++) {
       if (fileSystem.stat(getDirectory(index)) != null
           && !fileSystem.list(getDirectory(index)).isEmpty()) {
-        fileSystem.rename(
-            ROOT,
-            PathKeys.METADATA_DIRECTORY
-                + "/orphans-"
-                + HexFormat.of().toHexDigits(random.nextLong()));
-        fileSystem.sync(List.of(PathKeys.METADATA_DIRECTORY));
-        return;
+        return true;
       }
     }
+    return false;
   }
 
   private static String getDirectory(int index) {

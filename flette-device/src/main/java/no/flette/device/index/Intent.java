@@ -1,5 +1,6 @@
 package no.flette.device.index;
 
+import no.flette.device.disk.DisplacedName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ public record Intent(
     @Nullable LocalFile next) {
   /** Returns where the swap moves the previous file. */
   public String getDisplacedPath() {
-    return stagedPath + ".old";
+    return stagedPath
+        + DisplacedName.formatSuffix(
+            path, previous == null ? Snapshot.DIRECTORY_HASH : previous.snapshot().hash());
   }
 }

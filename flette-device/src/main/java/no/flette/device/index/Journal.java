@@ -1,11 +1,15 @@
 package no.flette.device.index;
 
 import java.util.List;
+import no.flette.core.PathKeys;
 import no.flette.device.proto.IntentProto;
 import no.flette.device.proto.OutboxCommitProto;
 import no.flette.platform.store.KeyValueStore;
 
-/** The unfinished work that a restart resumes: intents, commits and spooled files. */
+/**
+ * The unfinished work that a restart resumes: intents, commits, spooled files and the paths that an
+ * adoption could not read.
+ */
 public final class Journal {
   private final KeyValueStore store;
   private final Transactions transactions;
@@ -71,6 +75,25 @@ public final class Journal {
             RowCodec.parseRow(
                 () -> RowCodec.decodeSpooled(Table.readNumber(row.key()), row.value())))
         .toList();
+  }
+
+  public void putUnreadRoot(String path) {
+    put(Table.UNREAD_ROOTS.getKey(path), new byte[0]);
+  }
+
+  public void removeUnreadRoot(String path) {
+    remove(Table.UNREAD_ROOTS.getKey(path));
+  }
+
+  public List<String> listUnreadRoots() {
+    return Table.UNREAD_ROOTS.scanAll(store).stream()
+        .map(row -> Table.readText(row.key(), 1))
+        .toList();
+  }
+
+  public boolean isWithinUnreadRoot(String path) {
+    return PathKeys.findAncestor(path, root -> store.get(Table.UNREAD_ROOTS.getKey(root)) != null)
+        != null;
   }
 
   private void put(byte[] key, byte[] value) {

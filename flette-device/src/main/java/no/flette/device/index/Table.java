@@ -22,7 +22,8 @@ enum Table {
   CONFLICTS('c'),
   INTENTS('i'),
   OUTBOX('o'),
-  SPOOL('s');
+  SPOOL('s'),
+  UNREAD_ROOTS('u');
 
   private static final int DELETE_PAGE_ROW_COUNT = 4096;
 

@@ -89,7 +89,8 @@ public final class Adoption {
     if (local != null
         && local.isUnpublished()
         && local.base().isEmpty()
-        && local.snapshot().hasContentOf(version.item())) {
+        && local.snapshot().hasContentOf(version.item())
+        && (index.isAdopting() || index.getJournal().isWithinUnreadRoot(path))) {
       index.setLocal(
           path,
           new LocalFile(

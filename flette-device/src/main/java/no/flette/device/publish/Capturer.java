@@ -89,16 +89,15 @@ final class Capturer {
   private Job createJob(Change change, boolean isWritable) {
     queue.setState(change, Change.State.ACTIVE);
     LocalFile local = index.getEntry(change.path).local();
-    SpooledFile spooled =
-        isWritable && !awaitsAdoption(local) ? spool.findOldest(change.path) : null;
-    if (spooled != null) {
+    SpooledFile spooled = isWritable ? spool.findOldest(change.path) : null;
+    if (spooled != null && (spooled.rescuedBase() != null || !awaitsAdoption(change.path, local))) {
       return new Job(
           change,
           spooled,
           spooled.diskName(),
           new CaptureReader.Request(spooled.spoolPath(), null, false, true, null));
     }
-    boolean needsHash = listener.getAdoptionPhase() == Adoption.Phase.HASHING;
+    boolean needsHash = listener.getAdoptionPhase(change.path) == Adoption.Phase.HASHING;
     return new Job(
         change,
         null,
@@ -126,7 +125,9 @@ final class Capturer {
       Capture.Present present = capture instanceof Capture.Present value ? value : null;
       LocalFile local = job.request().local();
       if (job.spooled() != null
-          || (isWritable && !awaitsAdoption(local) && spool.findOldest(change.path) == null)) {
+          || (isWritable
+              && !awaitsAdoption(change.path, local)
+              && spool.findOldest(change.path) == null)) {
         batch.add(
             new UploadBatch.Source(
                 change, job.request().diskPath(), job.diskName(), present, job.spooled()));
@@ -239,7 +240,7 @@ final class Capturer {
       change.modification = null;
       index.setLocal(
           change.path, local.withSnapshot(present.toSnapshot()).withDiskName(change.diskName));
-    } else if (listener.getAdoptionPhase() == Adoption.Phase.HASHING
+    } else if (listener.getAdoptionPhase(change.path) == Adoption.Phase.HASHING
         && (local == null || local.base().isEmpty())
         && spool.findOldest(change.path) == null) {
       index.setLocal(change.path, LocalFile.ofUnpublished(present.toSnapshot(), change.diskName));
@@ -281,7 +282,8 @@ final class Capturer {
       return false;
     } else if (context.filter().classify(index.getEntry(change.path)) != PathFilter.Verdict.SYNCED
         || (local.base().isEmpty()
-            && (local.isDirectory() || listener.getAdoptionPhase() != Adoption.Phase.MATCHING))) {
+            && (local.isDirectory()
+                || listener.getAdoptionPhase(change.path) != Adoption.Phase.MATCHING))) {
       index.setLocal(change.path, null);
       finishUnlessSpooled(change);
     } else {
@@ -322,7 +324,7 @@ final class Capturer {
 
   private void stallOrRequeue(Change change) {
     if (context.log().findWriteProblem().isEmpty()
-        && !awaitsAdoption(index.getEntry(change.path).local())) {
+        && !awaitsAdoption(change.path, index.getEntry(change.path).local())) {
       queue.requeue(change);
     } else {
       queue.stall(change);
@@ -330,8 +332,8 @@ final class Capturer {
   }
 
   /** A file that predates the index waits until the log has shown which version it is. */
-  private boolean awaitsAdoption(@Nullable LocalFile local) {
-    return listener.getAdoptionPhase() != Adoption.Phase.DONE
+  private boolean awaitsAdoption(String path, @Nullable LocalFile local) {
+    return listener.getAdoptionPhase(path) != Adoption.Phase.DONE
         && local != null
         && local.isUnpublished()
         && local.base().isEmpty();

@@ -57,7 +57,7 @@ public final class ChangeQueue {
     /** Returns whether the scanner may still find the target of a rename. */
     boolean isScanning();
 
-    Adoption.Phase getAdoptionPhase();
+    Adoption.Phase getAdoptionPhase(String path);
   }
 
   private final FolderContext context;
@@ -90,6 +90,10 @@ public final class ChangeQueue {
 
   /** Nominates a path for a reason other than a scan. */
   public void add(String path) {
+    add(path, context.localWork().openTicket());
+  }
+
+  private void add(String path, Ticket ticket) {
     Entry entry = context.index().getEntry(path);
     LocalFile local = entry.local();
     add(
@@ -97,7 +101,16 @@ public final class ChangeQueue {
         local == null ? null : local.snapshot().stat(),
         local == null ? null : local.diskName(),
         Lane.INTERACTIVE,
-        context.localWork().openTicket());
+        ticket);
+  }
+
+  /** Nominates a path that an install may hold, and takes ownership of {@code ticket}. */
+  void addWhenUnlocked(String path, Ticket ticket) {
+    if (context.swapLocks().isLocked(path)) {
+      context.swapLocks().awaitUnlock(path, () -> addWhenUnlocked(path, ticket));
+    } else {
+      add(path, ticket);
+    }
   }
 
   /**
@@ -314,6 +327,11 @@ public final class ChangeQueue {
   /** Ends a change, once the index describes what was captured. */
   void finish(Change change) {
     splitRename(change);
+    if (spool.findOldest(change.path) != null) {
+      // An orphan was queued after the capture.
+      requeue(change);
+      return;
+    }
     boolean mayHaveBeenFull = unparkedChanges.hasUsedReserve();
     changesByPath.remove(change.path);
     unparkedChanges.addUsage(-1);

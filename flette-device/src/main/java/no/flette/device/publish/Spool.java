@@ -7,7 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
@@ -54,6 +56,15 @@ public final class Spool {
 
   List<String> listPaths() {
     return List.copyOf(filesByPath.keySet());
+  }
+
+  /** Returns the private paths of the displaced edits. */
+  Set<String> listRescuedFiles() {
+    return filesByPath.values().stream()
+        .flatMap(Deque::stream)
+        .filter(file -> file.rescuedBase() != null)
+        .map(SpooledFile::spoolPath)
+        .collect(Collectors.toSet());
   }
 
   @Nullable SpooledFile findOldest(String path) {

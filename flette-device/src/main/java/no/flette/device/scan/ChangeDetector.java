@@ -1,6 +1,7 @@
 package no.flette.device.scan;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,11 +98,6 @@ public final class ChangeDetector {
                 + problem);
   }
 
-  public boolean hasUnreadableDirectories() {
-    return blockedByDirectory.entrySet().stream()
-        .anyMatch(entry -> entry.getValue().containsKey(entry.getKey()));
-  }
-
   /** Scans the directories whose changes the watcher cannot report. */
   public void pollDirectories() {
     polledDirectories.forEach(
@@ -121,9 +117,8 @@ public final class ChangeDetector {
             scanner.scanTree(path, lane, request.ticket().fork());
           }
         } else {
-          forgetDirectory(path);
-          blockedByDirectory.put(path, Map.of(path, reason));
-          markUnreadable(path, true, reason);
+          replaceBlocked(
+              path, Map.of(path, reason), isReported(path, true) ? Set.of(path) : Set.of());
           startPolling(path);
         }
       }
@@ -196,17 +191,17 @@ public final class ChangeDetector {
     boolean isRecursive =
         request.scope() == Scope.TREE
             || (observation.watchProblem() == null && polledDirectories.contains(directory));
-    forgetDirectory(directory);
+    polledDirectories.remove(directory);
     signs.updateDirectory(directory, observation.entries());
     listing
         .children()
         .forEach((path, child) ->
             findFilterProblem(entries.getOrDefault(path, Entry.ofEmpty(path)), child.stat())
                 .ifPresent(problem -> listing.blockedReasons().put(path, problem)));
-    if (!listing.blockedReasons().isEmpty()) {
-      blockedByDirectory.put(directory, listing.blockedReasons());
-      markUnreadableChildren(directory, observation.entries(), listing.blockedReasons());
-    }
+    replaceBlocked(
+        directory,
+        listing.blockedReasons(),
+        findUnreadableChildren(directory, observation.entries(), listing.blockedReasons()));
     if (observation.watchProblem() != null) {
       watchProblem = observation.watchProblem();
     }
@@ -313,26 +308,29 @@ public final class ChangeDetector {
         : context.filter().findPublishProblem(entry.path(), isDirectory);
   }
 
-  /** Marks the entries whose metadata is unreadable, and those that wait for the ignore file. */
-  private void markUnreadableChildren(
+  /** Returns the entries whose metadata is unreadable, and those that wait for the ignore file. */
+  private Set<String> findUnreadableChildren(
       String directory, List<DirectoryEntry> entries, Map<String, String> blockedReasons) {
+    if (blockedReasons.isEmpty()) {
+      return Set.of();
+    }
+    Set<String> paths = new HashSet<>();
     for (DirectoryEntry entry : entries) {
       String path = PathKeys.join(directory, entry.name());
-      String reason = blockedReasons.get(path);
-      if (reason != null && entry.stat() == null && isValidName(entry.name())) {
-        markUnreadable(path, false, reason);
+      if (blockedReasons.containsKey(path) && entry.stat() == null && isValidName(entry.name())) {
+        if (isReported(path, false)) {
+          paths.add(path);
+        }
         startPolling(directory);
       }
     }
-    context
-        .filter()
-        .getProblem()
-        .ifPresent(problem ->
-            blockedReasons.forEach((path, reason) -> {
-              if (reason.equals(problem)) {
-                unreadable.setReason(path, reason);
-              }
-            }));
+    String filterProblem = context.filter().getProblem().orElse(null);
+    blockedReasons.forEach((path, reason) -> {
+      if (reason.equals(filterProblem)) {
+        paths.add(path);
+      }
+    });
+    return paths;
   }
 
   /** A listing shows the invalid bytes of a name as replacement characters. */
@@ -341,18 +339,34 @@ public final class ChangeDetector {
         && context.getFileSystem().findNameProblem(name).isEmpty();
   }
 
-  private void markUnreadable(String path, boolean isDirectory, String reason) {
-    if (path.isEmpty()
-        || context.filter().classify(path, isDirectory) != PathFilter.Verdict.IGNORED) {
-      unreadable.setReason(path, reason);
+  private boolean isReported(String path, boolean isDirectory) {
+    return path.isEmpty()
+        || context.filter().classify(path, isDirectory) != PathFilter.Verdict.IGNORED;
+  }
+
+  /**
+   * A path that stays unreadable is not cleared in between, which waits would take for a recovery.
+   */
+  private void replaceBlocked(
+      String directory, Map<String, String> reasons, Set<String> unreadablePaths) {
+    Map<String, String> previous =
+        reasons.isEmpty()
+            ? blockedByDirectory.remove(directory)
+            : blockedByDirectory.put(directory, reasons);
+    if (previous != null) {
+      previous.keySet().stream()
+          .filter(path -> !unreadablePaths.contains(path))
+          .forEach(path -> unreadable.setReason(path, null));
     }
+    reasons.forEach((path, reason) -> {
+      if (unreadablePaths.contains(path)) {
+        unreadable.setReason(path, reason);
+      }
+    });
   }
 
   private void forgetDirectory(String directory) {
-    Map<String, String> blockedReasons = blockedByDirectory.remove(directory);
-    if (blockedReasons != null) {
-      blockedReasons.keySet().forEach(path -> unreadable.setReason(path, null));
-    }
+    replaceBlocked(directory, Map.of(), Set.of());
     polledDirectories.remove(directory);
   }
 

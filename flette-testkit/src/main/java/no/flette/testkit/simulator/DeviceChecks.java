@@ -2,6 +2,7 @@ package no.flette.testkit.simulator;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -93,6 +94,7 @@ final class DeviceChecks {
     List<ShownVersion> shown = listIdleVersions();
     context.oracle.checkConverged(station.name, WorkingCopyReader.collectKeys(shown));
     checkConflictFlags(shown);
+    checkOrphans(status, WorkingCopyReader.collectKeys(shown));
     Set<String> summary = new TreeSet<>();
     for (ShownVersion version : shown) {
       if (!summary.add(version.key().toString()) || version.role() == Role.INCOMING_COPY) {
@@ -142,6 +144,24 @@ final class DeviceChecks {
           callSequence,
           path -> station.wasBusySince(path, callSequence));
       station.isIndexLost = false;
+    }
+  }
+
+  /** Every orphan is reported, and a displaced save is either published or an orphan. */
+  private void checkOrphans(DeviceApi.FolderStatus status, Set<VersionKey> shown)
+      throws IOException {
+    Set<Integer> contentIds = new HashSet<>();
+    for (String path : station.device.listOrphanPaths()) {
+      String directoryName = path.split("/", -1)[1];
+      if (status.problems().stream().noneMatch(problem -> problem.contains(directoryName))) {
+        throw new Violation(Invariant.P6_INTACT, station.name + " does not report " + path);
+      }
+      contentIds.add(station.reader.identifyContent(path));
+    }
+    for (Write write : station.displacedWrites) {
+      if (!contentIds.contains(write.contentId) && !Oracle.isAccountedFor(write, shown)) {
+        throw new Violation(Invariant.P6_INTACT, station.name + " dropped displaced " + write);
+      }
     }
   }
 

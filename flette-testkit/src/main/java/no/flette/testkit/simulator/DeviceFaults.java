@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import no.flette.device.DeviceApi;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedDisk.Action;
@@ -42,6 +43,14 @@ final class DeviceFaults {
     faults.put("device wipe", () -> applyToIdleStation(this::wipeDevice));
     if (context.scenario.retainsAllVersions()) {
       faults.put("device index loss", () -> applyToIdleStation(this::loseIndex));
+      faults.put("device index loss in an install", () -> loseIndexInInstall(chooseStation()));
+      faults.put(
+          "device index loss with an unreadable entry",
+          () ->
+              applyToIdleStation(station -> {
+                loseIndex(station);
+                makeEntryUnreadable(station);
+              }));
     }
     faults.put("device rollback", () -> applyToIdleStation(this::scheduleRollback));
     faults.put("device clone", () -> applyToIdleStation(this::cloneDevice));
@@ -77,11 +86,7 @@ final class DeviceFaults {
     injector.recoverLater(() -> station.setTrafficPaused(false));
   }
 
-  /** Files that a new index cannot read are published again later, which P2 does not exclude. */
   private void makeEntryUnreadable(Workstation station) throws IOException {
-    if (station.isIndexLost) {
-      return;
-    }
     List<String> paths = List.copyOf(station.device.listEntries().keySet());
     String path = paths.isEmpty() || context.drawChance(0.2) ? "" : context.chooseElement(paths);
     context.world.trace(station.name + " cannot read '" + path + "'");
@@ -123,11 +128,33 @@ final class DeviceFaults {
     station.device.getNode().wipe();
   }
 
-  /** A save that an install has displaced is queued only in the index, and becomes an orphan. */
+  /** A user races with the swap of an install, and the index is lost a few steps later. */
+  private void loseIndexInInstall(Workstation station) {
+    station.supervisor.runBeforeReplace(() -> {
+      station.user.changeAccessedPath();
+      station.supervisor.runAtStep(
+          context.random.nextInt(2, 30),
+          () -> {
+            if (station.isAccessible()) {
+              station.finishApplications();
+              loseIndex(station);
+            }
+          });
+    });
+  }
+
+  /** A save that an install has displaced must then be published, or be a reported orphan. */
   private void loseIndex(Workstation station) throws IOException {
     Set<VersionKey> shown = WorkingCopyReader.collectKeys(station.reader.listVersions(_ -> true));
     for (Write write : context.history.listUnacknowledged(station.name)) {
-      write.isOptional |= write.possibleChildren.isEmpty() && !shown.contains(write.getKey());
+      if (write.possibleChildren.isEmpty() && !shown.contains(write.getKey())) {
+        if (!write.isOptional
+            && !write.isDelete()
+            && context.history.findVersions(write.getKey()).size() == 1) {
+          station.displacedWrites.add(write);
+        }
+        write.isOptional = true;
+      }
     }
     if (context.scenario.hasShortRetention()) {
       List<Write> versions = new ArrayList<>();
@@ -152,12 +179,20 @@ final class DeviceFaults {
             version.isRepeatable |=
                 context.history.mayBeCollected(version, context.scenario.retention());
           }
-          // A folder that is not open yet, or is adopting, reports a problem.
-          if (!station.device.isRunning()
-              || !station.device.getFolderStatus().problems().isEmpty()) {
+          if (!station.device.isRunning() || isAdoptionPending(station)) {
             excuseCollectedVersions(station, versions);
           }
         });
+  }
+
+  /**
+   * A folder that is not open yet, or is adopting, reports a problem. Unread paths are matched
+   * later.
+   */
+  private static boolean isAdoptionPending(Workstation station) {
+    DeviceApi.FolderStatus status = station.device.getFolderStatus();
+    return status.problems().stream().anyMatch(problem -> !problem.contains("orphans-"))
+        || (station.isIndexLost && station.inaccessibleSequence > station.indexResetSequence);
   }
 
   private void scheduleRollback(Workstation station) {
@@ -199,6 +234,9 @@ final class DeviceFaults {
     context.world.trace(station.name + " gets another index; lost " + isIndexLost);
     station.indexResetSequence = context.history.advanceSequence();
     station.isIndexLost = isIndexLost;
+    if (!isIndexLost) {
+      station.displacedWrites.clear();
+    }
     station.hasEstablishedIndex = false;
   }
 

@@ -113,7 +113,7 @@ final class Oracle {
     return replaced;
   }
 
-  private static boolean isAccountedFor(Write write, Set<VersionKey> shown) {
+  static boolean isAccountedFor(Write write, Set<VersionKey> shown) {
     return write.isDelete()
         || shown.contains(write.getKey())
         || write.possibleChildren.stream().anyMatch(child -> isAccountedFor(child, shown));

@@ -3,6 +3,7 @@ package no.flette.testkit.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -55,6 +56,15 @@ public final class SimulatedDevice extends SimulatedHost<Device> {
     SortedMap<String, FileStat> entries = getDisk().listRecursively();
     entries.keySet().removeIf(SimulatedDevice::isPrivatePath);
     return entries;
+  }
+
+  /** Returns the files that lost indexes have left in the private directory. */
+  public List<String> listOrphanPaths() {
+    return getDisk().listRecursively().entrySet().stream()
+        .filter(entry -> entry.getValue().type() != FileStat.Type.DIRECTORY)
+        .map(Map.Entry::getKey)
+        .filter(path -> path.startsWith(PRIVATE_DIRECTORY + "/orphans-"))
+        .toList();
   }
 
   /** Returns the text of every regular file of the working copy by path. */

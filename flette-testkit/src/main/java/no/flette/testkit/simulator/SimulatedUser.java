@@ -167,7 +167,7 @@ final class SimulatedUser {
   }
 
   /** Runs between two storage operations of the device, on the path that it is working on. */
-  private void changeAccessedPath() throws IOException {
+  void changeAccessedPath() throws IOException {
     String path = accessedPath;
     if (!canAct() || WorkingCopyReader.isApplicationFile(path) || station.isBusy(path)) {
       return;

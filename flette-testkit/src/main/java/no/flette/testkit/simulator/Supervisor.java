@@ -10,6 +10,7 @@ import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.SimulatedDisk.Action;
 import no.flette.simulation.SimulatedNode;
+import org.jspecify.annotations.Nullable;
 
 /** Restarts one host after each exit, and fires faults between its storage and network steps. */
 final class Supervisor implements OperationHook {
@@ -35,6 +36,7 @@ final class Supervisor implements OperationHook {
   private final SimulatedNode node;
   private final List<Trigger> triggers = new ArrayList<>();
   private BiConsumer<String, String> pathListener = (_, _) -> {};
+  private @Nullable Action replaceAction;
   private double errorProbability;
   private boolean isHeld;
 
@@ -59,6 +61,11 @@ final class Supervisor implements OperationHook {
   public void beforeOperation(Operation operation, String resource, String path)
       throws IOException {
     pathListener.accept(resource, path);
+    if (operation == Operation.REPLACE && replaceAction != null) {
+      Action action = replaceAction;
+      replaceAction = null;
+      RunContext.runAction(action);
+    }
     countStep();
     if (context.world.isTracing()) {
       context.world.printTrace("    " + node + " " + operation + " " + resource + ":" + path);
@@ -75,6 +82,11 @@ final class Supervisor implements OperationHook {
     triggers.add(new Trigger(stepCount, action));
   }
 
+  /** Runs {@code action} just before the host next replaces a file. */
+  void runBeforeReplace(Action action) {
+    replaceAction = action;
+  }
+
   /** Sets the receiver of the resource name and path of each storage operation. */
   void setPathListener(BiConsumer<String, String> listener) {
     pathListener = listener;
@@ -86,6 +98,7 @@ final class Supervisor implements OperationHook {
 
   void clearTriggers() {
     triggers.clear();
+    replaceAction = null;
   }
 
   /** Keeps a stopped host from starting, or starts it now. */

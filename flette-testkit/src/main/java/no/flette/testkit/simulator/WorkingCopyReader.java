@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -79,6 +80,11 @@ final class WorkingCopyReader {
       ids.add(identifyContent(entry.getKey(), entry.getValue().type()));
     }
     return ids;
+  }
+
+  int identifyContent(String diskPath) throws IOException {
+    return identifyContent(
+        diskPath, Objects.requireNonNull(device.getDisk().stat(diskPath)).type());
   }
 
   private @Nullable ShownVersion identifyEntry(String diskPath, FileStat.Type type)

@@ -29,6 +29,9 @@ final class Workstation {
    */
   final List<Write> inheritedWrites = new ArrayList<>();
 
+  /** The saves that were not in the working copy when the index was lost. */
+  final List<Write> displacedWrites = new ArrayList<>();
+
   /** When the user last changed anything. */
   long lastActionSequence;
 

@@ -10,7 +10,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import no.flette.device.DeviceConfig;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.DelayRange;
@@ -319,6 +321,59 @@ class RaceScenarioTest extends BaseScenarioTest {
     beta.writeText("other.txt", "an event retries the directory");
     waitUntil(wait::isDone);
     assertThat(beta.readAllTexts()).containsKeys(deepPath, "late.txt");
+  }
+
+  @Test
+  void syncedWaitCoversDirectoryThatRecoversWhileAnotherFolderIsAwaited() throws IOException {
+    String deepPath = "d/".repeat(100) + "plan.dwg";
+    beta.getDisk().setUsableBytes(0);
+    alpha.writeText(deepPath, "original");
+    waitUntil(() -> beta.getFolderStatus().blockedCount() == 1);
+    // The second folder keeps the wait pending until it is shared.
+    beta.getProgram().addFolder("b", beta.getNode().getFileSystem("b"), DeviceConfig.DEFAULT);
+    CompletableFuture<Void> wait = beta.getProgram().awaitSynced();
+    runFor(5);
+    beta.getDisk().setUsableBytes(Long.MAX_VALUE / 2);
+    beta.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(20), Duration.ofMillis(20)));
+    waitUntil(() -> beta.getFolderStatus().blockedCount() == 0);
+    beta.await(() ->
+        cluster
+            .changeMembership(
+                beta,
+                edit ->
+                    edit.grantAccess(
+                        "d001",
+                        edit.createFolder(
+                            "b", SimulatedCluster.DEFAULT_RETENTION, new SplittableRandom(1)),
+                        true))
+            .thenApply(_ -> true));
+    waitUntil(wait::isDone);
+    assertThat(beta.readAllTexts()).containsOnlyKeys(deepPath);
+  }
+
+  @Test
+  void failedWaitCoversChangeThatRecoversWhileAnotherStaysUnreadable() throws IOException {
+    for (String path : List.of("plan.dwg", "locked.dwg")) {
+      alpha.writeText(path, "original");
+      alpha.getDisk().makeUnreadable(path);
+    }
+    waitUntil(() -> alpha.getFolderStatus().blockedCount() == 2);
+    CompletableFuture<Void> wait;
+    try (FileHandle first = alpha.getDisk().open("open.txt", OpenMode.CREATE_NEW)) {
+      first.write(0, ByteBuffer.wrap("keeps the wait pending".getBytes(UTF_8)));
+      wait = alpha.getProgram().awaitAcknowledged();
+      runFor(1);
+      alpha.getDisk().makeAllReadable();
+      alpha.getDisk().makeUnreadable("locked.dwg");
+      try (FileHandle second = alpha.getDisk().open("plan.dwg", OpenMode.READ_WRITE)) {
+        second.write(0, ByteBuffer.wrap("replaced".getBytes(UTF_8)));
+        waitUntil(wait::isDone);
+      }
+    }
+    assertThat(wait.exceptionNow()).hasMessageContaining("locked.dwg");
+    alpha.setIsolated(true);
+    beta.awaitSynced();
+    assertThat(beta.readAllTexts()).containsKey("plan.dwg");
   }
 
   @Test

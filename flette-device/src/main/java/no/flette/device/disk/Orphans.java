@@ -1,0 +1,95 @@
+package no.flette.device.disk;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import no.flette.core.PathKeys;
+import no.flette.device.index.Snapshot;
+import no.flette.platform.fs.DirectoryEntry;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+
+/**
+ * The private files of lost indexes. Some may exist nowhere else (I8). All methods are blocking.
+ *
+ * @param paths all files that remain
+ * @param saves those of them that are saves displaced by an install
+ */
+public record Orphans(List<String> paths, List<Save> saves) {
+  private static final String NAME_PREFIX = "orphans-";
+
+  /** A displaced save. */
+  public record Save(String orphanPath, DisplacedName name, Snapshot snapshot) {}
+
+  /** Moves the private area aside if it has any file. */
+  public static void preservePrivateArea(FileSystem fileSystem, RandomGenerator random)
+      throws IOException {
+    if (PrivateArea.hasFiles(fileSystem)) {
+      String name = NAME_PREFIX + HexFormat.of().toHexDigits(random.nextLong());
+      fileSystem.rename(PrivateArea.ROOT, PathKeys.join(PathKeys.METADATA_DIRECTORY, name));
+      fileSystem.sync(List.of(PathKeys.METADATA_DIRECTORY));
+    }
+  }
+
+  /**
+   * Lists the orphans. Deletes empty directories, and the displaced files that are unchanged, as
+   * their install would have. Does not read the files in {@code examinedPaths}.
+   */
+  public static Orphans collectOrphans(WorkingCopy workingCopy, Set<String> examinedPaths)
+      throws IOException {
+    Orphans orphans = new Orphans(new ArrayList<>(), new ArrayList<>());
+    for (String name : workingCopy.fileSystem().listNames(PathKeys.METADATA_DIRECTORY)) {
+      if (name.startsWith(NAME_PREFIX)) {
+        orphans.addTree(
+            workingCopy, PathKeys.join(PathKeys.METADATA_DIRECTORY, name), examinedPaths);
+      }
+    }
+    return orphans;
+  }
+
+  /** Returns the directory in {@code .flette} that contains {@code orphanPath}. */
+  public static String getRoot(String orphanPath) {
+    return orphanPath.substring(
+        0, orphanPath.indexOf('/', PathKeys.METADATA_DIRECTORY.length() + 1));
+  }
+
+  private void addTree(WorkingCopy workingCopy, String directory, Set<String> examinedPaths)
+      throws IOException {
+    int previousCount = paths.size();
+    for (DirectoryEntry entry : workingCopy.fileSystem().list(directory)) {
+      String path = PathKeys.join(directory, entry.name());
+      FileStat stat = entry.stat();
+      if (stat != null && stat.type() == FileStat.Type.DIRECTORY) {
+        addTree(workingCopy, path, examinedPaths);
+      } else if (stat == null || examinedPaths.contains(path)) {
+        paths.add(path);
+      } else {
+        addFile(workingCopy, path, stat);
+      }
+    }
+    if (paths.size() == previousCount) {
+      workingCopy.discardFiles(List.of(directory));
+    }
+  }
+
+  private void addFile(WorkingCopy workingCopy, String path, FileStat stat) throws IOException {
+    DisplacedName name = DisplacedName.parseSuffix(path);
+    Snapshot snapshot =
+        name == null
+                || (stat.type() == FileStat.Type.FILE
+                    && workingCopy.fileSystem().isOpenForWriting(path))
+            ? null
+            : workingCopy.takeSnapshot(path);
+    if (name != null && snapshot != null) {
+      if (name.isExpected(snapshot.hash())) {
+        workingCopy.fileSystem().deleteFile(path);
+        return;
+      }
+      saves.add(new Save(path, name, snapshot));
+    }
+    paths.add(path);
+  }
+}

@@ -1,0 +1,151 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import no.flette.simulation.DelayRange;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
+import no.flette.simulation.OperationHook.Operation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A lost index together with a second fault: an interrupted install, or unreadable files. */
+class LostIndexScenarioTest extends BaseScenarioTest {
+  @ParameterizedTest
+  @EnumSource(FileSystemProfile.class)
+  void displacedSaveBecomesAConflict(FileSystemProfile profile) throws IOException {
+    startCluster(1, SERVER_COUNT, profile);
+    writeAndSync(alpha, "d/f", "original");
+    crashAfterSwap(Operation.REPLACE, true);
+    alpha.writeText("d/f", "remote");
+    restartAfterIndexLoss();
+    assertConflictEverywhere("d/f", "remote", "racing save");
+    assertNoOrphans();
+  }
+
+  @Test
+  void displacedSaveIsQueuedBehindAChangeOfItsPath() throws IOException {
+    writeAndSync(alpha, "d/f", "original");
+    crashAfterSwap(Operation.REPLACE, true);
+    alpha.writeText("d/f", "remote");
+    waitUntil(() -> !beta.isRunning());
+    beta.writeText("d/f", "later save");
+    // The slow network keeps the later save in flight while the orphans are examined.
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setLatency(DelayRange.of(Duration.ofMillis(100), Duration.ofMillis(100)));
+    beta.getNode().wipeStores();
+    beta.start();
+    assertConflictEverywhere("d/f", "remote", "racing save", "later save");
+  }
+
+  @Test
+  void displacedFileThatIsUnchangedIsNotPublished() throws IOException {
+    writeAndSync(alpha, "d/f", "original");
+    crashAfterSwap(Operation.REPLACE, false);
+    alpha.writeText("d/f", "remote");
+    restartAfterIndexLoss();
+    assertEverywhere(Map.of("d/f", "remote"));
+    assertNoOrphans();
+  }
+
+  @Test
+  void displacedSaveOfADeletedPathIsReportedUntilItIsRemoved() throws IOException {
+    writeAndSync(alpha, "d/f", "original");
+    crashAfterSwap(Operation.RENAME, true);
+    alpha.getDisk().deleteFile("d/f");
+    restartAfterIndexLoss();
+    cluster.awaitSynced();
+    beta.restart();
+    beta.awaitSynced();
+    String orphanPath = beta.listOrphanPaths().getFirst();
+    String orphanRoot = orphanPath.substring(0, orphanPath.indexOf('/', ".flette/".length()));
+    assertThat(beta.readText(orphanPath)).isEqualTo("racing save");
+    assertThat(beta.getFolderStatus().problems()).anyMatch(problem -> problem.endsWith(orphanRoot));
+
+    beta.getDisk().deleteRecursively(orphanRoot);
+    waitUntil(() -> beta.getFolderStatus().problems().isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d, false", "d, true", "d/e, false", "d/e/stale, false", "d/deleted, true"})
+  void pathThatIsUnreadableThroughoutTheAdoptionIsMatchedLater(String path, boolean restarts)
+      throws IOException {
+    for (String file : List.of("d/same", "d/e/stale", "d/deleted")) {
+      writeAndSync(alpha, file, file);
+    }
+    beta.getNode().wipeStores();
+    beta.getDisk().runDurably(() -> beta.writeText("d/e/new", "new"));
+    beta.getDisk().makeUnreadable(path);
+    alpha.writeText("d/e/stale", "updated");
+    alpha.getDisk().deleteFile("d/deleted");
+    alpha.awaitAcknowledged();
+    finishAdoptionWithout(path);
+    if (restarts) {
+      beta.getNode().losePower();
+      beta.start();
+    }
+    beta.getDisk().makeAllReadable();
+    assertEverywhere(Map.of("d/same", "d/same", "d/e/stale", "updated", "d/e/new", "new"));
+  }
+
+  @Test
+  void fileThatStaysUnreadableDelaysNoOtherFile() throws IOException {
+    alpha.writeText("d/locked", "original");
+    writeAndSync(alpha, "d/stale", "stale");
+    beta.getNode().wipeStores();
+    beta.writeText("d/new", "new");
+    beta.getDisk().makeUnreadable("d");
+    alpha.writeText("d/locked", "updated");
+    alpha.writeText("d/stale", "updated");
+    alpha.awaitAcknowledged();
+    finishAdoptionWithout("d");
+
+    beta.getDisk().makeAllReadable();
+    beta.getDisk().makeUnreadable("d/locked");
+    waitUntil(() -> containsText(alpha, "new"));
+    assertThat(alpha.readAllTexts()).containsOnlyKeys("d/locked", "d/stale", "d/new");
+    beta.getDisk().makeAllReadable();
+    assertEverywhere(Map.of("d/locked", "updated", "d/stale", "updated", "d/new", "new"));
+  }
+
+  private void finishAdoptionWithout(String unreadablePath) throws IOException {
+    beta.start();
+    waitUntil(beta::isAdopting);
+    assertThatThrownBy(beta::awaitAcknowledged).hasMessageContaining("'" + unreadablePath + "'");
+    assertThat(beta.isAdopting()).isFalse();
+  }
+
+  /** Crashes {@code beta} after its next swap of {@code d/f}, which a save may just precede. */
+  private void crashAfterSwap(Operation swap, boolean hasRacingSave) {
+    beta.getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == swap && path.equals("d/f")) {
+            beta.getNode().setOperationHook(OperationHook.NONE);
+            if (hasRacingSave) {
+              beta.writeText(path, "racing save");
+            }
+            crashBefore(beta, Operation.SYNC, "d"::equals);
+          }
+        });
+  }
+
+  private void restartAfterIndexLoss() throws IOException {
+    waitUntil(() -> !beta.isRunning());
+    beta.getNode().wipeStores();
+    beta.start();
+  }
+
+  private void assertNoOrphans() {
+    waitUntil(() -> beta.listOrphanPaths().isEmpty());
+    assertThat(beta.getFolderStatus().problems()).isEmpty();
+  }
+}
