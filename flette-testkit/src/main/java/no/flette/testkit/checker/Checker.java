@@ -79,7 +79,11 @@ final class Checker {
     for (Event.NodeCrashed crash : node.listEvents(Event.NodeCrashed.class)) {
       report.addViolation(
           Promise.STABILITY,
-          "at " + Report.formatTime(crash.timeMillis()) + ", " + crash.message());
+          "at "
+              + Report.formatTime(crash.timeMillis())
+              + ", "
+              + crash.message().lines().findFirst().orElse("")
+              + " see its daemon.log");
     }
     for (Event.BurstDamaged damage : node.listEvents(Event.BurstDamaged.class)) {
       report.addViolation(Promise.INTEGRITY, node.name + ": " + damage);

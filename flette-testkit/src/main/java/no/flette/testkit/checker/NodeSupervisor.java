@@ -77,14 +77,22 @@ final class NodeSupervisor {
       clock.sleepUntil(Math.min(timeMillis, clock.getMillis() + HEARTBEAT_INTERVAL_MILLIS));
       record.append(new Event.Heartbeat(clock.getMillis()));
       recordClockJump();
-      try {
-        node.checkNotCrashed();
-      } catch (IOException crash) {
-        record.append(new Event.NodeCrashed(clock.getMillis(), String.valueOf(crash.getMessage())));
-        node.kill();
+      if (recordCrash()) {
         startNode();
       }
     } while (clock.getMillis() < timeMillis);
+  }
+
+  /** Returns whether the daemon had exited by itself. It can then be started again. */
+  private boolean recordCrash() throws IOException {
+    try {
+      node.checkNotCrashed();
+      return false;
+    } catch (IOException crash) {
+      record.append(new Event.NodeCrashed(clock.getMillis(), String.valueOf(crash.getMessage())));
+      node.kill();
+      return true;
+    }
   }
 
   private void recordClockJump() throws IOException {
@@ -99,10 +107,18 @@ final class NodeSupervisor {
     while (clock.getMillis() < timeMillis) {
       filler.fillDisk();
       Thread.sleep(REFILL_INTERVAL_MILLIS);
+      if (recordCrash()) {
+        // Like a service manager, this restarts the daemon although the disk is still full.
+        node.spawnProcess();
+      }
     }
     filler.freeDisk();
-    // Records the exit of a daemon that did not survive the full disk.
-    superviseUntil(timeMillis);
+    try {
+      node.start();
+    } catch (IOException _) {
+      // This start began on the full disk.
+      recordCrash();
+    }
   }
 
   private void applyFault(Fault fault) throws IOException, InterruptedException {
