@@ -63,11 +63,12 @@ final class FileDownload {
     byte[] buffer = new byte[extents.stream().mapToInt(Extent::getSize).max().orElseThrow()];
     for (Extent extent : extents) {
       if (local.tryRead(extent.chunk(), buffer)) {
-        target.write(extent.position(), ByteBuffer.wrap(buffer, 0, extent.getSize()));
+        writeExtent(extent, buffer);
       } else {
         missing.add(extent);
       }
     }
+    startWriteback(extents);
     return missing;
   }
 
@@ -82,8 +83,21 @@ final class FileDownload {
 
   private void writeExtents(List<Extent> extents, List<byte[]> plaintexts) throws IOException {
     for (int i = 0; i < extents.size(); i++) {
-      target.write(extents.get(i).position(), ByteBuffer.wrap(plaintexts.get(i)));
+      writeExtent(extents.get(i), plaintexts.get(i));
     }
+    startWriteback(extents);
+  }
+
+  /** Linux serializes buffered writes to one file, and its waiters spin where these sleep. */
+  private synchronized void writeExtent(Extent extent, byte[] plaintext) throws IOException {
+    target.write(extent.position(), ByteBuffer.wrap(plaintext, 0, extent.getSize()));
+  }
+
+  /** Keeps the disk busy during the transfer, so that the caller's final sync is short. */
+  private void startWriteback(List<Extent> extents) throws IOException {
+    long start = extents.getFirst().position();
+    target.startWriteback(
+        start, extents.getLast().position() + extents.getLast().getSize() - start);
   }
 
   private interface FileOperation {

@@ -19,6 +19,12 @@ public interface FileHandle extends Closeable {
 
   void setAttributes(long modifiedNanos, boolean isExecutable) throws IOException;
 
+  /**
+   * Starts to write a range to the disk, so that a later {@link #sync} waits less. Only a hint: it
+   * makes nothing durable.
+   */
+  default void startWriteback(long position, long length) throws IOException {}
+
   /** Makes the content and size durable, but not the directory entry. */
   void sync() throws IOException;
 }

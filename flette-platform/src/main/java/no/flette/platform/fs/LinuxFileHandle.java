@@ -107,6 +107,16 @@ final class LinuxFileHandle implements FileHandle {
   }
 
   @Override
+  public void startWriteback(long position, long length) throws IOException {
+    long stamp = lockOpenFile();
+    try {
+      file.startWriteback(position, length);
+    } finally {
+      closeLock.unlockRead(stamp);
+    }
+  }
+
+  @Override
   public void sync() throws IOException {
     long stamp = lockOpenFile();
     try {

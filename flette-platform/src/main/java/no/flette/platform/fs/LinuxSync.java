@@ -16,7 +16,6 @@ final class LinuxSync {
   private static final long MAX_SYNCFS_DIRTY_KIB = 128 << 10;
 
   private static final Pattern DIRTY_LINE = Pattern.compile("\\nDirty: +([0-9]+) kB");
-  private static final int SYNC_FILE_RANGE_WRITE = 2;
 
   private LinuxSync() {}
 
@@ -34,8 +33,13 @@ final class LinuxSync {
   private static void syncLargeBatch(LinuxRoot root, Collection<String> paths) throws IOException {
     // Opened first, because syncfs reports the write errors since its descriptor was opened.
     try (Descriptor directory = root.open("", Descriptor.LIST_FLAGS)) {
-      startWriteback(root, paths);
-      if (readDirtyKib() > MAX_SYNCFS_DIRTY_KIB) {
+      boolean hasBacklog = hasDirtyBacklog();
+      if (hasBacklog) {
+        // The batch's own pages then no longer count as dirty.
+        startWriteback(root, paths);
+        hasBacklog = hasDirtyBacklog();
+      }
+      if (hasBacklog) {
         syncEachPath(root, paths);
       } else {
         directory.checkResult(Syscall.SYNCFS.invoke(directory.number()));
@@ -55,17 +59,17 @@ final class LinuxSync {
     }
   }
 
-  /** Returns the system's dirty page cache, which excludes pages already under writeback. */
-  private static long readDirtyKib() throws IOException {
+  /** Tests the system's dirty page cache, which excludes pages already under writeback. */
+  private static boolean hasDirtyBacklog() throws IOException {
     Matcher line = DIRTY_LINE.matcher(Files.readString(Path.of("/proc/meminfo")));
-    return line.find() ? Long.parseLong(line.group(1)) : Long.MAX_VALUE;
+    return !line.find() || Long.parseLong(line.group(1)) > MAX_SYNCFS_DIRTY_KIB;
   }
 
   private static void startWriteback(LinuxRoot root, Collection<String> paths) throws IOException {
     for (String path : paths) {
       try (Descriptor file = root.openIfPresent(path, Descriptor.READ_FLAGS)) {
         if (file != null) {
-          Syscall.SYNC_FILE_RANGE.invoke(file.number(), 0, 0, SYNC_FILE_RANGE_WRITE);
+          file.startWriteback(0, 0);
         }
       }
     }
