@@ -8,6 +8,15 @@ public record ServerSet(List<Integer> numbers) {
   public static final ServerSet EMPTY = new ServerSet(List.of());
 
   public ServerSet {
-    numbers = List.copyOf(new TreeSet<>(numbers));
+    numbers = List.copyOf(isAscending(numbers) ? numbers : new TreeSet<>(numbers));
+  }
+
+  private static boolean isAscending(List<Integer> numbers) {
+    for (int index = 1; index < numbers.size(); index++) {
+      if (numbers.get(index - 1) >= numbers.get(index)) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.FileSystemException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import no.flette.core.PathKeys;
 import no.flette.platform.fs.NativeBuffers.Region;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,9 @@ final class InotifyWatcher implements Watcher {
           | IN_EXCL_UNLINK;
   private static final int EVENT_HEADER_BYTES = 16;
   private static final short POLLIN = 1;
+  private static final Duration BURST_WINDOW = Duration.ofMillis(100);
+  private static final int MAX_IMMEDIATE_READ_COUNT = 32;
+  private static final Duration BURST_PAUSE = Duration.ofMillis(2);
 
   private final LinuxRoot root;
   private final EventBatcher batcher;
@@ -44,6 +49,10 @@ final class InotifyWatcher implements Watcher {
   private final Descriptor closeSignal;
   private final InotifyWatches watches;
   private boolean isClosed;
+
+  // Confined to the reader thread.
+  private long windowStartNanos = System.nanoTime();
+  private int windowReadCount;
 
   private InotifyWatcher(
       LinuxRoot root, EventBatcher batcher, Descriptor inotify, Descriptor closeSignal) {
@@ -94,6 +103,7 @@ final class InotifyWatcher implements Watcher {
     try {
       try {
         while (waitForEvents()) {
+          pauseDuringBurst();
           batcher.addEvents(readEvents());
         }
       } finally {
@@ -103,6 +113,18 @@ final class InotifyWatcher implements Watcher {
       // The overflow causes a scan, whose addDirectory calls then report the failed watcher.
       LoggerFactory.getLogger(InotifyWatcher.class).warn("watching {} failed", inotify.path(), e);
       batcher.addEvents(List.of(EventBatcher.OVERFLOW));
+    }
+  }
+
+  /** Lets events accumulate during an import, which otherwise wakes three threads per file. */
+  private void pauseDuringBurst() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - windowStartNanos > BURST_WINDOW.toNanos()) {
+      windowStartNanos = nowNanos;
+      windowReadCount = 0;
+    }
+    if (++windowReadCount > MAX_IMMEDIATE_READ_COUNT) {
+      LockSupport.parkNanos(BURST_PAUSE.toNanos());
     }
   }
 

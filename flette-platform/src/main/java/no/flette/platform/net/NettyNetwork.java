@@ -17,6 +17,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -47,6 +48,13 @@ public final class NettyNetwork implements Network, Closeable {
   private static final int MAX_INBOUND_HANDSHAKE_COUNT = 1024;
   private static final WriteBufferWaterMark WRITE_BUFFER_BYTES =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
+
+  static {
+    // The detector records a stack trace for one buffer in 128. A system property still enables it.
+    if (System.getProperty("io.netty.leakDetection.level") == null) {
+      ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    }
+  }
 
   private final Scheduler scheduler;
   private final TlsContexts tlsContexts;
