@@ -31,6 +31,7 @@ final class CaptureReader {
    * One path to read.
    *
    * @param local what the index has for the path
+   * @param renamed the file under its previous name, if the grid has that content
    * @param needsHash whether a large file must be hashed even if it has certainly changed
    * @param ignoresWriters whether to read a file that is still being written
    * @param quietStat a state in which the file may be read although it is open for writing
@@ -38,6 +39,7 @@ final class CaptureReader {
   record Request(
       String diskPath,
       @Nullable LocalFile local,
+      @Nullable Snapshot renamed,
       boolean needsHash,
       boolean ignoresWriters,
       @Nullable FileStat quietStat) {}
@@ -87,6 +89,11 @@ final class CaptureReader {
     LocalFile local = request.local();
     if (local != null && !local.isUnpublished() && local.snapshot().isCurrent(stat)) {
       return new Capture.Present(stat, local.snapshot().hash(), false, null);
+    }
+    // The rename of a directory preserves its files' ctime, which proves that they are unchanged.
+    Snapshot renamed = request.renamed();
+    if (renamed != null && stat.changeNanos() != 0 && renamed.isCurrent(stat)) {
+      return new Capture.Present(stat, renamed.hash(), false, null);
     }
     // Decided before the read: if the tick has ended now, every later write changes the stat.
     boolean isRacy = workingCopy.isRecent(stat, WorkingCopy.getTimestampTick(stat));

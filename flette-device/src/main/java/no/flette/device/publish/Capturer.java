@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /** Reads queued paths and decides what each needs: nothing, more time, the spool or an upload. */
 final class Capturer {
   /** Applications save by renaming the old file away, so a delete must last this long. */
-  private static final Duration DELETE_SETTLE_DELAY = Duration.ofSeconds(1);
+  static final Duration DELETE_SETTLE_DELAY = Duration.ofSeconds(1);
 
   /** How long a delete waits for a running scan to find the file under a new name. */
   private static final Duration MAX_RENAME_SEARCH_TIME = Duration.ofSeconds(5);
@@ -95,7 +95,7 @@ final class Capturer {
           change,
           spooled,
           spooled.diskName(),
-          new CaptureReader.Request(spooled.spoolPath(), null, false, true, null));
+          new CaptureReader.Request(spooled.spoolPath(), null, null, false, true, null));
     }
     boolean needsHash = listener.getAdoptionPhase(change.path) == Adoption.Phase.HASHING;
     return new Job(
@@ -105,6 +105,9 @@ final class Capturer {
         new CaptureReader.Request(
             index.getDiskPath(change.path, change.diskName),
             local,
+            change.renamedFrom == null || change.isReuseDisabled
+                ? null
+                : change.renamedFrom.snapshot(),
             needsHash,
             context.hasElapsed(change.createdNanos, MAX_WRITER_WAIT) && change.modification == null,
             context.hasElapsed(change.openStatSinceNanos, QUIET_PERIOD) ? change.openStat : null));

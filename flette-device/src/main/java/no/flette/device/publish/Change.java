@@ -1,7 +1,6 @@
 package no.flette.device.publish;
 
 import java.util.Objects;
-import no.flette.core.Version;
 import no.flette.device.FolderView.QueueReason;
 import no.flette.device.work.Ticket;
 import no.flette.platform.Lane;
@@ -63,8 +62,8 @@ final class Change {
   /** The last capture, if it showed new content. */
   Capture.@Nullable Present modification;
 
-  /** The version that the file had under another name. */
-  @Nullable Version renamedFrom;
+  /** What the file was under another name. */
+  RenameTracker.@Nullable Departure renamedFrom;
 
   boolean isReuseDisabled;
 

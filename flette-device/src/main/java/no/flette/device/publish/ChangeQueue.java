@@ -153,7 +153,11 @@ public final class ChangeQueue {
     if (stat != null && stat.type() == FileStat.Type.FILE) {
       findRenameSource(change, stat);
     }
-    if (change.state != Change.State.QUEUED || isPromoted) {
+    if (isNew && stat == null && lane == Lane.BULK && entry.local() != null) {
+      // The scan is the first of the two observations that a delete needs.
+      change.absentSinceNanos = change.createdNanos;
+      delay(change, Capturer.DELETE_SETTLE_DELAY);
+    } else if (change.state != Change.State.QUEUED || isPromoted) {
       requeue(change);
     }
   }
@@ -374,7 +378,7 @@ public final class ChangeQueue {
               WorkingCopy.getTimestampTick(snapshot.stat()).multipliedBy(2),
               () ->
                   listener.onRescanNeeded(
-                      change.path, Lane.BULK, context.localWork().openTicket()));
+                      change.path, change.lane, context.localWork().openTicket()));
     }
   }
 
@@ -383,7 +387,7 @@ public final class ChangeQueue {
     if (departure == null) {
       return;
     }
-    change.renamedFrom = departure.version();
+    change.renamedFrom = departure;
     Change source = changesByPath.get(departure.path());
     if (source != null
         && !source.path.equals(change.path)

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import no.flette.core.Version;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class RenameTracker {
   private static final int MAX_DEPARTURE_COUNT = 200_000;
 
-  /** A file that is no longer at {@code path}. */
-  record Departure(String path, Version version) {}
+  /** A file that is no longer at {@code path}, where it was last seen as {@code snapshot}. */
+  record Departure(String path, Version version, Snapshot snapshot) {}
 
   /** The metadata that a rename preserves. */
   private record FileKey(long inode, long size, long modifiedNanos) {
@@ -33,7 +34,8 @@ final class RenameTracker {
     }
     FileStat oldStat = local.snapshot().stat();
     if (stat == null || stat.inode() != oldStat.inode()) {
-      departures.putLast(new FileKey(oldStat), new Departure(path, local.version()));
+      departures.putLast(
+          new FileKey(oldStat), new Departure(path, local.version(), local.snapshot()));
       if (departures.size() > MAX_DEPARTURE_COUNT) {
         departures.pollFirstEntry();
       }

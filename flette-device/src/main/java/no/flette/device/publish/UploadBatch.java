@@ -81,16 +81,20 @@ final class UploadBatch {
       return;
     }
     Version predecessor = findPredecessor(source.change());
-    if (capture.stat().size() > Content.MAX_CHUNK_BYTES) {
-      largeFiles.add(source);
-    } else if (predecessor != null
+    if (predecessor != null
         && predecessor.item() instanceof Item.File file
         && file.content().hash().equals(capture.hash())) {
       reusesByHolders
           .computeIfAbsent(predecessor.holders(), _ -> new ArrayList<>())
           .add(new Reuse(source, file.content()));
-    } else {
+    } else if (capture.stat().size() > Content.MAX_CHUNK_BYTES) {
+      largeFiles.add(source);
+    } else if (capture.bytes() != null) {
       smallFiles.add(source);
+    } else {
+      // The capture relied on a rename source that the change no longer has.
+      source.change().isReuseDisabled = true;
+      queue.requeue(source.change());
     }
   }
 
@@ -236,15 +240,24 @@ final class UploadBatch {
   private @Nullable Version findPredecessor(Change change) {
     LocalFile local = context.index().getEntry(change.path).local();
     Version predecessor =
-        change.renamedFrom != null || local == null ? change.renamedFrom : local.version();
+        change.renamedFrom != null
+            ? change.renamedFrom.version()
+            : local == null ? null : local.version();
     return !change.isReuseDisabled && predecessor != null && predecessor.item() instanceof Item.File
         ? predecessor
         : null;
   }
 
-  /** Adds the file, its directory, and the directory of each ancestor that has itself changed. */
+  /**
+   * Adds the file unless only an ancestor was renamed, its directory, and the directory of each
+   * ancestor that has itself changed.
+   */
   private void addPathsToSync(Source source) {
-    pathsToSync.add(source.diskPath());
+    RenameTracker.Departure departure = source.change().renamedFrom;
+    Capture.Present capture = source.capture();
+    if (capture != null && (departure == null || !departure.snapshot().isCurrent(capture.stat()))) {
+      pathsToSync.add(source.diskPath());
+    }
     String path = source.change().path;
     do {
       path = PathKeys.getParent(path);
