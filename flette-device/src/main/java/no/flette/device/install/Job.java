@@ -12,11 +12,24 @@ import org.jspecify.annotations.Nullable;
 
 /** One operation on its way through staging and the swap. */
 final class Job {
-  /** A complete file in the private area. */
-  record StagedFile(String path, Dot dot, Snapshot snapshot) {}
+  /**
+   * A complete file in the private area.
+   *
+   * @param needsSync false for a moved file, whose removal from the old path is already durable
+   */
+  record StagedFile(String path, Dot dot, Snapshot snapshot, boolean needsSync) {}
 
   /** A local file that probably has some or all of the content. */
   record LocalSource(String diskPath, Version version) {}
+
+  /** The new path of a renamed file, as seen by the job that removes the old path. */
+  interface Move {
+    /** Offers the removed file, whose content is verified. Returns whether it was accepted. */
+    boolean offerFile(SwapExecutor.Displaced displaced);
+
+    /** Reports that the file will not be available soon. */
+    void cancel();
+  }
 
   final Operation operation;
   final Lane lane;
@@ -29,6 +42,8 @@ final class Job {
 
   /** The file to swap in. After the job, it is set only if that file remains for a retry. */
   @Nullable StagedFile staged;
+
+  @Nullable Move move;
 
   Job(
       Operation operation,

@@ -22,6 +22,7 @@ final class JobRunner {
   private final TaskTable tasks;
   private final Stager stager;
   private final Swapper swapper;
+  private final Renames renames;
   private final BiConsumer<Task, Outcome> onFailure;
 
   /** Creates a runner that calls {@code onFailure} when none of a task's operations was applied. */
@@ -30,12 +31,14 @@ final class JobRunner {
       TaskTable tasks,
       Stager stager,
       Swapper swapper,
+      Renames renames,
       BiConsumer<Task, Outcome> onFailure) {
     this.context = context;
     this.index = context.index();
     this.tasks = tasks;
     this.stager = stager;
     this.swapper = swapper;
+    this.renames = renames;
     this.onFailure = onFailure;
   }
 
@@ -124,6 +127,7 @@ final class JobRunner {
                   context.getScheduler().execute(() -> onOutcome.accept(outcome));
                 }
               });
+      job.move = renames.createMove(task, operation);
       if (operation.needsStaging()
           && task.staged != null
           && task.staged.dot().equals(job.getVersion().dot())) {
@@ -164,6 +168,7 @@ final class JobRunner {
 
   private void finishJob(Task task, Job job, Outcome outcome) {
     tasks.changeJobCount(job.lane, -1);
+    renames.cancelMove(task);
     if (job.staged != null) {
       discardStagedFile(task);
       task.staged = job.staged;

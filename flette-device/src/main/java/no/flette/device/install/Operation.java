@@ -38,15 +38,20 @@ record Operation(String path, @Nullable LocalFile previous, @Nullable Target tar
 
     /** Returns whether {@code local} has the right content and attributes, whatever its base. */
     boolean isShownBy(LocalFile local) {
-      if (!local.snapshot().hasContentOf(getItem())) {
-        return false;
-      }
-      return !(getItem() instanceof Item.File file)
-          || (local.version() != null
-              && local.version().item() instanceof Item.File shown
-              && shown.modifiedNanos() == file.modifiedNanos()
-              && shown.isExecutable() == file.isExecutable());
+      return showsItem(local, getItem());
     }
+  }
+
+  /** Returns whether {@code local} has the content and attributes of {@code item}. */
+  static boolean showsItem(LocalFile local, Item item) {
+    if (!local.snapshot().hasContentOf(item)) {
+      return false;
+    }
+    return !(item instanceof Item.File file)
+        || (local.version() != null
+            && local.version().item() instanceof Item.File shown
+            && shown.modifiedNanos() == file.modifiedNanos()
+            && shown.isExecutable() == file.isExecutable());
   }
 
   /** Returns whether only the base changes. */

@@ -232,7 +232,8 @@ final class Stager {
           new Job.StagedFile(
               slot.path,
               job.getVersion().dot(),
-              new Snapshot(slot.stat, Snapshot.getHash(job.getVersion().item()), false));
+              new Snapshot(slot.stat, Snapshot.getHash(job.getVersion().item()), false),
+              true);
       SaveTrace.STAGED.record(context, job.operation.path());
       onStaged.accept(job);
     }

@@ -51,7 +51,11 @@ final class Swapper {
   private static final int CONCURRENT_BATCH_COUNT = 4;
 
   /** An intent and the job it came from; there is none after a restart. */
-  private record Swap(Intent intent, @Nullable Job job) {}
+  private record Swap(Intent intent, @Nullable Job job) {
+    Job.@Nullable Move findMove() {
+      return job == null ? null : job.move;
+    }
+  }
 
   private final FolderContext context;
   private final FolderIndex index;
@@ -112,6 +116,7 @@ final class Swapper {
     jobs.stream()
         .map(job -> job.staged)
         .filter(Objects::nonNull)
+        .filter(Job.StagedFile::needsSync)
         .forEach(
             staged -> Collections.addAll(paths, staged.path(), PathKeys.getParent(staged.path())));
     if (paths.isEmpty()) {
@@ -194,6 +199,9 @@ final class Swapper {
 
   /** Attempt 0 applies the intents; later attempts only find out what happened to them. */
   private void execute(Lane lane, List<Swap> swaps, int attempt, Runnable onDone) {
+    if (attempt > 0) {
+      swaps.stream().map(Swap::findMove).filter(Objects::nonNull).forEach(Job.Move::cancel);
+    }
     List<Intent> intents = swaps.stream().map(Swap::intent).toList();
     intents.forEach(intent -> SaveTrace.JOURNALED.record(context, intent.path()));
     Map<String, List<SwapExecutor.SourceCopy>> sourceCopies = new HashMap<>();
@@ -297,7 +305,7 @@ final class Swapper {
       localChanges.onDirectoryInstalled(path);
     }
     context.swapLocks().unlock(path);
-    handleDisplaced(intent, result.displaced(), garbage);
+    handleDisplaced(swap, result.displaced(), garbage);
     if (kind == Kind.CHANGED && intent.previous() != null) {
       // A scan alone can starve: each retry of the swap locks the path before its result arrives.
       localChanges.nominate(path);
@@ -345,13 +353,17 @@ final class Swapper {
    * An old file that differs from its base is a save that raced with the swap: a concurrent edit.
    */
   private void handleDisplaced(
-      Intent intent, SwapExecutor.@Nullable Displaced displaced, List<String> garbage) {
+      Swap swap, SwapExecutor.@Nullable Displaced displaced, List<String> garbage) {
+    Intent intent = swap.intent();
     LocalFile previous = intent.previous();
     if (displaced == null || previous == null) {
       return;
     }
     if (displaced.snapshot().hasContentOf(previous.snapshot())) {
-      garbage.add(displaced.path());
+      Job.Move move = swap.findMove();
+      if (move == null || !move.offerFile(displaced)) {
+        garbage.add(displaced.path());
+      }
     } else {
       localChanges.rescue(
           intent.path(),

@@ -48,6 +48,9 @@ final class Task {
   /** The path that must get its copy of this file before this file is removed. */
   @Nullable String renameTarget;
 
+  /** The task that waits to take over this path's file when it is removed. */
+  @Nullable Task moveTarget;
+
   @Nullable Resolution resolution;
 
   /** A file from an attempt that failed, kept so that a retry downloads nothing. */

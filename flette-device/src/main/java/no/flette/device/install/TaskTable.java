@@ -228,12 +228,13 @@ final class TaskTable {
   void wakeDependents(Task task) {
     List<Task> dependents = Objects.requireNonNullElse(task.dependents, List.of());
     task.dependents = null;
-    for (Task dependent : dependents) {
-      if (dependent.state == Task.State.WAITING
-          && dependent.timer == null
-          && dependent.ticket != null) {
-        enqueue(dependent);
-      }
+    dependents.forEach(this::wakeTask);
+  }
+
+  /** Plans {@code task} again if it waits for another task. */
+  void wakeTask(Task task) {
+    if (task.state == Task.State.WAITING && task.timer == null && task.ticket != null) {
+      enqueue(task);
     }
   }
 
@@ -248,7 +249,13 @@ final class TaskTable {
     if (isPaused && !task.isExpedited) {
       pausedTasks.add(task);
     } else {
-      (task.lane == Lane.INTERACTIVE ? interactiveQueue : bulkQueue).add(task);
+      if (task.lane == Lane.INTERACTIVE) {
+        interactiveQueue.add(task);
+      } else if (task.staged != null) {
+        bulkQueue.addFirst(task); // A moved file has no visible name until this task has run.
+      } else {
+        bulkQueue.add(task);
+      }
       schedulePlanning();
     }
   }

@@ -7,7 +7,8 @@ import no.flette.core.SharedBudget;
  * in the working copy or the index. journal/footprint.md has the measurements.
  *
  * @param changes local changes; a scan pauses at the limit, which fits a renamed import tree
- * @param tasks paths that await installation; a sweep of the index finds the others later
+ * @param tasks paths that await installation, which also fit that rename; a sweep of the index
+ *     finds the others later
  * @param bulkJobs planned installations, which are much larger than tasks
  * @param cachedEntries decoded index rows
  */
@@ -16,7 +17,7 @@ public record QueueBudgets(
   public static QueueBudgets createDefault() {
     return new QueueBudgets(
         new SharedBudget(120_000, 4096),
-        new SharedBudget(60_000, 4096),
+        new SharedBudget(120_000, 4096),
         new SharedBudget(8192, 1024),
         new SharedBudget(8192, 2048));
   }

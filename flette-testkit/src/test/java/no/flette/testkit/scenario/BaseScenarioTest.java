@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import no.flette.device.DeviceApi;
@@ -141,6 +142,22 @@ abstract class BaseScenarioTest {
           if (operation == trigger && isPath.test(path)) {
             device.getNode().setOperationHook(OperationHook.NONE);
             device.getNode().crash();
+          }
+        });
+  }
+
+  static void losePowerAtStep(SimulatedDevice device, int step) {
+    AtomicInteger remaining = new AtomicInteger(step);
+    device
+        .getNode()
+        .setOperationHook((operation, _, _) -> {
+          boolean isRead =
+              operation == Operation.STAT
+                  || operation == Operation.READ
+                  || operation == Operation.OPEN
+                  || operation == Operation.LIST;
+          if (!isRead && remaining.decrementAndGet() == 0) {
+            device.getNode().losePower();
           }
         });
   }

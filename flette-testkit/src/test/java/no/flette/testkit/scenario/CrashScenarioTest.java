@@ -7,11 +7,9 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
-import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -166,21 +164,5 @@ class CrashScenarioTest extends BaseScenarioTest {
     crashBefore(beta, operation, path -> path.startsWith(".flette/root-"));
     beta.start();
     waitUntil(() -> !beta.isRunning());
-  }
-
-  private static void losePowerAtStep(SimulatedDevice device, int step) {
-    AtomicInteger remaining = new AtomicInteger(step);
-    device
-        .getNode()
-        .setOperationHook((operation, _, _) -> {
-          boolean isRead =
-              operation == Operation.STAT
-                  || operation == Operation.READ
-                  || operation == Operation.OPEN
-                  || operation == Operation.LIST;
-          if (!isRead && remaining.decrementAndGet() == 0) {
-            device.getNode().losePower();
-          }
-        });
   }
 }

@@ -1,0 +1,309 @@
+package no.flette.device.install;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import no.flette.core.Hash;
+import no.flette.core.IgnoreRules;
+import no.flette.core.PathKeys;
+import no.flette.core.PathState;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.install.Outcome.Kind;
+import no.flette.device.install.Planner.Hold;
+import no.flette.device.work.Backoff;
+import no.flette.device.work.FolderContext;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a task starts the operations that {@link Planner} lists, waits or ends. */
+final class TaskPlanner {
+  /** A local change usually ends sooner than this, so no copy needs to appear beside it. */
+  private static final Duration HOLD_GRACE_PERIOD = Duration.ofSeconds(3);
+
+  private static final Duration HOLD_POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** A failing path is reported, and no longer awaited, after this many attempts. */
+  private static final int BLOCKED_FAILURE_COUNT = 6;
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final Installer.LocalChanges localChanges;
+  private final TaskTable tasks;
+  private final JobRunner runner;
+  private final Renames renames;
+  private final TreeOrder treeOrder;
+
+  TaskPlanner(
+      FolderContext context,
+      Installer.LocalChanges localChanges,
+      TaskTable tasks,
+      JobRunner runner,
+      Renames renames) {
+    this.context = context;
+    this.index = context.index();
+    this.localChanges = localChanges;
+    this.tasks = tasks;
+    this.runner = runner;
+    this.renames = renames;
+    this.treeOrder = new TreeOrder(context, tasks);
+  }
+
+  void planTask(Task task) {
+    if (context.swapLocks().isLocked(task.path)) {
+      tasks.suspend(task, Backoff.getDelay(task.failureCount++), true);
+    } else if (task.resolution != null) {
+      startResolution(task, task.resolution);
+    } else if (task.isOpen || task.hasUnsyncedChildren) {
+      runner.recheckHold(task, () -> planOperations(task));
+    } else if (!renames.awaitSource(task)) {
+      planOperations(task);
+    }
+    if (task.state != Task.State.RUNNING) {
+      renames.cancelMove(task);
+    }
+  }
+
+  /** Returns the entry as this device is to show it: outside the selection, nothing exists. */
+  private Entry getSelectedEntry(String path) {
+    Entry entry = index.getEntry(path);
+    return context.filter().classify(entry) == PathFilter.Verdict.UNSELECTED
+        ? new Entry(path, PathState.EMPTY, 0, entry.local(), entry.copyPaths())
+        : localChanges.hideReplayedVersions(entry);
+  }
+
+  private void planOperations(Task task) {
+    Entry entry = getSelectedEntry(task.path);
+    List<Operation> operations = listOperations(entry, Hold.NONE, null);
+    if ((operations.isEmpty() && (entry.getMain() != null || !entry.exists()))
+        || context.filter().classify(entry) == PathFilter.Verdict.IGNORED) {
+      finishTask(task);
+      return;
+    }
+    Hold hold = findHold(task, entry);
+    if (hold == null) {
+      tasks.suspend(task, HOLD_POLL_INTERVAL, true);
+      return;
+    }
+    if (hold != Hold.NONE) {
+      operations = listOperations(entry, hold, findHeldHash(entry));
+    }
+    List<Operation> available =
+        operations.stream().filter(operation -> !awaitsLocalChange(entry, operation)).toList();
+    if (available.isEmpty()) {
+      awaitRelease(task, entry, operations.isEmpty() && hold != Hold.NONE);
+    } else if (arePrerequisitesMet(task, available)) {
+      runner.start(task, available, operation -> isStillValid(task, operation, hold));
+    }
+  }
+
+  /** A version stays out of the main file while the delete of its conflict copy is pending. */
+  private boolean awaitsLocalChange(Entry entry, Operation operation) {
+    Operation.Target target = operation.target();
+    return localChanges.contains(operation.path())
+        || (target != null
+            && target.copy() == null
+            && entry.copyPaths().stream()
+                .filter(localChanges::contains)
+                .map(path -> Objects.requireNonNull(index.getEntry(path).local()))
+                .anyMatch(copy -> copy.isConflictCopyOf(target.base())));
+  }
+
+  private List<Operation> listOperations(Entry entry, Hold hold, @Nullable Hash heldHash) {
+    Map<String, LocalFile> copies = new LinkedHashMap<>();
+    entry
+        .copyPaths()
+        .forEach(path -> copies.put(path, Objects.requireNonNull(index.getEntry(path).local())));
+    return Planner.plan(
+        new Planner.Input(
+            entry,
+            copies,
+            context.deviceName(),
+            hold,
+            heldHash,
+            path ->
+                index.getEntry(path).exists()
+                    || (index.getEntry(path).local() != null && !copies.containsKey(path))));
+  }
+
+  /** Returns how the main file is held, or null if it is too early to tell. */
+  private @Nullable Hold findHold(Task task, Entry entry) {
+    LocalFile main = entry.getMain();
+    boolean isUnpublished = main != null && main.isUnpublished();
+    if (task.hasUnsyncedChildren || (isUnpublished && main != null && !main.base().isEmpty())) {
+      return Hold.MODIFIED;
+    }
+    if (!isUnpublished && !localChanges.contains(task.path)) {
+      task.heldSinceNanos = null;
+      return task.isOpen ? Hold.IN_USE : Hold.NONE;
+    }
+    long heldSinceNanos =
+        Objects.requireNonNullElseGet(task.heldSinceNanos, context::getMonotonicNanos);
+    task.heldSinceNanos = heldSinceNanos;
+    if (!context.hasElapsed(heldSinceNanos, HOLD_GRACE_PERIOD)) {
+      return null;
+    }
+    return localChanges.isModified(task.path) ? Hold.MODIFIED : Hold.IN_USE;
+  }
+
+  private @Nullable Hash findHeldHash(Entry entry) {
+    LocalFile main = entry.getMain();
+    if (localChanges.contains(entry.path())) {
+      return localChanges.findModifiedHash(entry.path());
+    }
+    return main == null || main.isDirectory() ? null : main.snapshot().hash();
+  }
+
+  /** Waits because nothing can be done now. If {@code isShown}, every version is visible. */
+  private void awaitRelease(Task task, Entry entry, boolean isShown) {
+    LocalFile local = entry.local();
+    if (!isShown && local != null && local.copy() != null) {
+      tasks.request(local.copy().ownerPath(), task.lane);
+    }
+    Duration delay = Backoff.getDelay(task.failureCount++);
+    boolean isAwaited = !isShown && task.failureCount < 2 * BLOCKED_FAILURE_COUNT;
+    String reason = null;
+    if (task.isOpen) {
+      reason = "the file is open on this device; it is updated when it is closed";
+    } else if (!isShown && !isAwaited) {
+      reason = "the update waits until a local change is published";
+    }
+    tasks.getBlocked().setReason(task.path, reason);
+    tasks.suspend(task, delay, isAwaited);
+  }
+
+  /**
+   * A main file whose version was replaced during the download is installed anyway. Otherwise a
+   * file that changes faster than it downloads would never arrive.
+   */
+  private boolean isStillValid(Task task, Operation operation, Hold hold) {
+    Entry entry = getSelectedEntry(task.path);
+    if (operation.target() != null && !index.isLocalDirectory(PathKeys.getParent(task.path))) {
+      return false;
+    }
+    if (operation.path().equals(task.path)
+        && operation.needsStaging()
+        && !Objects.requireNonNull(operation.target()).isDirectory()
+        && entry.childCount() == 0
+        && entry.hasLiveFile()
+        && !entry.isConflict()
+        && entry.copyPaths().isEmpty()) {
+      return true;
+    }
+    return listOperations(entry, hold, hold == Hold.NONE ? null : findHeldHash(entry))
+        .contains(operation);
+  }
+
+  /** Returns true if the operations can start; otherwise makes the task wait or end. */
+  private boolean arePrerequisitesMet(Task task, List<Operation> operations) {
+    for (Operation operation : operations) {
+      if (operation.target() != null && operation.previous() == null) {
+        Optional<String> problem =
+            findNameProblem(operation.path(), operation.target().isDirectory());
+        if (problem.isPresent()) {
+          task.failureCount = Math.max(task.failureCount, BLOCKED_FAILURE_COUNT);
+          handleFailure(task, new Outcome(Kind.FAILED, problem.get()));
+          return false;
+        }
+        if (!index.isLocalDirectory(PathKeys.getParent(task.path))) {
+          if (!treeOrder.awaitParent(task)) {
+            finishTask(task);
+          }
+          return false;
+        }
+      } else if (operation.removesDirectory()) {
+        TreeOrder.Children children = treeOrder.awaitChildren(task);
+        if (children == TreeOrder.Children.RETAINED) {
+          handleFailure(task, Outcome.of(Kind.NOT_EMPTY));
+        }
+        if (children != TreeOrder.Children.NONE) {
+          return false;
+        }
+      }
+    }
+    return !renames.awaitTarget(task);
+  }
+
+  private Optional<String> findNameProblem(String path, boolean isDirectory) {
+    String name = PathKeys.getName(path);
+    return IgnoreRules.classify(name, isDirectory) == IgnoreRules.Tier.SYNCED
+        ? context.getFileSystem().findNameProblem(name)
+        : Optional.of("the name matches an ignore rule");
+  }
+
+  private static String describeFailure(Outcome failure) {
+    if (failure.kind() == Kind.UNAVAILABLE) {
+      return "the download is waiting for the servers: " + failure.reason();
+    }
+    return failure.reason().isEmpty()
+        ? "the file on disk is in use or keeps changing"
+        : failure.reason();
+  }
+
+  void handleFailure(Task task, Outcome failure) {
+    if (failure.kind() == Kind.OPEN && !task.isOpen) {
+      task.isOpen = true;
+      planOperations(task);
+    } else if (failure.kind() == Kind.NOT_EMPTY && !task.hasUnsyncedChildren) {
+      task.hasUnsyncedChildren = true;
+      planOperations(task);
+    } else {
+      // The source of a case-only rename is what takes the name, so it must not wait any longer.
+      tasks.wakeDependents(task);
+      boolean isPersistent = ++task.failureCount >= BLOCKED_FAILURE_COUNT;
+      tasks
+          .getBlocked()
+          .setReason(
+              task.path,
+              !isPersistent || failure.kind() == Kind.OBSOLETE ? null : describeFailure(failure));
+      tasks.suspend(
+          task,
+          Backoff.getDelay(task.failureCount - 1),
+          !tasks.getBlocked().contains(task.path) || failure.kind() == Kind.UNAVAILABLE);
+    }
+  }
+
+  /**
+   * Makes the main file the kept version, to be published as the successor of all that was shown.
+   */
+  private void startResolution(Task task, Resolution resolution) {
+    task.resolution = null;
+    LocalFile main = index.getEntry(task.path).getMain();
+    LocalFile kept = resolution.kept();
+    if (main == null
+        || !resolution.shownDots().containsAll(main.base())
+        || (kept.copy() == null ? !main.base().equals(kept.base()) : main.isDirectory())) {
+      resolution.fail(task.path + " changed; list the conflict again");
+    } else if (kept.copy() == null) {
+      index.setLocal(task.path, main.markUnpublished(resolution.shownDots()));
+      localChanges.rescan(task.path, context.localWork().openTicket());
+      resolution.result().complete(null);
+    } else if (localChanges.isModified(task.path) || main.isUnpublished()) {
+      resolution.fail(
+          task.path
+              + " has a change that is not published yet; keep that file, or wait until it is published");
+    } else {
+      runner.startResolution(
+          task,
+          new Operation(
+              task.path,
+              main,
+              new Operation.Target(null, resolution.shownDots(), kept.version(), true)),
+          resolution);
+      return;
+    }
+    tasks.enqueue(task);
+  }
+
+  private void finishTask(Task task) {
+    if (task.hasSkippedChildren && index.isLocalDirectory(task.path)) {
+      tasks.requestSweep(Objects.requireNonNull(task.ticket).fork());
+    }
+    runner.discardStagedFile(task);
+    tasks.remove(task);
+  }
+}
