@@ -63,8 +63,8 @@ public final class EventLoop implements Scheduler, Closeable {
    */
   public EventLoop(String name, Consumer<Throwable> onDefect) {
     this.onDefect = onDefect;
-    interactivePool = new WorkerPool(getPoolName(name, Lane.INTERACTIVE), MAX_INTERACTIVE_THREADS);
-    bulkPool = new WorkerPool(getPoolName(name, Lane.BULK), MAX_BULK_THREADS);
+    interactivePool = createPool(name, Lane.INTERACTIVE, MAX_INTERACTIVE_THREADS);
+    bulkPool = createPool(name, Lane.BULK, MAX_BULK_THREADS);
     thread = Thread.ofPlatform().name(name + "-loop").daemon(false).unstarted(this::runLoop);
     thread.start();
   }
@@ -226,8 +226,9 @@ public final class EventLoop implements Scheduler, Closeable {
     bulkPool.shutDown();
   }
 
-  private static String getPoolName(String name, Lane lane) {
-    return name + "-" + lane.name().toLowerCase(Locale.ROOT) + "-";
+  private static WorkerPool createPool(String name, Lane lane, int maxThreadCount) {
+    String prefix = name + "-" + lane.name().toLowerCase(Locale.ROOT) + "-";
+    return new WorkerPool(prefix, lane.getThreadPriority(), maxThreadCount);
   }
 
   private final class ScheduledTask implements Timer {

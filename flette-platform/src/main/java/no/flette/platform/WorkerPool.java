@@ -27,8 +27,9 @@ final class WorkerPool {
   private int threadCount;
   private boolean isShutDown;
 
-  WorkerPool(String threadNamePrefix, int maxThreadCount) {
-    this.threadFactory = Thread.ofPlatform().name(threadNamePrefix, 0).daemon().factory();
+  WorkerPool(String threadNamePrefix, int threadPriority, int maxThreadCount) {
+    this.threadFactory =
+        Thread.ofPlatform().name(threadNamePrefix, 0).priority(threadPriority).daemon().factory();
     this.maxThreadCount = maxThreadCount;
   }
 

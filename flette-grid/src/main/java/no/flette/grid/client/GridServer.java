@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import no.flette.grid.proto.Failure;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.proto.Request;
@@ -37,13 +37,15 @@ final class GridServer {
   private boolean isClosed;
 
   GridServer(
-      ServerPool pool, ServerInfo info, Function<ServerLink.Listener, ServerLink> createLink) {
+      ServerPool pool,
+      ServerInfo info,
+      BiFunction<Lane, ServerLink.Listener, ServerLink> createLink) {
     this.pool = pool;
     this.environment = pool.getEnvironment();
     this.number = info.number();
     this.fingerprint = info.fingerprint();
-    this.interactiveLink = createLink.apply(new LinkListener(Lane.INTERACTIVE));
-    this.bulkLink = createLink.apply(new LinkListener(Lane.BULK));
+    this.interactiveLink = createLink.apply(Lane.INTERACTIVE, new LinkListener(Lane.INTERACTIVE));
+    this.bulkLink = createLink.apply(Lane.BULK, new LinkListener(Lane.BULK));
   }
 
   int getNumber() {

@@ -224,6 +224,8 @@ final class ServerPool {
     return new GridServer(
         this,
         info,
-        listener -> new ServerLink(environment, network, self, store, info.number(), listener));
+        (lane, listener) ->
+            new ServerLink(
+                environment, network.selectLane(lane), self, store, info.number(), listener));
   }
 }

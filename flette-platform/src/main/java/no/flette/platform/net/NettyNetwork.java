@@ -25,6 +25,7 @@ import java.net.BindException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -37,8 +38,11 @@ import org.slf4j.LoggerFactory;
 
 /** The production {@link Network}: length-prefixed frames over mutual TLS 1.3 on TCP. */
 public final class NettyNetwork implements Network, Closeable {
-  /** One thread encrypts more than a 1 Gbit/s link carries. Threads start on first use. */
-  private static final int IO_THREAD_COUNT =
+  /**
+   * One thread encrypts more than a 1 Gbit/s link carries, and serves all but a device's bulk
+   * connections: more threads would each wake with cold caches. Threads start on first use.
+   */
+  private static final int BULK_THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
@@ -59,7 +63,8 @@ public final class NettyNetwork implements Network, Closeable {
   private final Scheduler scheduler;
   private final TlsContexts tlsContexts;
   private final SslContext clientContext;
-  private final EventLoopGroup ioThreads;
+  private final EventLoopGroup interactiveThread;
+  private final EventLoopGroup bulkThreads;
   private final AtomicInteger inboundHandshakeCount = new AtomicInteger();
 
   private volatile BandwidthLimit uploadLimit = BandwidthLimit.NONE;
@@ -70,11 +75,8 @@ public final class NettyNetwork implements Network, Closeable {
     this.scheduler = scheduler;
     tlsContexts = new TlsContexts(credentials);
     clientContext = tlsContexts.createClientContext();
-    ioThreads =
-        new MultiThreadIoEventLoopGroup(
-            IO_THREAD_COUNT,
-            new DefaultThreadFactory("network", /* daemon= */ true),
-            NioIoHandler.newFactory());
+    interactiveThread = createThreads(Lane.INTERACTIVE, 1);
+    bulkThreads = createThreads(Lane.BULK, BULK_THREAD_COUNT);
   }
 
   /** Limits the total rates of the connections that are opened from now on. */
@@ -85,6 +87,26 @@ public final class NettyNetwork implements Network, Closeable {
 
   @Override
   public CompletableFuture<Connection> connect(Address address, Fingerprint expectedPeer) {
+    return connectInLane(Lane.INTERACTIVE, address, expectedPeer);
+  }
+
+  @Override
+  public Network selectLane(Lane lane) {
+    return new Network() {
+      @Override
+      public CompletableFuture<Connection> connect(Address address, Fingerprint expectedPeer) {
+        return connectInLane(lane, address, expectedPeer);
+      }
+
+      @Override
+      public Closeable listen(Address address, Consumer<Connection> onAccept) throws IOException {
+        return NettyNetwork.this.listen(address, onAccept);
+      }
+    };
+  }
+
+  private CompletableFuture<Connection> connectInLane(
+      Lane lane, Address address, Fingerprint expectedPeer) {
     CompletableFuture<Connection> result = new CompletableFuture<>();
     Consumer<IOException> onFailure =
         error ->
@@ -108,7 +130,7 @@ public final class NettyNetwork implements Network, Closeable {
     // A slow name server must not block an I/O thread.
     scheduler.observe(
         scheduler.offload(Lane.INTERACTIVE, () -> resolveAddress(address)),
-        socketAddress -> openChannel(socketAddress, onSuccess, onFailure),
+        socketAddress -> openChannel(lane, socketAddress, onSuccess, onFailure),
         onFailure);
     return result;
   }
@@ -127,7 +149,7 @@ public final class NettyNetwork implements Network, Closeable {
         };
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(ioThreads)
+            .group(interactiveThread)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(
@@ -156,10 +178,19 @@ public final class NettyNetwork implements Network, Closeable {
   /** Closes all connections and listeners, and waits for the I/O threads to end. */
   @Override
   public void close() {
-    var _ =
-        ioThreads
-            .shutdownGracefully(0, CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-            .awaitUninterruptibly();
+    for (EventLoopGroup threads : List.of(interactiveThread, bulkThreads)) {
+      var _ =
+          threads
+              .shutdownGracefully(0, CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+              .awaitUninterruptibly();
+    }
+  }
+
+  private static EventLoopGroup createThreads(Lane lane, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount,
+        new DefaultThreadFactory("network", /* daemon= */ true, lane.getThreadPriority()),
+        NioIoHandler.newFactory());
   }
 
   private static InetSocketAddress resolveAddress(Address address) throws IOException {
@@ -167,7 +198,11 @@ public final class NettyNetwork implements Network, Closeable {
   }
 
   private void openChannel(
-      InetSocketAddress address, Consumer<Connection> onSuccess, Consumer<IOException> onFailure) {
+      Lane lane,
+      InetSocketAddress address,
+      Consumer<Connection> onSuccess,
+      Consumer<IOException> onFailure) {
+    EventLoopGroup ioThreads = lane == Lane.INTERACTIVE ? interactiveThread : bulkThreads;
     if (ioThreads.isShuttingDown()) {
       onFailure.accept(new IOException("the network is closed"));
       return;

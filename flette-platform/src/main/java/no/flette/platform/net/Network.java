@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import no.flette.platform.Lane;
 
 /** Mutually authenticated connections of one node. Confined to the node's event loop. */
 public interface Network {
@@ -16,4 +17,9 @@ public interface Network {
 
   /** Accepts connections from any key. {@code onAccept} authorizes {@link Connection#getPeer}. */
   Closeable listen(Address address, Consumer<Connection> onAccept) throws IOException;
+
+  /** Returns a network whose outgoing connections carry the traffic of {@code lane}. */
+  default Network selectLane(Lane lane) {
+    return this;
+  }
 }
