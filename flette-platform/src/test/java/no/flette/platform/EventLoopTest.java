@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,27 @@ class EventLoopTest {
     IntStream.range(0, 1000).forEach(index -> loop.execute(() -> order.add(index)));
     waitForQueuedTasks();
     assertThat(order).hasSize(1000).isSorted();
+  }
+
+  @Test
+  void deferredBacklogDoesNotDelayALaterTask() throws Exception {
+    int backlogCount = 1000;
+    var deferredCount = new AtomicInteger();
+    var countAtTask = new CompletableFuture<Integer>();
+    loop.execute(() -> {
+      for (int index = 0; index < backlogCount; index++) {
+        loop.executeDeferred(deferredCount::incrementAndGet);
+      }
+      loop.execute(() -> countAtTask.complete(deferredCount.get()));
+    });
+    // Each preemption of the loop thread can end one deferral.
+    assertThat(countAtTask.get()).isLessThan(backlogCount / 10);
+  }
+
+  @Test
+  void deferredTaskRunsDespiteAnEndlessTaskChain() throws Exception {
+    loop.execute(this::runEndlessTasks);
+    assertThat(loop.offload(Lane.BULK, () -> "result").get()).isEqualTo("result");
   }
 
   @Test

@@ -12,7 +12,9 @@ import no.flette.platform.store.KeyValueStore;
 
 /** Stores entries by path, behind a write-back cache. The children of a directory are adjacent. */
 final class EntryTable {
-  private static final int MAX_DIRTY_COUNT = 2048;
+  /** A save's commit encodes all dirty entries, including those of an import. */
+  private static final int MAX_DIRTY_COUNT = 256;
+
   private static final char NAME_SEPARATOR = '\0';
 
   private final KeyValueStore store;

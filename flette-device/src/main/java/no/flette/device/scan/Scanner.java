@@ -11,6 +11,7 @@ import no.flette.device.publish.ChangeQueue;
 import no.flette.device.scan.ScanQueue.Request;
 import no.flette.device.scan.ScanQueue.Scope;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.Slices;
 import no.flette.device.work.Ticket;
 import no.flette.device.work.Workers;
 import no.flette.platform.Lane;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Scanner {
   private static final int MAX_BATCH_PATH_COUNT = 512;
   private static final int MAX_BATCH_DIRECTORY_COUNT = 32;
+  private static final int LISTINGS_PER_SLICE = 8;
   private static final int MAX_BULK_BATCH_COUNT = 3;
   private static final int MAX_INTERACTIVE_SCAN_COUNT = 256;
 
@@ -165,13 +167,16 @@ public final class Scanner {
         .getScheduler()
         .observe(
             context.getScheduler().offload(lane, () -> readBatch(batch, diskPaths)),
-            observations -> {
-              changeBatchCount(lane, -1);
-              for (int index = 0; index < batch.size(); index++) {
-                detector.compare(batch.get(index), observations.get(index), lane);
-              }
-              resume();
-            },
+            observations ->
+                Slices.runInSlices(
+                    context.getScheduler(),
+                    chooseSliceSize(lane, batch),
+                    batch.size(),
+                    index -> detector.compare(batch.get(index), observations.get(index), lane),
+                    () -> {
+                      changeBatchCount(lane, -1);
+                      resume();
+                    }),
             error -> {
               changeBatchCount(lane, -1);
               batch.forEach(request ->
@@ -183,6 +188,14 @@ public final class Scanner {
                       request.ticket()));
               reportRootProblem(error);
             });
+  }
+
+  /** Listings come first in a batch. */
+  private static int chooseSliceSize(Lane lane, List<Request> batch) {
+    if (lane == Lane.INTERACTIVE) {
+      return batch.size();
+    }
+    return batch.getFirst().scope() == Scope.PATH ? Slices.ELEMENT_COUNT : LISTINGS_PER_SLICE;
   }
 
   private List<Observation> readBatch(List<Request> batch, List<String> diskPaths)

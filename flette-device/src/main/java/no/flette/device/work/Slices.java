@@ -17,7 +17,12 @@ public final class Slices {
    */
   public static void runLoop(
       Scheduler scheduler, Lane lane, int count, IntConsumer action, Runnable onDone) {
-    int sliceSize = lane == Lane.INTERACTIVE ? count : ELEMENT_COUNT;
+    runInSlices(scheduler, lane == Lane.INTERACTIVE ? count : ELEMENT_COUNT, count, action, onDone);
+  }
+
+  /** The same with {@code sliceSize} elements per task, for elements of another cost. */
+  public static void runInSlices(
+      Scheduler scheduler, int sliceSize, int count, IntConsumer action, Runnable onDone) {
     new Runnable() {
       private int nextIndex;
 

@@ -206,22 +206,19 @@ final class SegmentWriter {
     private void signCommit(SegmentDraft draft, ServerSet holders, Request abort) {
       Commits.Draft commit =
           head.draftCommit(permissions.getFolderId(), segment.records().size(), draft, holders);
-      long connectionCount = pool.getConnectionCount();
-      scheduler.observe(
-          scheduler.offload(Lane.INTERACTIVE, () -> Commits.sign(identity, commit)),
-          signed -> {
-            if (isContinuous && head.equals(currentHead)) {
-              head.append(signed, connectionCount);
-              completeSegment(signed, draft);
-            } else {
-              preparedServers.forEach(server -> server.sendCleanup(abort));
-              discardSegment(
-                  new IOException(
-                      "the replica of "
-                          + segment.firstDot()
-                          + " ended while its segment was being prepared"));
-            }
-          });
+      if (isContinuous && head.equals(currentHead)) {
+        // Signing takes less time than the round trip to a worker.
+        SignedCommit signed = Commits.sign(identity, commit);
+        head.append(signed, pool.getConnectionCount());
+        completeSegment(signed, draft);
+      } else {
+        preparedServers.forEach(server -> server.sendCleanup(abort));
+        discardSegment(
+            new IOException(
+                "the replica of "
+                    + segment.firstDot()
+                    + " ended while its segment was being prepared"));
+      }
     }
 
     private void completeSegment(SignedCommit commit, SegmentDraft draft) {

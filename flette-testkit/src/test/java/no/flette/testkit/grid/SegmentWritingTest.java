@@ -199,6 +199,33 @@ class SegmentWritingTest {
   }
 
   @Test
+  void lanesPrepareConcurrentlyOnSeparateReplicas() throws IOException {
+    SimulatedCluster cluster = startServers(12);
+    TestClient writer = new TestClient(cluster, 0);
+    writer.save(FILE);
+    List<LogRecord> records = List.of(createRecord("directory", new Item.Directory()));
+
+    List<PreparedSegment> prepared =
+        writer.host.await(() ->
+            writer
+                .log
+                .prepare(Lane.BULK, DotSet.EMPTY, records, List.of())
+                .thenCombine(
+                    writer.log.prepare(Lane.INTERACTIVE, DotSet.EMPTY, records, List.of()),
+                    List::of));
+
+    assertThat(writer.commit(prepared.getFirst()).segment().firstDot().replicaId())
+        .isNotEqualTo(writer.commit(prepared.getLast()).segment().firstDot().replicaId());
+  }
+
+  @Test
+  void smallSaveIsNotBoundToAPlacementBeforeItIsSealed() throws IOException {
+    TestClient writer = new TestClient(startServers(12), 0);
+    assertThat(writer.upload(Lane.INTERACTIVE, FILE).getHolders().numbers()).isEmpty();
+    assertThat(writer.upload(Lane.BULK, FILE).getHolders().numbers()).hasSize(10);
+  }
+
+  @Test
   void commitSurvivesWriterRestartAndLossOfHolders() throws IOException {
     SimulatedCluster cluster = startServers(16);
     TestClient writer = new TestClient(cluster, 0);
