@@ -55,7 +55,8 @@ final class CommitImporter {
     List<CommitKey> keys = new ArrayList<>();
     for (LogPage.Entry entry : page.getEntriesList()) {
       CommitKey key = CommitKey.of(entry.getKey());
-      if (checkpoints.getBaseVector(key.folderId()).contains(key.getLastDot())) {
+      if (checkpoints.getBaseVector(key.folderId()).contains(key.getLastDot())
+          || commits.isStoredAsHolder(key, entry.getHolders())) {
         continue;
       }
       StoredCommit stored = commits.findCommit(key);

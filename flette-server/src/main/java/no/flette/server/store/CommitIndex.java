@@ -163,12 +163,21 @@ public final class CommitIndex {
 
   /** The same as {@link #isPinned(SignedCommit)}, for a result of {@link #listCommitsAfter}. */
   public boolean isPinned(CommitKey key, Commit commit) {
-    for (byte number : commit.getHolders()) {
+    return isListedIn(commit.getHolders()) || isSubstitute(key);
+  }
+
+  /** Answers without parsing the commit, because each of the other holders asks about it. */
+  public boolean isStoredAsHolder(CommitKey key, ByteString holders) {
+    return isListedIn(holders) && index.containsKey(key.encodeKey(Table.COMMIT));
+  }
+
+  private boolean isListedIn(ByteString holders) {
+    for (byte number : holders) {
       if (Byte.toUnsignedInt(number) == serverNumber) {
         return true;
       }
     }
-    return isSubstitute(key);
+    return false;
   }
 
   boolean isSubstitute(CommitKey key) {
