@@ -41,6 +41,11 @@ public final class CopyNames {
     return getCopyPath(path, "incoming", version);
   }
 
+  /** Returns false if {@code name} cannot be the name of a copy. */
+  public static boolean hasMarker(String name) {
+    return name.contains(".conflict-") || name.contains(".incoming-");
+  }
+
   private static String getCopyPath(String path, String kind, Version version) {
     String author =
         UNSAFE_AUTHOR_CHARACTER.matcher(PathKeys.normalize(version.author())).replaceAll("_");

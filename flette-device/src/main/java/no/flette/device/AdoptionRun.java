@@ -5,6 +5,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
+import no.flette.core.CopyNames;
+import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
@@ -14,6 +16,9 @@ import no.flette.device.publish.Adoption;
 import no.flette.device.publish.Adoption.Phase;
 import no.flette.device.publish.ChangeQueue;
 import no.flette.device.publish.HistoryMatcher;
+import no.flette.device.publish.ShownVersionMatcher;
+import no.flette.device.recovery.ShownVersionLog;
+import no.flette.device.recovery.ShownVersionTable;
 import no.flette.device.scan.ChangeDetector;
 import no.flette.device.scan.Scanner;
 import no.flette.device.work.Backoff;
@@ -53,9 +58,12 @@ final class AdoptionRun {
   private final Runnable subscribe;
   private final Runnable reloadIgnoreFile;
   private final RecentPaths recentPaths;
+  private final ShownVersionLog shownLog;
   private final CompletableFuture<Void> adopted = new CompletableFuture<>();
 
   private final LateAdoption late;
+
+  private CompletableFuture<ShownVersionTable> shownVersions = new CompletableFuture<>();
   private Phase phase;
   private boolean isSubscribed;
   private boolean hasStartedMatching;
@@ -80,14 +88,10 @@ final class AdoptionRun {
     this.search = search;
     this.subscribe = subscribe;
     this.reloadIgnoreFile = reloadIgnoreFile;
-    this.recentPaths = new RecentPaths(context, installer, scanner);
+    this.recentPaths = new RecentPaths(context, installer, scanner, this::matchShownVersion);
+    this.shownLog = new ShownVersionLog(context);
     this.late =
-        new LateAdoption(
-            context,
-            changes,
-            scanner,
-            () -> HistoryMatcher.matchHistory(context, search, true, this::requestBulkInstall),
-            adopted);
+        new LateAdoption(context, changes, scanner, () -> matchRemainingFiles(true), adopted);
     this.phase =
         !index.isAdopting() ? Phase.DONE : index.isHashing() ? Phase.HASHING : Phase.MATCHING;
     this.hasUnmatchedSegments = !index.getKnowledge().isEmpty() || index.isMergingCheckpoint();
@@ -95,6 +99,7 @@ final class AdoptionRun {
 
   /** Starts after the first scan was requested. */
   void start() {
+    shownVersions = shownLog.start();
     if (phase == Phase.DONE) {
       followLog();
       adopted.complete(null);
@@ -143,6 +148,13 @@ final class AdoptionRun {
     if (phase != Phase.DONE) {
       Adoption.matchEntry(index, entry, this::requestBulkInstall);
       notifyMatching();
+    }
+  }
+
+  /** Reports a save that a checkpoint merge has brought. */
+  void addMergedSave(String path) {
+    if (phase != Phase.DONE) {
+      recentPaths.addMergedPath(path);
     }
   }
 
@@ -204,12 +216,31 @@ final class AdoptionRun {
       return;
     }
     scheduler.observe(
-        HistoryMatcher.matchHistory(
-            context, search, hasUnmatchedSegments, this::requestBulkInstall),
+        matchRemainingFiles(hasUnmatchedSegments),
         _ -> {
           installer.setPaused(false);
           awaitIgnoreFile(MAX_IGNORE_FILE_POLL_COUNT);
         });
+  }
+
+  private CompletableFuture<Void> matchRemainingFiles(boolean hasUnmatchedSegments) {
+    return context
+        .log()
+        .awaitBarrier()
+        .thenCompose(_ -> shownVersions)
+        .thenCompose(
+            shown -> ShownVersionMatcher.matchIndex(context, shown, this::requestBulkInstall))
+        .thenCompose(_ ->
+            HistoryMatcher.matchHistory(
+                context, search, hasUnmatchedSegments, this::requestBulkInstall));
+  }
+
+  /** Lets a recent version replace or delete the file before the replay reaches the file's own. */
+  private void matchShownVersion(String path) {
+    if (!CopyNames.hasMarker(PathKeys.getName(path))) {
+      Adoption.matchShownVersion(
+          index, index.getEntry(path), shownVersions.getNow(ShownVersionTable.EMPTY));
+    }
   }
 
   private void notifyMatching() {
@@ -257,6 +288,10 @@ final class AdoptionRun {
   private void finishAdoption() {
     phase = Phase.DONE;
     index.finishAdoption();
+    if (index.getJournal().listUnreadRoots().isEmpty()) {
+      shownVersions = CompletableFuture.completedFuture(ShownVersionTable.EMPTY);
+    }
+    shownLog.finishAdoption();
     recentPaths.clear();
     installer.setPaused(false);
     changes.retryWaiting();

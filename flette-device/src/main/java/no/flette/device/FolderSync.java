@@ -42,8 +42,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One running folder: connects the log, the index, and the publishing and installing sides. */
 final class FolderSync implements Closeable {
-  /** A segment of at most this many records is taken for ordinary saves. */
-  private static final int MAX_INTERACTIVE_RECORD_COUNT = 32;
 
   private static final int MAX_REPORTED_PATH_COUNT = 100;
   private static final Duration IGNORE_FILE_RETRY_DELAY = Duration.ofSeconds(5);
@@ -86,7 +84,7 @@ final class FolderSync implements Closeable {
             context, changes, installer, scanner, search, this::followLog, this::reloadIgnoreFile);
     this.orphans = new OrphanRescuer(context, spool, changes);
     this.adopted = adoption.awaitAdopted().thenCompose(_ -> orphans.rescueSaves());
-    this.merger = new CheckpointMerger(context, adoption::matchEntry, installer::requestAll);
+    this.merger = new CheckpointMerger(context, adoption::matchEntry, this::installCheckpoint);
   }
 
   void start() {
@@ -228,6 +226,15 @@ final class FolderSync implements Closeable {
             "existing files are being compared with the grid; they are published after that");
   }
 
+  private void installCheckpoint(List<String> savedPaths) {
+    for (String path : savedPaths) {
+      Lane lane = installer.hasSpareInteractiveCapacity() ? Lane.INTERACTIVE : Lane.BULK;
+      installer.request(path, lane);
+      adoption.addMergedSave(path);
+    }
+    installer.requestAll();
+  }
+
   private void followLog() {
     context.log().subscribe(new LogListener());
     changes.start();
@@ -284,8 +291,8 @@ final class FolderSync implements Closeable {
       if (merger.isApplying(segment.getDots())) {
         return;
       }
-      boolean isSave = segment.records().size() <= MAX_INTERACTIVE_RECORD_COUNT;
-      boolean isUrgent = isSave && (isLive || !context.log().isFarBehind());
+      boolean isSave = segment.records().size() <= CheckpointMerger.MAX_SAVE_RECORD_COUNT;
+      boolean isUrgent = isSave && (isLive || installer.hasSpareInteractiveCapacity());
       adoption.matchSegment(committed, isSave ? Lane.INTERACTIVE : Lane.BULK, isLive);
       index.merge(
           committed, path -> installer.request(path, isUrgent ? Lane.INTERACTIVE : Lane.BULK));

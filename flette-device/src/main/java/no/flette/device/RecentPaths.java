@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
@@ -44,13 +45,17 @@ final class RecentPaths {
   private final FolderContext context;
   private final Installer installer;
   private final Scanner scanner;
+  private final Consumer<String> beforeInstall;
   private final long minTimeMillis;
   private final SequencedMap<String, RecentPath> recentByPath = new LinkedHashMap<>();
   private DotSet newDots = DotSet.EMPTY;
   private boolean hasHiddenVersions;
   private boolean isReplayed;
 
-  RecentPaths(FolderContext context, Installer installer, Scanner scanner) {
+  /** {@code beforeInstall} receives each path before it is planned. */
+  RecentPaths(
+      FolderContext context, Installer installer, Scanner scanner, Consumer<String> beforeInstall) {
+    this.beforeInstall = beforeInstall;
     this.context = context;
     this.installer = installer;
     this.scanner = scanner;
@@ -73,6 +78,14 @@ final class RecentPaths {
           || recentByPath.containsKey(record.path())) {
         addPath(record.path(), lane, merge.getVersion(position), isInstallable);
       }
+    }
+  }
+
+  /** Adds {@code path} if one of its merged versions is recent. */
+  void addMergedPath(String path) {
+    if (context.index().getEntry(path).getLive().stream()
+        .anyMatch(version -> version.timeMillis() >= minTimeMillis)) {
+      addPath(path, Lane.INTERACTIVE, null, isReplayed);
     }
   }
 
@@ -109,6 +122,7 @@ final class RecentPaths {
   void requestInstall(String path) {
     RecentPath recent = recentByPath.get(path);
     if (recent != null && (isReplayed || recent.isInstallable())) {
+      beforeInstall.accept(path);
       installer.expedite(path, recent.lane());
     }
   }
@@ -159,6 +173,7 @@ final class RecentPaths {
         && context.index().getEntry(path).local() == null) {
       scanWithAncestors(path);
     }
+    beforeInstall.accept(path);
     installer.expedite(path, lane);
   }
 

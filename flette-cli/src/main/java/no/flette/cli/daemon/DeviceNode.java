@@ -46,7 +46,7 @@ public record DeviceNode(
             context.network(),
             context.identity(),
             context.membership(),
-            SqliteStore.createFactory(home.getStateDirectory()),
+            SqliteStore.createCompactingFactory(home.getStateDirectory()),
             roots,
             new DeviceConfig(settings.selectionsByFolderName()));
     Thread.ofPlatform().name("warm-up").daemon().start(CodingWarmUp::warmUp);

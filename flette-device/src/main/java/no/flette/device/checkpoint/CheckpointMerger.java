@@ -1,9 +1,12 @@
 package no.flette.device.checkpoint;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import no.flette.core.Causality;
@@ -33,14 +36,18 @@ import org.slf4j.LoggerFactory;
  * sealed then, and a segment may be merged only if the checkpoint does not cover it.
  */
 public final class CheckpointMerger {
-  private static final int SLICE_ENTRY_COUNT = 256;
+  /** A segment of at most this many records is taken for ordinary saves. */
+  public static final int MAX_SAVE_RECORD_COUNT = 32;
+
+  private static final int SLICE_ENTRY_COUNT = 512;
+  private static final int DECODED_PAGE_COUNT = 3;
 
   private final FolderContext context;
   private final Scheduler scheduler;
   private final FolderIndex index;
   private final StagedCheckpoint staged;
   private final Consumer<CheckpointEntry> onEntry;
-  private final Runnable onMerged;
+  private final Consumer<List<String>> onMerged;
 
   // The progress of the latest download, which a retry of the same checkpoint continues.
   private @Nullable Hash stagedId;
@@ -52,11 +59,12 @@ public final class CheckpointMerger {
    * Creates an idle merger.
    *
    * @param onEntry receives each entry of a checkpoint before it is merged
-   * @param onMerged runs after each merge. Installing during the application would compete with it
-   *     for the event loop, and so prolong the time in which nothing is sealed.
+   * @param onMerged receives the paths of the {@link MergedSaves} after each merge. Installing
+   *     during the application would compete with it for the event loop, and so prolong the time in
+   *     which nothing is sealed.
    */
   public CheckpointMerger(
-      FolderContext context, Consumer<CheckpointEntry> onEntry, Runnable onMerged) {
+      FolderContext context, Consumer<CheckpointEntry> onEntry, Consumer<List<String>> onMerged) {
     this.context = context;
     this.scheduler = context.getScheduler();
     this.index = context.index();
@@ -114,10 +122,14 @@ public final class CheckpointMerger {
     private final DotSet vector = Objects.requireNonNull(staged.getVector());
     private final CompletableFuture<Void> result = new CompletableFuture<>();
     private final long startNanos = context.getMonotonicNanos();
+    private final MergedSaves saves = new MergedSaves();
     private StagedCheckpoint.Cursor cursor = staged.getCursor();
 
     /** The entries of the cursor's page that follow the cursor. */
     private List<CheckpointEntry> entries = List.of();
+
+    /** The cursor's page and its successors, so that busy workers do not delay every page. */
+    private final Queue<CompletableFuture<List<CheckpointEntry>>> decodedPages = new ArrayDeque<>();
 
     CompletableFuture<Void> start() {
       scheduler.execute(this::loadPage);
@@ -133,20 +145,27 @@ public final class CheckpointMerger {
         applySlice();
         return;
       }
-      byte[] bytes = staged.getPage(cursor.pageIndex());
-      String mergedPath = cursor.path();
+      int endIndex = Math.min(cursor.pageIndex() + DECODED_PAGE_COUNT, cursor.pageCount());
+      while (cursor.pageIndex() + decodedPages.size() < endIndex) {
+        decodedPages.add(decodePage(cursor.pageIndex() + decodedPages.size()));
+      }
       scheduler.observe(
-          scheduler.offload(
-              Lane.BULK,
-              () ->
-                  PageCodec.decodeEntries(bytes, vector).stream()
-                      .dropWhile(
-                          entry -> PathKeys.compareInIndexOrder(entry.path(), mergedPath) <= 0)
-                      .toList()),
+          decodedPages.remove(),
           decoded -> {
             entries = decoded;
             applySlice();
           });
+    }
+
+    private CompletableFuture<List<CheckpointEntry>> decodePage(int pageIndex) {
+      byte[] bytes = staged.getPage(pageIndex);
+      String mergedPath = cursor.path();
+      return scheduler.offload(
+          Lane.BULK,
+          () ->
+              PageCodec.decodeEntries(bytes, vector).stream()
+                  .dropWhile(entry -> PathKeys.compareInIndexOrder(entry.path(), mergedPath) <= 0)
+                  .toList());
     }
 
     /** Stops where either input ends, unless that is the end of the index or of the last page. */
@@ -156,6 +175,8 @@ public final class CheckpointMerger {
       int entryLimit = Math.min(entries.size(), SLICE_ENTRY_COUNT);
       int rowIndex = 0;
       int entryIndex = 0;
+      List<Entry> joinedRows = new ArrayList<>();
+      List<@Nullable CheckpointEntry> joinedEntries = new ArrayList<>();
       String path = cursor.path();
       while ((rowIndex < rows.size() || (hasAllRows && hasPage()))
           && (entryIndex < entryLimit || !hasPage())) {
@@ -167,8 +188,13 @@ public final class CheckpointMerger {
                     : PathKeys.compareInIndexOrder(
                         rows.get(rowIndex).path(), entries.get(entryIndex).path());
         path = order <= 0 ? rows.get(rowIndex).path() : entries.get(entryIndex).path();
-        PathState local = order <= 0 ? rows.get(rowIndex++).state() : PathState.EMPTY;
-        mergePath(path, local, order >= 0 ? entries.get(entryIndex++) : null);
+        joinedRows.add(order <= 0 ? rows.get(rowIndex++) : Entry.ofEmpty(path));
+        joinedEntries.add(order >= 0 ? entries.get(entryIndex++) : null);
+      }
+      index.cacheEntries(joinedRows);
+      for (int position = 0; position < joinedRows.size(); position++) {
+        Entry row = joinedRows.get(position);
+        mergePath(row.path(), row.state(), joinedEntries.get(position));
       }
       entries = entries.subList(entryIndex, entries.size());
       remainingEntryCount -= entryIndex;
@@ -180,7 +206,7 @@ public final class CheckpointMerger {
                 context.folderName(),
                 cursor.pageCount(),
                 Duration.ofNanos(context.getMonotonicNanos() - startNanos).toMillis());
-        onMerged.run();
+        onMerged.accept(saves.listPaths());
         result.complete(null);
       } else {
         advanceCursor(path);
@@ -205,6 +231,7 @@ public final class CheckpointMerger {
       PathState merged = Causality.mergeStates(local, index.getKnowledge(), remote, vector);
       if (!merged.equals(local)) {
         index.setState(path, merged);
+        saves.addChange(path, local, merged);
       }
     }
   }

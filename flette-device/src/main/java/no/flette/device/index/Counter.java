@@ -5,6 +5,7 @@ public enum Counter {
   FILES,
   CONFLICTS,
   UNSETTLED,
+  PUBLISHED,
   UNPUBLISHED,
   NON_NFC_NAMES,
   PENDING;
@@ -15,6 +16,7 @@ public enum Counter {
       case FILES -> entry.hasLiveFile();
       case CONFLICTS -> entry.isConflict();
       case UNSETTLED -> !entry.isSettled() && !entry.isConflict() && !entry.isLocalOnly();
+      case PUBLISHED -> local != null && local.isPublished();
       case UNPUBLISHED -> local != null && local.isUnpublished();
       case NON_NFC_NAMES -> local != null && local.diskName() != null;
       case PENDING -> !entry.state().pending().isEmpty();

@@ -92,7 +92,7 @@ final class EntryTable {
     return entries;
   }
 
-  private void addToCache(Entry entry) {
+  void addToCache(Entry entry) {
     cache.putLast(entry.path(), entry);
     cachedEntries.setUsage(cache.size());
     while (cachedEntries.isExhausted()) {

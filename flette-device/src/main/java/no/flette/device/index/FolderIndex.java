@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import no.flette.core.CommittedSegment;
@@ -33,7 +34,9 @@ import org.jspecify.annotations.Nullable;
  * conflict list and the release of pending dots.
  */
 public final class FolderIndex implements Closeable {
-  private static final int FORMAT_VERSION = 4;
+  public static final long UNKNOWN_SIZE = -1;
+
+  private static final int FORMAT_VERSION = 5;
 
   private static final List<Counter> COUNTERS = List.of(Counter.values());
 
@@ -44,7 +47,10 @@ public final class FolderIndex implements Closeable {
   private final PendingSets pendingSets;
   private final StagedCheckpoint stagedCheckpoint;
   private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
+  private final UnexplainedCopies unexplainedCopies;
   private DotSet knowledge;
+  private long shownLogSize = UNKNOWN_SIZE;
+  private BiConsumer<Entry, Entry> localObserver = (_, _) -> {};
   private @Nullable IndexView view;
   private CompletableFuture<Void> checkpointMerged = new CompletableFuture<>();
   private List<String> rootMarkers = List.of();
@@ -59,6 +65,7 @@ public final class FolderIndex implements Closeable {
     this.entries = new EntryTable(store, pendingSets, cacheBudget);
     this.transactions = new Transactions(scheduler, store, this::flush, this::releaseMemory);
     this.journal = new Journal(store, transactions);
+    this.unexplainedCopies = new UnexplainedCopies(store);
     byte[] metadataBytes = store.get(Table.METADATA.getStartKey());
     if (metadataBytes != null) {
       MetadataProto metadata = MetadataProto.parseFrom(metadataBytes);
@@ -72,6 +79,7 @@ public final class FolderIndex implements Closeable {
       rootMarkers = metadata.getRootMarkersList();
       isAdopting = metadata.getIsAdopting();
       isHashing = metadata.getIsHashing();
+      shownLogSize = metadata.getShownLogSize();
       COUNTERS.forEach(
           counter -> counts.put(counter, metadata.getCountersOrDefault(counter.name(), 0)));
     }
@@ -86,6 +94,33 @@ public final class FolderIndex implements Closeable {
   /** Reports each later segment, local or remote, before it is merged. */
   public void setSegmentObserver(Consumer<CommittedSegment> observer) {
     segmentObserver = observer;
+  }
+
+  /** Reports each later {@link #setLocal}, as the entries before and after it. */
+  public void setLocalObserver(BiConsumer<Entry, Entry> observer) {
+    localObserver = observer;
+  }
+
+  /** Returns the size at which the log of shown versions is complete, or {@link #UNKNOWN_SIZE}. */
+  public long getShownLogSize() {
+    return shownLogSize;
+  }
+
+  public void setShownLogSize(long size) {
+    if (size != shownLogSize) {
+      shownLogSize = size;
+      transactions.markDirty();
+    }
+  }
+
+  /** Returns whether {@code directory} has an unexplained file that is named like a copy. */
+  public boolean hasUnexplainedCopy(String directory) {
+    return unexplainedCopies.containsDirectory(directory);
+  }
+
+  /** Saves the lookups of {@code current}, which the caller has listed since the last write. */
+  public void cacheEntries(List<Entry> current) {
+    current.forEach(entries::addToCache);
   }
 
   public Transactions getTransactions() {
@@ -221,7 +256,10 @@ public final class FolderIndex implements Closeable {
     Entry entry = getEntry(path);
     LocalFile.Copy oldCopy = entry.local() == null ? null : entry.local().copy();
     LocalFile.Copy newCopy = local == null ? null : local.copy();
-    put(entry, entry.withLocal(local), _ -> {});
+    Entry changed = entry.withLocal(local);
+    put(entry, changed, _ -> {});
+    unexplainedCopies.updatePath(entry, changed);
+    localObserver.accept(entry, changed);
     if (oldCopy != null) {
       Entry owner = getEntry(oldCopy.ownerPath());
       put(
@@ -286,6 +324,8 @@ public final class FolderIndex implements Closeable {
         .forEach(table -> table.clear(store));
     stagedCheckpoint.endMerge();
     counts.clear();
+    unexplainedCopies.clear();
+    shownLogSize = UNKNOWN_SIZE;
     knowledge = DotSet.EMPTY;
     isAdopting = true;
     isHashing = true;
@@ -363,7 +403,8 @@ public final class FolderIndex implements Closeable {
             .setFormatVersion(FORMAT_VERSION)
             .addAllRootMarkers(rootMarkers)
             .setIsAdopting(isAdopting)
-            .setIsHashing(isHashing);
+            .setIsHashing(isHashing)
+            .setShownLogSize(shownLogSize);
     COUNTERS.forEach(counter -> metadata.putCounters(counter.name(), getCount(counter)));
     store.put(Table.METADATA.getStartKey(), metadata.build().toByteArray());
   }

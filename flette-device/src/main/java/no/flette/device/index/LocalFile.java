@@ -45,6 +45,16 @@ public record LocalFile(
     return new LocalFile(null, DotSet.EMPTY, null, snapshot, diskName, true);
   }
 
+  /** Returns whether the file shows a version of the grid, live or not. */
+  public boolean isPublished() {
+    return !isUnpublished && !base.isEmpty();
+  }
+
+  /** Returns whether the file has no known relation to any version. */
+  public boolean isUnexplained() {
+    return isUnpublished && base.isEmpty();
+  }
+
   public boolean isDirectory() {
     return snapshot.isDirectory();
   }

@@ -20,6 +20,7 @@ enum Table {
   MERGE('r'),
   BASE_VECTOR('b'),
   CONFLICTS('c'),
+  UNEXPLAINED_COPIES('u'),
   INTENTS('i'),
   OUTBOX('o'),
   SPOOL('s'),

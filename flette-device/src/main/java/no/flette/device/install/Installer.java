@@ -140,6 +140,11 @@ public final class Installer {
     return new Restorations(context, localChanges, tasks, runner);
   }
 
+  /** Returns whether older saves can use the interactive lane and leave room for new ones. */
+  public boolean hasSpareInteractiveCapacity() {
+    return tasks.hasSpareInteractiveCapacity();
+  }
+
   public long getBacklogCount() {
     return tasks.getBacklogCount();
   }

@@ -78,6 +78,10 @@ final class TaskTable {
     return blocked;
   }
 
+  boolean hasSpareInteractiveCapacity() {
+    return interactiveQueue.size() + interactiveJobCount < MAX_INTERACTIVE_TASK_COUNT / 2;
+  }
+
   long getBacklogCount() {
     return sweepTicket == null
         ? awaitedTasks.getUsage()

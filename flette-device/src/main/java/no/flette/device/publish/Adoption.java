@@ -4,14 +4,18 @@ import java.util.List;
 import java.util.function.Consumer;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
+import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
+import no.flette.core.PathKeys;
 import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
 import no.flette.device.index.Counter;
+import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.recovery.ShownVersionTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,11 +63,42 @@ public final class Adoption {
     versions.forEach(version -> matchVersion(index, path, version, _ -> {}));
   }
 
+  /**
+   * Gives an unexplained file the base that it had in a previous index, if that version is known to
+   * be replaced. The grid need not retain the version. Returns whether the file matched.
+   */
+  public static boolean matchShownVersion(FolderIndex index, Entry entry, ShownVersionTable shown) {
+    LocalFile local = entry.local();
+    Dot dot =
+        local != null && local.isUnexplained()
+            ? shown.findDot(entry.path(), local.snapshot())
+            : null;
+    if (local == null
+        || dot == null
+        || !isAdopting(index, entry.path())
+        || !(index.getKnowledge().contains(dot) || entry.state().pending().contains(dot))
+        || entry.getLive().stream().anyMatch(version -> version.dot().equals(dot))) {
+      return false;
+    }
+    index.setLocal(
+        entry.path(),
+        new LocalFile(null, DotSet.of(dot), null, local.snapshot(), local.diskName(), false));
+    return true;
+  }
+
+  private static boolean isAdopting(FolderIndex index, String path) {
+    return index.isAdopting() || index.getJournal().isWithinUnreadRoot(path);
+  }
+
   private static void matchVersion(
       FolderIndex index, String path, Version version, Consumer<String> onMatch) {
     long unpublishedCount = index.getCount(Counter.UNPUBLISHED);
+    if (unpublishedCount == 0) {
+      return;
+    }
     match(index, path, null, version);
-    if (!(version.item() instanceof Item.Directory)) {
+    if (!(version.item() instanceof Item.Directory)
+        && index.hasUnexplainedCopy(PathKeys.getParent(path))) {
       matchCopy(index, new LocalFile.Copy(path, false), version);
       matchCopy(index, new LocalFile.Copy(path, true), version);
     }
@@ -87,10 +122,9 @@ public final class Adoption {
       FolderIndex index, String path, LocalFile.@Nullable Copy copy, Version version) {
     LocalFile local = index.getEntry(path).local();
     if (local != null
-        && local.isUnpublished()
-        && local.base().isEmpty()
+        && local.isUnexplained()
         && local.snapshot().hasContentOf(version.item())
-        && (index.isAdopting() || index.getJournal().isWithinUnreadRoot(path))) {
+        && isAdopting(index, path)) {
       index.setLocal(
           path,
           new LocalFile(

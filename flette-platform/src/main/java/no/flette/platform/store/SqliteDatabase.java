@@ -10,8 +10,10 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import no.flette.platform.store.KeyValueStore.Row;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteOpenMode;
 
@@ -26,10 +28,18 @@ final class SqliteDatabase implements AutoCloseable {
   private static final int CACHE_KIB = 1024;
   private static final int MAX_BATCH_ROWS = 1024;
 
+  private static final long MIN_COMPACTION_BYTES = 1 << 20;
+
+  /** The file is rewritten if a larger share of it is unused. A rewrite leaves about 3%. */
+  private static final double MAX_UNUSED_SHARE = 0.125;
+
   private final Connection writer;
   private final Connection reader;
   private final PreparedStatement selectValue;
   private final PreparedStatement selectRange;
+
+  /** The bytes to flush until the next check. It reads the file, so it costs 4 bytes per byte. */
+  private final AtomicLong bytesUntilCompactionCheck = new AtomicLong();
 
   SqliteDatabase(Path path) throws IOException, SQLException {
     SqliteLibrary.loadLibrary();
@@ -95,6 +105,33 @@ final class SqliteDatabase implements AutoCloseable {
     writeEntries(buffer);
     executeSql("UPDATE progress SET flushed_commit = " + lastCommit);
     executeSql("COMMIT");
+    bytesUntilCompactionCheck.addAndGet(-buffer.getWrittenBytes());
+    truncateWal();
+  }
+
+  boolean isCompactionCheckDue() {
+    return bytesUntilCompactionCheck.get() <= 0;
+  }
+
+  /** Rewrites the file if much of it is unused, because SQLite never joins half-empty pages. */
+  void compactIfSparse() throws SQLException {
+    long pageBytes = queryLong("PRAGMA page_size");
+    long fileBytes = pageBytes * queryLong("PRAGMA page_count");
+    long usedBytes = queryLong("SELECT sum(pgsize - unused) FROM dbstat");
+    bytesUntilCompactionCheck.set(Math.max(MIN_COMPACTION_BYTES, usedBytes / 4));
+    if (fileBytes >= MIN_COMPACTION_BYTES && usedBytes < (1 - MAX_UNUSED_SHARE) * fileBytes) {
+      try {
+        executeSql("VACUUM");
+      } catch (SQLException e) {
+        // The copy needs free space. The statement is atomic, so the sparse file stays valid.
+        LoggerFactory.getLogger(SqliteDatabase.class)
+            .warn("cannot compact a store: {}", e.getMessage());
+      }
+    }
+    truncateWal();
+  }
+
+  private void truncateWal() throws SQLException {
     // A checkpoint cannot pass the reader's snapshot, and a snapshot from before the checkpoint
     // ended keeps the next transaction from restarting the WAL.
     renewSnapshot();

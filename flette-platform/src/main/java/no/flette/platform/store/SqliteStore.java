@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import no.flette.platform.fs.FileSystems;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,11 @@ public final class SqliteStore implements KeyValueStore {
 
   private static final WriteBuffer NO_WRITES = new WriteBuffer();
 
+  /** Writes that need this long to fill half of a buffer are no burst. */
+  private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final Path path;
+  private final boolean isCompacting;
   private final SqliteDatabase database;
   private final CommitLog firstLog;
   private final CommitLog secondLog;
@@ -52,11 +57,18 @@ public final class SqliteStore implements KeyValueStore {
   private WriteBuffer activeBuffer = new WriteBuffer();
   private @Nullable CommitRecord transaction;
   private long lastCommit;
+  private long halfFullNanos;
   private volatile WriteBuffer flushingBuffer = NO_WRITES;
   private volatile @Nullable IOException failure;
 
-  private SqliteStore(Path path, SqliteDatabase database, CommitLog firstLog, CommitLog secondLog) {
+  private SqliteStore(
+      Path path,
+      boolean isCompacting,
+      SqliteDatabase database,
+      CommitLog firstLog,
+      CommitLog secondLog) {
     this.path = path;
+    this.isCompacting = isCompacting;
     this.database = database;
     this.firstLog = firstLog;
     this.secondLog = secondLog;
@@ -65,7 +77,15 @@ public final class SqliteStore implements KeyValueStore {
 
   /** Returns a factory of stores in {@code directory}, which it creates if necessary. */
   public static Factory createFactory(Path directory) {
-    return name -> openStore(directory.toAbsolutePath().resolve(name + ".db"));
+    return name -> openStore(directory.toAbsolutePath().resolve(name + ".db"), false);
+  }
+
+  /**
+   * The same for stores that rewrite their file after a burst has left it sparse. A burst that
+   * starts during a rewrite can stall, so a server's large index is not compacted.
+   */
+  public static Factory createCompactingFactory(Path directory) {
+    return name -> openStore(directory.toAbsolutePath().resolve(name + ".db"), true);
   }
 
   @Override
@@ -124,11 +144,14 @@ public final class SqliteStore implements KeyValueStore {
       throwIfFailed();
     }
     long bufferBytes = activeBuffer.getWrittenBytes();
+    if (halfFullNanos == 0 && bufferBytes >= FLUSH_THRESHOLD_BYTES / 2) {
+      halfFullNanos = System.nanoTime();
+    }
     if (bufferBytes >= MAX_BUFFER_BYTES) {
       flushPermit.acquireUninterruptibly();
-      startFlush();
+      startFlush(false);
     } else if (bufferBytes >= FLUSH_THRESHOLD_BYTES && flushPermit.tryAcquire()) {
-      startFlush();
+      startFlush(System.nanoTime() - halfFullNanos >= QUIET_NANOS);
     } else if (bufferBytes >= THROTTLE_THRESHOLD_BYTES) {
       LockSupport.parkNanos(record.limit() * THROTTLE_NANOS_PER_BYTE);
     }
@@ -138,9 +161,10 @@ public final class SqliteStore implements KeyValueStore {
   public void releaseMemory() {
     // A flush must not contain uncommitted writes.
     if (transaction == null
-        && activeBuffer.getWrittenBytes() >= IDLE_FLUSH_THRESHOLD_BYTES
+        && (activeBuffer.getWrittenBytes() >= IDLE_FLUSH_THRESHOLD_BYTES
+            || (isCompacting && database.isCompactionCheckDue()))
         && flushPermit.tryAcquire()) {
-      startFlush();
+      startFlush(true);
     }
     try {
       database.clearReadCache();
@@ -181,7 +205,7 @@ public final class SqliteStore implements KeyValueStore {
   }
 
   /** The caller holds {@code flushPermit}, so the other log is empty unless a flush failed. */
-  private void startFlush() {
+  private void startFlush(boolean isQuiet) {
     if (failure != null) {
       flushPermit.release();
       throwIfFailed();
@@ -190,15 +214,22 @@ public final class SqliteStore implements KeyValueStore {
     long flushedCommit = lastCommit;
     flushingBuffer = activeBuffer;
     activeBuffer = new WriteBuffer();
+    halfFullNanos = 0;
     activeLog = log == firstLog ? secondLog : firstLog;
-    Thread.ofPlatform().name("store-flush").daemon().start(() -> runFlush(log, flushedCommit));
+    Thread.ofPlatform()
+        .name("store-flush")
+        .daemon()
+        .start(() -> runFlush(log, flushedCommit, isQuiet));
   }
 
-  private void runFlush(CommitLog log, long flushedCommit) {
+  private void runFlush(CommitLog log, long flushedCommit, boolean isQuiet) {
     try {
       database.flushBuffer(flushingBuffer, flushedCommit);
       flushingBuffer = NO_WRITES;
       log.clear();
+      if (isCompacting && isQuiet && database.isCompactionCheckDue()) {
+        database.compactIfSparse();
+      }
     } catch (Throwable e) {
       failure = describeFailure(path, e);
     } finally {
@@ -228,7 +259,7 @@ public final class SqliteStore implements KeyValueStore {
     }
   }
 
-  private static SqliteStore openStore(Path path) throws IOException {
+  private static SqliteStore openStore(Path path, boolean isCompacting) throws IOException {
     Path directory = path.resolveSibling("");
     CommitLog firstLog = null;
     CommitLog secondLog = null;
@@ -238,7 +269,7 @@ public final class SqliteStore implements KeyValueStore {
       firstLog = new CommitLog(path.resolveSibling(path.getFileName() + "-log0"));
       secondLog = new CommitLog(path.resolveSibling(path.getFileName() + "-log1"));
       database = new SqliteDatabase(path);
-      var store = new SqliteStore(path, database, firstLog, secondLog);
+      var store = new SqliteStore(path, isCompacting, database, firstLog, secondLog);
       store.recoverCommits();
       FileSystems.open(directory).sync(List.of(""));
       return store;

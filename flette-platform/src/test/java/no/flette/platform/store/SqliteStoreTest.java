@@ -80,6 +80,29 @@ class SqliteStoreTest extends KeyValueStoreContract {
   }
 
   @Test
+  void idleStoreIsCompactedAndKeepsItsRows() throws IOException {
+    KeyValueStore.Factory factory = SqliteStore.createCompactingFactory(getStoreDirectory());
+    try (KeyValueStore sparse = factory.open("sparse")) {
+      for (int valueBytes : new int[] {400, 100}) {
+        for (int index = 0; index < 20_000; index++) {
+          sparse.put(
+              ByteBuffer.allocate(Integer.BYTES).putInt(index).array(), new byte[valueBytes]);
+        }
+        sparse.commit();
+      }
+    }
+    try (KeyValueStore idle = factory.open("sparse")) {
+      idle.releaseMemory();
+      assertThat(idle.scan(new byte[0], new byte[] {1}, Integer.MAX_VALUE)).hasSize(20_000);
+    }
+
+    assertThat(Files.size(getStoreDirectory().resolve("sparse.db"))).isLessThan(20_000 * 120);
+    try (KeyValueStore reopened = factory.open("sparse")) {
+      assertThat(reopened.scan(new byte[0], new byte[] {1}, Integer.MAX_VALUE)).hasSize(20_000);
+    }
+  }
+
+  @Test
   void rejectsSecondOpenUnknownVersionAndForeignFile() throws Exception {
     assertThatIOException()
         .isThrownBy(() -> getFactory().open("store"))

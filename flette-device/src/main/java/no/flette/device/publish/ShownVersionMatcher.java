@@ -1,0 +1,67 @@
+package no.flette.device.publish;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import no.flette.core.CheckpointEntry;
+import no.flette.device.index.Counter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.recovery.ShownVersionTable;
+import no.flette.device.work.FolderContext;
+
+/**
+ * Matches the files that an adoption has not explained against what they showed before the index
+ * was lost. Needs no server, so it precedes the {@link HistoryMatcher}.
+ */
+public final class ShownVersionMatcher {
+  private static final int SLICE_ENTRY_COUNT = 1024;
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final ShownVersionTable shown;
+  private final Consumer<String> onMatch;
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
+
+  private ShownVersionMatcher(
+      FolderContext context, ShownVersionTable shown, Consumer<String> onMatch) {
+    this.context = context;
+    this.index = context.index();
+    this.shown = shown;
+    this.onMatch = onMatch;
+  }
+
+  /**
+   * Requires the whole log to be merged.
+   *
+   * @param onMatch receives each path whose working copy got a base
+   */
+  public static CompletableFuture<Void> matchIndex(
+      FolderContext context, ShownVersionTable shown, Consumer<String> onMatch) {
+    FolderIndex index = context.index();
+    // A conflict copy's version is not live at the copy's own path, and would look replaced.
+    for (String path : index.listConflictPaths("", Integer.MAX_VALUE)) {
+      Adoption.matchEntry(index, new CheckpointEntry(path, index.getEntry(path).state()), onMatch);
+    }
+    ShownVersionMatcher matcher = new ShownVersionMatcher(context, shown, onMatch);
+    matcher.matchSlice("");
+    return matcher.result;
+  }
+
+  private void matchSlice(String afterPath) {
+    List<Entry> entries =
+        shown.isEmpty() || index.getCount(Counter.UNPUBLISHED) == 0
+            ? List.of()
+            : index.listEntriesAfter(afterPath, SLICE_ENTRY_COUNT);
+    for (Entry entry : entries) {
+      if (Adoption.matchShownVersion(index, entry, shown)) {
+        onMatch.accept(entry.path());
+      }
+    }
+    if (entries.isEmpty()) {
+      result.complete(null);
+    } else {
+      context.getScheduler().execute(() -> matchSlice(entries.getLast().path()));
+    }
+  }
+}

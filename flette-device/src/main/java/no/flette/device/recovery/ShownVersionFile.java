@@ -1,0 +1,80 @@
+package no.flette.device.recovery;
+
+import java.io.IOException;
+import java.util.List;
+import no.flette.core.PathKeys;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileOperations;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.FileSystem.OpenMode;
+
+/** The blocking operations of a {@link ShownVersionLog}, on its file and on the replacement. */
+record ShownVersionFile(WorkingCopy workingCopy) {
+  private static final String PATH = PathKeys.METADATA_DIRECTORY + "/shown-v1";
+  private static final String REPLACEMENT_PATH = PATH + ".new";
+
+  /** A quarter of the default heap, and the largest log of 6 million files. */
+  private static final long MAX_READ_BYTES = 256 << 20;
+
+  long getSize() throws IOException {
+    FileStat stat = getFileSystem().stat(PATH);
+    return stat == null ? 0 : stat.size();
+  }
+
+  ShownVersionTable readTable() throws IOException {
+    long size = getSize();
+    if (size > MAX_READ_BYTES) {
+      throw new IOException(PATH + " has " + size + " bytes; the limit is " + MAX_READ_BYTES);
+    }
+    return size == 0
+        ? ShownVersionTable.EMPTY
+        : ShownVersionTable.parseLog(FileOperations.readAll(getFileSystem(), PATH));
+  }
+
+  /** Returns the new size. */
+  long appendRecords(List<ShownVersion> records) throws IOException {
+    return appendBlock(PATH, records);
+  }
+
+  void syncRecords() throws IOException {
+    getFileSystem().sync(List.of(PATH, PathKeys.METADATA_DIRECTORY));
+  }
+
+  void deleteRecords() throws IOException {
+    workingCopy.verifyRoot();
+    FileOperations.deleteIfExists(getFileSystem(), PATH);
+    syncRecords();
+  }
+
+  void startReplacement() throws IOException {
+    FileOperations.deleteIfExists(getFileSystem(), REPLACEMENT_PATH);
+  }
+
+  void appendToReplacement(List<ShownVersion> records) throws IOException {
+    appendBlock(REPLACEMENT_PATH, records);
+  }
+
+  /** Returns the new size. */
+  long finishReplacement() throws IOException {
+    getFileSystem().sync(List.of(REPLACEMENT_PATH));
+    FileOperations.deleteIfExists(getFileSystem(), PATH);
+    getFileSystem().rename(REPLACEMENT_PATH, PATH);
+    return getSize();
+  }
+
+  private long appendBlock(String path, List<ShownVersion> records) throws IOException {
+    workingCopy.verifyRoot();
+    FileStat stat = getFileSystem().stat(path);
+    try (FileHandle file =
+        getFileSystem().open(path, stat == null ? OpenMode.CREATE_NEW : OpenMode.READ_WRITE)) {
+      file.write(stat == null ? 0 : stat.size(), ShownVersionTable.encodeBlock(records));
+      return file.stat().size();
+    }
+  }
+
+  private FileSystem getFileSystem() {
+    return workingCopy.fileSystem();
+  }
+}

@@ -1,0 +1,222 @@
+package no.flette.device.recovery;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import no.flette.device.index.Counter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.work.Backoff;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Workers;
+import no.flette.grid.format.FormatException;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records in the working copy which version each file shows. After the loss of the index, that
+ * identifies a file whose version the grid has collected, so a deleted file does not return.
+ *
+ * <p>The log follows the index asynchronously, one write at a time, so no save waits for it. The
+ * index stores the log's size while the log is complete and durable. Any other log is rewritten
+ * from the index, but never during an adoption, which needs its records.
+ */
+public final class ShownVersionLog {
+  private static final Duration APPEND_DELAY = Duration.ofMillis(50);
+  private static final Duration SYNC_DELAY = Duration.ofSeconds(2);
+  private static final int SLICE_ENTRY_COUNT = 256;
+  private static final int MAX_READ_RETRY_COUNT = 8;
+  private static final long MAX_SMALL_LOG_BYTES = 256 << 10;
+
+  private final FolderContext context;
+  private final Scheduler scheduler;
+  private final FolderIndex index;
+  private final ShownVersionFile file;
+  private List<ShownVersion> unwritten = new ArrayList<>();
+  private long size;
+  private boolean isBusy = true;
+  private boolean needsRewrite;
+  private int failureCount;
+  private long stepCount;
+
+  /** The last path that the replacement has, while one is being written. */
+  private @Nullable String rewriteCursor;
+
+  private boolean isSyncScheduled;
+
+  public ShownVersionLog(FolderContext context) {
+    this.context = context;
+    this.scheduler = context.getScheduler();
+    this.index = context.index();
+    this.file = new ShownVersionFile(context.workingCopy());
+  }
+
+  /** Starts recording. The result has the earlier records if the index is adopting files. */
+  public CompletableFuture<ShownVersionTable> start() {
+    index.setLocalObserver(this::recordChange);
+    CompletableFuture<ShownVersionTable> table = new CompletableFuture<>();
+    long expectedSize = index.getShownLogSize();
+    if (index.isAdopting()) {
+      needsRewrite = true;
+      loadTable(table, 0);
+    } else {
+      table.complete(ShownVersionTable.EMPTY);
+      runStep(Lane.BULK, file::getSize, actualSize -> needsRewrite = actualSize != expectedSize);
+    }
+    return table;
+  }
+
+  /** Drops the records of the previous index. */
+  public void finishAdoption() {
+    scheduleStep();
+  }
+
+  private void loadTable(CompletableFuture<ShownVersionTable> table, int attempt) {
+    scheduler.observe(
+        scheduler.offload(Lane.INTERACTIVE, file::readTable),
+        loaded -> {
+          table.complete(loaded);
+          advance();
+        },
+        error -> {
+          if (attempt < MAX_READ_RETRY_COUNT && !(error instanceof FormatException)) {
+            scheduler.schedule(Backoff.getDelay(attempt), () -> loadTable(table, attempt + 1));
+          } else {
+            table.complete(ShownVersionTable.EMPTY);
+            discardLog(error);
+          }
+        });
+  }
+
+  private void recordChange(Entry before, Entry after) {
+    ShownVersion shown = ShownVersion.fromEntry(after);
+    if (!shown.hasSameRecord(ShownVersion.fromEntry(before))) {
+      unwritten.add(shown);
+      index.setShownLogSize(FolderIndex.UNKNOWN_SIZE);
+      scheduleStep();
+    }
+  }
+
+  private void scheduleStep() {
+    if (!isBusy) {
+      isBusy = true;
+      scheduler.schedule(APPEND_DELAY, this::advance);
+    }
+  }
+
+  private void advance() {
+    isBusy = true;
+    List<ShownVersion> records = unwritten;
+    unwritten = new ArrayList<>();
+    long neededSize = index.getCount(Counter.PUBLISHED) * ShownVersion.RECORD_BYTES;
+    needsRewrite |= size > Math.max(MAX_SMALL_LOG_BYTES, neededSize * 3 / 2);
+    if (needsRewrite && !index.isAdopting()) {
+      rewriteSlice(records);
+    } else if (!records.isEmpty()) {
+      runStep(Lane.INTERACTIVE, () -> file.appendRecords(records), _ -> scheduleSync());
+    } else {
+      isBusy = false;
+    }
+  }
+
+  /** {@code records} precede the slice, which is newer, and keep the old log current as well. */
+  private void rewriteSlice(List<ShownVersion> records) {
+    boolean isFirst = rewriteCursor == null;
+    List<Entry> entries =
+        index.listEntriesAfter(rewriteCursor == null ? "" : rewriteCursor, SLICE_ENTRY_COUNT);
+    boolean isLast = entries.size() < SLICE_ENTRY_COUNT;
+    List<ShownVersion> block =
+        Stream.concat(
+                records.stream(),
+                entries.stream().map(ShownVersion::fromEntry).filter(shown -> shown.dot() != null))
+            .toList();
+    rewriteCursor = isLast ? null : entries.getLast().path();
+    needsRewrite = !isLast;
+    index.setShownLogSize(FolderIndex.UNKNOWN_SIZE);
+    runStep(
+        Lane.BULK,
+        () -> {
+          if (isFirst) {
+            file.startReplacement();
+          }
+          long oldSize = file.appendRecords(records);
+          file.appendToReplacement(block);
+          return isLast ? file.finishReplacement() : oldSize;
+        },
+        _ -> scheduleSync());
+  }
+
+  private void scheduleSync() {
+    if (!isSyncScheduled) {
+      isSyncScheduled = true;
+      scheduler.schedule(SYNC_DELAY, this::syncLog);
+    }
+  }
+
+  /** Runs beside the writes, so that a slow fsync does not delay them. */
+  private void syncLog() {
+    long syncedStepCount = isBusy ? -1 : stepCount;
+    scheduler.observe(
+        Workers.run(scheduler, Lane.BULK, file::syncRecords),
+        _ -> {
+          isSyncScheduled = false;
+          if (isBusy || stepCount != syncedStepCount) {
+            scheduleSync();
+          } else if (!needsRewrite) {
+            index.setShownLogSize(size);
+          }
+        },
+        _ -> {
+          isSyncScheduled = false;
+          needsRewrite = true;
+          scheduleStep();
+        });
+  }
+
+  private void runStep(Lane lane, Callable<Long> step, LongConsumer onSuccess) {
+    stepCount++;
+    scheduler.observe(
+        scheduler.offload(lane, step),
+        newSize -> {
+          size = newSize;
+          failureCount = 0;
+          onSuccess.accept(newSize);
+          if (needsRewrite && !index.isAdopting()) {
+            advance();
+          } else {
+            isBusy = false;
+            if (!unwritten.isEmpty()) {
+              scheduleStep();
+            }
+          }
+        },
+        this::discardLog);
+  }
+
+  /** A log that lacks a record could identify a file that was since deleted and put back. */
+  private void discardLog(IOException cause) {
+    if (failureCount == 0) {
+      LoggerFactory.getLogger(ShownVersionLog.class)
+          .warn(
+              "folder {}: the log of shown versions will be rewritten: {}",
+              context.folderName(),
+              cause.getMessage());
+    }
+    needsRewrite = true;
+    rewriteCursor = null;
+    unwritten.clear();
+    index.setShownLogSize(FolderIndex.UNKNOWN_SIZE);
+    Duration delay = Backoff.getDelay(failureCount++);
+    scheduler.observe(
+        Workers.run(scheduler, Lane.BULK, file::deleteRecords),
+        _ -> scheduler.schedule(delay, this::advance),
+        error -> scheduler.schedule(delay, () -> discardLog(error)));
+  }
+}

@@ -1,0 +1,89 @@
+package no.flette.device.recovery;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.CRC32C;
+import no.flette.core.Dot;
+import no.flette.device.index.Snapshot;
+import no.flette.grid.format.FormatException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last record of each path in a {@link ShownVersionLog}, and the format of that file.
+ * Immutable. The records stay encoded, because a folder can have millions.
+ */
+public final class ShownVersionTable {
+  public static final ShownVersionTable EMPTY = new ShownVersionTable(new byte[0]);
+
+  /** The record count and the checksum. */
+  private static final int BLOCK_OVERHEAD_BYTES = 2 * Integer.BYTES;
+
+  private final ByteBuffer bytes;
+
+  /** Offsets of records, in open addressing by path hash. No record starts at offset 0. */
+  private final int[] offsets;
+
+  private ShownVersionTable(byte[] bytes) {
+    this.bytes = ByteBuffer.wrap(bytes);
+    this.offsets = new int[bytes.length / ShownVersion.RECORD_BYTES * 3 / 2 + 1];
+  }
+
+  /** Fails on any damage, because an unreadable record may have withdrawn an earlier one. */
+  static ShownVersionTable parseLog(byte[] log) throws IOException {
+    ShownVersionTable table = new ShownVersionTable(log);
+    int start = 0;
+    while (start < log.length) {
+      int capacity = log.length - start - BLOCK_OVERHEAD_BYTES;
+      FormatException.checkRange("remaining record bytes", capacity, 1, Integer.MAX_VALUE);
+      int recordCount = table.bytes.getInt(start);
+      FormatException.checkRange(
+          "record count", recordCount, 1, capacity / ShownVersion.RECORD_BYTES);
+      int end = start + Integer.BYTES + recordCount * ShownVersion.RECORD_BYTES;
+      if (table.bytes.getInt(end) != computeChecksum(log, start, end)) {
+        throw new FormatException("the checksum of the block at offset " + start + " is wrong");
+      }
+      for (int offset = start + Integer.BYTES; offset < end; offset += ShownVersion.RECORD_BYTES) {
+        table.offsets[table.findSlot(table.bytes.getLong(offset))] = offset;
+      }
+      start = end + Integer.BYTES;
+    }
+    return table;
+  }
+
+  /** Returns no bytes if {@code records} is empty. */
+  static ByteBuffer encodeBlock(List<ShownVersion> records) {
+    if (records.isEmpty()) {
+      return ByteBuffer.allocate(0);
+    }
+    ByteBuffer block =
+        ByteBuffer.allocate(BLOCK_OVERHEAD_BYTES + records.size() * ShownVersion.RECORD_BYTES);
+    block.putInt(records.size());
+    records.forEach(record -> record.writeRecord(block));
+    return block.putInt(computeChecksum(block.array(), 0, block.position())).flip();
+  }
+
+  public boolean isEmpty() {
+    return bytes.capacity() == 0;
+  }
+
+  /** Returns the version that the file showed, if it has not changed since. */
+  public @Nullable Dot findDot(String path, Snapshot snapshot) {
+    int offset = isEmpty() ? 0 : offsets[findSlot(ShownVersion.hashPath(path))];
+    return offset == 0 ? null : ShownVersion.readDot(bytes, offset, path, snapshot);
+  }
+
+  private int findSlot(long pathHash) {
+    int slot = Math.floorMod(pathHash, offsets.length);
+    while (offsets[slot] != 0 && bytes.getLong(offsets[slot]) != pathHash) {
+      slot = (slot + 1) % offsets.length;
+    }
+    return slot;
+  }
+
+  private static int computeChecksum(byte[] bytes, int start, int end) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, start, end - start);
+    return (int) checksum.getValue();
+  }
+}

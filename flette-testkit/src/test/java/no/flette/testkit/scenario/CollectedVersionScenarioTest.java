@@ -1,0 +1,142 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import no.flette.simulation.DelayRange;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.simulator.SimulatedCluster;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** {@code gamma} loses its index, and the grid collects the versions that its files show. */
+class CollectedVersionScenarioTest extends BaseScenarioTest {
+  private static final Duration RETENTION = Duration.ofSeconds(8);
+  private static final int COLLECTION_SECONDS = 45;
+  private static final String LOG_PATH = ".flette/shown-v1";
+
+  @BeforeEach
+  void startShortRetentionCluster() throws IOException {
+    startCluster(new SimulatedCluster(1, SERVER_COUNT, 3, RETENTION), FileSystemProfile.LINUX);
+  }
+
+  @Test
+  void collectedDeletesRenamesAndReplacementsAreAppliedAndEditsSurvive() throws IOException {
+    alpha.writeText("d/deleted", "1");
+    alpha.writeText("renamed", "2");
+    alpha.writeText("replaced", "3");
+    alpha.writeText("edited", "4");
+    gamma.writeText("own", "5");
+    loseIndex();
+    gamma.writeText("edited", "offline edit");
+    alpha.getDisk().deleteRecursively("d");
+    alpha.getDisk().rename("renamed", "target");
+    alpha.writeText("replaced", "6");
+    alpha.getDisk().deleteFile("edited");
+    alpha.getDisk().deleteFile("own");
+    runFor(COLLECTION_SECONDS);
+
+    gamma.start();
+
+    assertEverywhere(Map.of("target", "2", "replaced", "6", "edited", "offline edit"));
+    assertThat(alpha.listEntries()).doesNotContainKey("d");
+  }
+
+  /** The rename is restorable when the rebuild starts, and collected before the hashing ends. */
+  @Test
+  void renameThatIsCollectedDuringTheRebuildStaysApplied() throws IOException {
+    String deepPath = "d/".repeat(150) + "deep";
+    alpha.writeText(deepPath, "deep");
+    alpha.writeText("d/".repeat(150) + "renamed", "text");
+    loseIndex();
+    runFor(COLLECTION_SECONDS);
+    alpha.getDisk().rename("d/".repeat(150) + "renamed", "target");
+    alpha.awaitAcknowledged();
+    Duration workDelay = Duration.ofMillis(400);
+    gamma.getNode().setWorkDelay(DelayRange.of(workDelay, workDelay));
+
+    gamma.start();
+    runFor(COLLECTION_SECONDS);
+    gamma.getNode().setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY);
+
+    assertEverywhere(Map.of(deepPath, "deep", "target", "text"));
+  }
+
+  @Test
+  void resolvedConflictDoesNotReturn() throws IOException {
+    createConflict("plan");
+    loseIndex();
+    resolveConflict(alpha, "plan", "plan");
+    runFor(COLLECTION_SECONDS);
+
+    gamma.start();
+
+    assertEverywhere(Map.of("plan", "from alpha"));
+  }
+
+  @Test
+  void directoryThatIsDeletedAndMovedBackIsPublished() throws IOException {
+    writeAndSync(alpha, "d/file", "only copy");
+    gamma.getDisk().rename("d", ".flette/outside");
+    loseIndex();
+    runFor(COLLECTION_SECONDS);
+    gamma.getDisk().rename(".flette/outside", "d");
+
+    gamma.start();
+
+    assertEverywhere(Map.of("d/file", "only copy"));
+  }
+
+  @Test
+  void saveOfTheSameBytesSurvivesACollectedDelete() throws IOException {
+    alpha.writeText("file", "text");
+    loseIndex();
+    alpha.getDisk().deleteFile("file");
+    runFor(COLLECTION_SECONDS);
+    gamma.writeText("file", "text");
+
+    gamma.start();
+
+    assertEverywhere(Map.of("file", "text"));
+  }
+
+  @Test
+  void missingLogIsRewrittenFromTheIndex() throws IOException {
+    writeAndSync(alpha, "file", "text");
+    runFor(10);
+    gamma.getNode().crash();
+    gamma.getDisk().deleteFile(LOG_PATH);
+    gamma.start();
+    loseIndex();
+    alpha.getDisk().deleteFile("file");
+    runFor(COLLECTION_SECONDS);
+
+    gamma.start();
+
+    assertEverywhere(Map.of());
+  }
+
+  @Test
+  void damagedLogDestroysNoFile() throws IOException {
+    alpha.writeText("file", "text");
+    loseIndex();
+    byte[] log = gamma.getDisk().readFile(LOG_PATH);
+    log[log.length - 1] ^= 1;
+    gamma.getDisk().writeFile(LOG_PATH, log);
+    alpha.getDisk().deleteFile("file");
+    runFor(COLLECTION_SECONDS);
+
+    gamma.start();
+
+    assertEverywhere(Map.of("file", "text"));
+  }
+
+  private void loseIndex() throws IOException {
+    cluster.awaitSynced();
+    runFor(5);
+    gamma.getNode().wipeStores();
+  }
+}
