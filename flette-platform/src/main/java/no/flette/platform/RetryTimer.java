@@ -5,26 +5,30 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a task after a delay that doubles with each run. At most one run is pending. */
 public final class RetryTimer {
-  /** The first and the longest delay of a timer. */
-  public record Delays(Duration min, Duration max) {}
+  /** An exponential backoff: the first and the longest delay. */
+  public record Delays(Duration min, Duration max) {
+    public Duration getDelay(int previousRetryCount) {
+      Duration delay = min.multipliedBy(1L << Math.min(previousRetryCount, Integer.SIZE));
+      return delay.compareTo(max) < 0 ? delay : max;
+    }
+  }
 
   private final Scheduler scheduler;
   private final Delays delays;
   private final Runnable task;
-  private Duration delay;
+  private int runCount;
   private Scheduler.@Nullable Timer timer;
 
   public RetryTimer(Scheduler scheduler, Delays delays, Runnable task) {
     this.scheduler = scheduler;
     this.delays = delays;
     this.task = task;
-    this.delay = delays.min();
   }
 
   /** Schedules a run unless one is pending. */
   public void schedule() {
     if (timer == null) {
-      timer = scheduler.schedule(delay, this::runTask);
+      timer = scheduler.schedule(delays.getDelay(runCount), this::runTask);
     }
   }
 
@@ -36,7 +40,7 @@ public final class RetryTimer {
 
   /** Restores the minimum delay, also for a pending run, but adds no run. */
   public void resetDelay() {
-    if (!delay.equals(delays.min())) {
+    if (runCount > 0) {
       boolean wasPending = timer != null;
       reset();
       if (wasPending) {
@@ -47,7 +51,7 @@ public final class RetryTimer {
 
   /** Cancels the pending run and restores the minimum delay. */
   public void reset() {
-    delay = delays.min();
+    runCount = 0;
     if (timer != null) {
       timer.cancel();
       timer = null;
@@ -56,7 +60,7 @@ public final class RetryTimer {
 
   private void runTask() {
     timer = null;
-    delay = Duration.ofNanos(Math.min(2 * delay.toNanos(), delays.max().toNanos()));
+    runCount++;
     task.run();
   }
 }

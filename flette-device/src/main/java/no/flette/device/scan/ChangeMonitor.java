@@ -22,12 +22,15 @@ import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.Watcher;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Turns watch events into scans, and schedules the full scans that cover what events miss. */
 public final class ChangeMonitor implements Closeable {
   /** A file that is written but never closed is examined after this delay. */
   private static final Duration WRITE_DELAY = Duration.ofSeconds(1);
 
+  private static final Duration OVERFLOW_LOG_INTERVAL = Duration.ofMinutes(1);
   private static final Duration COOKIE_TIMEOUT = Duration.ofSeconds(3);
 
   /** Writes through a memory mapping or from another machine produce no event. */
@@ -44,6 +47,7 @@ public final class ChangeMonitor implements Closeable {
   private final Map<String, CompletableFuture<Void>> cookies = new HashMap<>();
   private final boolean hasChangeTime;
   private boolean isWriteTimerRunning;
+  private @Nullable Long overflowLogNanos;
 
   /**
    * Starts watching. The first scan is up to the caller.
@@ -112,6 +116,9 @@ public final class ChangeMonitor implements Closeable {
 
   private void handleEvent(Watcher.Event event) {
     String diskPath = event.path();
+    if (event.kind() == Watcher.Kind.OVERFLOW) {
+      logOverflow();
+    }
     if (event.kind() == Watcher.Kind.OVERFLOW
         || diskPath.isEmpty()
         || diskPath.equals(PathKeys.METADATA_DIRECTORY)) {
@@ -135,6 +142,14 @@ public final class ChangeMonitor implements Closeable {
     } else {
       writtenDiskPaths.remove(diskPath);
       scanDiskPath(diskPath);
+    }
+  }
+
+  private void logOverflow() {
+    if (overflowLogNanos == null || context.hasElapsed(overflowLogNanos, OVERFLOW_LOG_INTERVAL)) {
+      overflowLogNanos = context.getMonotonicNanos();
+      LoggerFactory.getLogger(ChangeMonitor.class)
+          .warn("folder {}: the watcher dropped events; scanning all files", context.folderName());
     }
   }
 

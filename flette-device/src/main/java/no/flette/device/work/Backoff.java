@@ -1,17 +1,16 @@
 package no.flette.device.work;
 
 import java.time.Duration;
+import no.flette.platform.RetryTimer;
 
-/** Retry delays that double with each consecutive failure. */
+/** The retry delays of all work on a working copy. */
 public final class Backoff {
-  private static final long FIRST_DELAY_MILLIS = 25;
-  private static final long MAX_DELAY_MILLIS = 15_000;
+  private static final RetryTimer.Delays DELAYS =
+      new RetryTimer.Delays(Duration.ofMillis(25), Duration.ofSeconds(15));
 
   private Backoff() {}
 
   public static Duration getDelay(int previousFailureCount) {
-    return Duration.ofMillis(
-        Math.min(
-            MAX_DELAY_MILLIS, FIRST_DELAY_MILLIS << Math.min(previousFailureCount, Integer.SIZE)));
+    return DELAYS.getDelay(previousFailureCount);
   }
 }

@@ -6,7 +6,6 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -84,10 +83,6 @@ public final class Mutator {
       result = mutateRange(result);
     }
     return result.toByteArray();
-  }
-
-  public String mutateText(String text) {
-    return new String(mutateBytes(text.getBytes(StandardCharsets.UTF_8)), StandardCharsets.UTF_8);
   }
 
   private int drawMutationCount() {

@@ -70,6 +70,12 @@ class AbsenceScenarioTest extends BaseScenarioTest {
     assertThat(alpha.getFolderStatus().blocked())
         .extracting(DeviceApi.BlockedPath::path)
         .containsExactly("d/e");
+
+    alpha.getDisk().rename("hidden.tmp", "d/e/b");
+    alpha.getDisk().setMountPoint("d/e", false);
+    alpha.writeText("d/e/b", "changed");
+    waitUntil(() -> containsText(beta, "changed"));
+    assertEverywhere(Map.of("d/a", "a", "d/e/b", "changed"));
   }
 
   @Test

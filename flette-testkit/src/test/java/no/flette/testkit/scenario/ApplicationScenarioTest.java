@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ApplicationScenarioTest extends BaseScenarioTest {
+class ApplicationScenarioTest extends BaseHistoryScenarioTest {
   @Test
   void lockedDocumentGetsAnIncomingCopyUntilItIsClosed() throws IOException {
     writeAndSync(alpha, "plan.dwg", "first");
@@ -97,6 +97,9 @@ class ApplicationScenarioTest extends BaseScenarioTest {
       assertDocumentStays(pauseMillis);
     }
     assertEverywhere(Map.of("plan.dwg", "save 20", "plan.bak", "save 19"));
+    assertThat(listVersions(beta, "plan.dwg"))
+        .isNotEmpty()
+        .allMatch(entry -> entry.kind().equals("file"));
   }
 
   @Test

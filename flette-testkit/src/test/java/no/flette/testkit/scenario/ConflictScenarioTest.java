@@ -11,6 +11,7 @@ import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedDevice;
+import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.Test;
 
 class ConflictScenarioTest extends BaseScenarioTest {
@@ -37,6 +38,25 @@ class ConflictScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "f", "from alpha");
     writeAndSync(beta, "f", "from beta");
     beta.getNode().setOperationHook(OperationHook.NONE);
+    assertConflictEverywhere("f", "from alpha", "from beta");
+  }
+
+  @Test
+  void queuedEditDoesNotReplaceAVersionThatIsMergedBeforeItsUpload() throws IOException {
+    writeAndSync(alpha, "f", "original");
+    // With 9 servers, beta reads every version and can publish none.
+    List<SimulatedNode> unreachable =
+        cluster.getServers().subList(9, SERVER_COUNT).stream()
+            .map(SimulatedServer::getNode)
+            .toList();
+    unreachable.forEach(server -> cluster.getWorld().getNetwork().block(beta.getNode(), server));
+    beta.writeText("f", "from beta");
+    runFor(2);
+    alpha.writeText("f", "from alpha");
+    waitUntil(() -> containsText(beta, "from alpha"));
+    assertThat(alpha.readAllTexts()).isEqualTo(Map.of("f", "from alpha"));
+
+    unreachable.forEach(server -> cluster.getWorld().getNetwork().unblock(beta.getNode(), server));
     assertConflictEverywhere("f", "from alpha", "from beta");
   }
 

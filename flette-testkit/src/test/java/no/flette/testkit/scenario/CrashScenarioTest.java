@@ -109,7 +109,7 @@ class CrashScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void offlineSavesSurviveARestartAndAreAllPublished() throws IOException {
+  void offlineSavesSurviveARestart() throws IOException {
     setPaused(alpha, true);
     for (String text : List.of("first", "second")) {
       alpha.writeText("f", text);

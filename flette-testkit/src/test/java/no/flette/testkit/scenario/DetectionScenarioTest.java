@@ -95,6 +95,17 @@ class DetectionScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void overflowAloneFindsFilesInWatchedDirectories() throws IOException {
+    writeAndSync(alpha, "d/e/old", "old");
+    runFor(5);
+    alpha
+        .getDisk()
+        .setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 1, 0, Integer.MAX_VALUE));
+    alpha.writeText("d/e/new", "new");
+    waitUntil(() -> containsText(beta, "new"));
+  }
+
+  @Test
   void unscannedLocalFileIsNotOverwritten() throws IOException {
     beta.getDisk()
         .setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 1, Integer.MAX_VALUE));

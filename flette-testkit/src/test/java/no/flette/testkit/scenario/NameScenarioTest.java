@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class NameScenarioTest extends BaseScenarioTest {
+class NameScenarioTest extends BaseHistoryScenarioTest {
   private static final String COMPOSED = "M\u00e5lestokk";
   private static final String DECOMPOSED = "Ma\u030alestokk";
 
@@ -22,6 +22,9 @@ class NameScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "PLAN.dwg", "drawing");
     alpha.getDisk().rename("PLAN.dwg", "plan.dwg");
     assertEverywhere(Map.of("plan.dwg", "drawing"));
+    runFor(5);
+    assertThat(listVersions(gamma, "")).hasSize(3).allMatch(entry -> entry.device().equals("d000"));
+
     beta.getDisk().rename("plan.dwg", "Plan.dwg");
     assertEverywhere(Map.of("Plan.dwg", "drawing"));
   }
@@ -84,13 +87,16 @@ class NameScenarioTest extends BaseScenarioTest {
     assertThat(beta.getFolderStatus().blockedCount()).isZero();
   }
 
-  @Test
-  void conflictOnLongestNameFitsAndLeavesNoPrivateFile() throws IOException {
+  @ParameterizedTest
+  @EnumSource(FileSystemProfile.class)
+  void conflictOnLongestNameFitsAndLeavesNoPrivateFile(FileSystemProfile profile)
+      throws IOException {
+    startCluster(1, SERVER_COUNT, profile);
     String path = "d".repeat(100) + "/" + "n".repeat(251) + ".dwg";
     createConflict(path);
     assertConflictEverywhere(path, "from alpha", "from beta");
     runFor(5);
-    assertThat(gamma.getDisk().listRecursively().keySet())
+    assertThat(beta.getDisk().listRecursively().keySet())
         .noneMatch(entry -> entry.matches("\\.flette/files/\\d+/.*"));
   }
 
