@@ -158,6 +158,26 @@ class DetectionScenarioTest extends BaseScenarioTest {
     assertThat(beta.getFolderStatus().fileCount()).isLessThan(1000);
   }
 
+  /** A save is checked again shortly afterwards, and nothing is installed over a pending check. */
+  @Test
+  void importingDeviceInstallsTheSuccessorOfItsOwnSave() throws IOException {
+    cluster.getWorld().getNetwork().limitUplink(alpha.getNode(), 1_000_000);
+    for (int index = 0; index < 4000; index++) {
+      alpha
+          .getDisk()
+          .writeFile("import/d" + index / 25 + "/f" + index, createRandomBytes(30_000, index));
+    }
+    runFor(5);
+    alpha.writeText("save", "first");
+    waitUntil(() -> beta.listEntries().containsKey("save"));
+    runFor(1);
+
+    beta.writeText("save", "second");
+
+    runFor(5);
+    assertThat(alpha.readText("save")).isEqualTo("second");
+  }
+
   @Test
   void smallSaveOvertakesAnImport() throws IOException {
     cluster.getWorld().getNetwork().limitUplink(alpha.getNode(), 1_000_000);
