@@ -168,6 +168,15 @@ public final class ScaleCommand implements Callable<Integer> {
     host.stopNodes(host.listNodes(host.plan().deviceCount()));
   }
 
+  @Command(name = "simulate", description = "Counts the messages per save, in virtual time.")
+  void simulateCosts(
+      @Mixin PlanOptions options,
+      @Option(names = "--failure", defaultValue = "none", description = "${COMPLETION-CANDIDATES}.")
+          CostSimulation.Failure failure)
+      throws IOException {
+    new CostSimulation(options.createPlan()).measureCosts(failure).forEach(this::printLine);
+  }
+
   private RoundReport runLocalRound(Host host, Round round)
       throws IOException, InterruptedException {
     host.bringOnline(round.onlineCount());
