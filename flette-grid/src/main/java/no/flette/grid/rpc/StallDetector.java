@@ -92,7 +92,11 @@ final class StallDetector {
       target.reportStall(silence);
       return;
     }
+    // A request that has just ended was traffic in both directions, and replaces a heartbeat.
+    boolean needsHeartbeat = target.isBusy() || interval.equals(IDLE_INTERVAL);
     scheduleTick(target.isBusy() ? BUSY_INTERVAL : IDLE_INTERVAL);
-    target.sendHeartbeat();
+    if (needsHeartbeat) {
+      target.sendHeartbeat();
+    }
   }
 }

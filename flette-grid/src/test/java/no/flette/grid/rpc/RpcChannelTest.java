@@ -174,6 +174,19 @@ class RpcChannelTest {
     assertThat(world.getNetwork().getSentBytes() - initialBytes).isLessThan(5_000);
   }
 
+  @Test
+  void shortRequestsReplaceHeartbeats() throws IOException {
+    List<Frame> frames = new ArrayList<>();
+    world.getNetwork().addFrameObserver((_, _, _, message) -> frames.add((Frame) message));
+    for (int index = 0; index < 200; index++) {
+      world.await(link.sendRequest(REQUEST));
+      world.runFor(Duration.ofSeconds(3));
+    }
+
+    assertThat(client.events).containsExactly("up");
+    assertThat(frames).filteredOn(Frame::hasHeartbeat).hasSizeLessThan(100);
+  }
+
   private void deferResponses() {
     fixture.responder =
         _ -> {
