@@ -85,6 +85,7 @@ public final class StorageServer implements Closeable {
             scheduler, environment.clock(), peers, store, checkpointLog, healing, config);
     this.context =
         new ServerContext(
+            self.number(),
             scheduler,
             environment.clock(),
             membership,

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
+import no.flette.grid.format.FeedBatches;
 import no.flette.grid.proto.Announcement;
 import no.flette.grid.proto.Response;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,23 +49,73 @@ class FeedTest {
   }
 
   @Test
-  void newCommitIsAnnouncedOnceWithItsBodyShare() throws IOException {
-    grid.reader.subscribe(0, DotSet.EMPTY, 10);
+  void fourHoldersAnnounceAtOnceWithSharesAndTheOthersLater() throws IOException {
+    subscribeToAll();
 
     TestSegment segment = grid.writeSegment(5000, FIRST_TEN);
-    grid.writer.call(0, segment.createPutCommit());
-    grid.runForSeconds(5);
+    for (int number : FIRST_TEN) {
+      grid.writer.call(number, segment.createPutCommit());
+    }
+    grid.world.runFor(Duration.ofMillis(100));
 
-    assertThat(grid.reader.announcements).hasSize(1);
-    assertThat(grid.reader.announcements.getFirst().getBodyShare().getData())
-        .isEqualTo(segment.encodeShare(0).getData().substring(0, 100));
+    assertThat(grid.reader.announcements)
+        .extracting(announcement -> announcement.getBodyShare().getData())
+        .hasSize(4)
+        .doesNotHaveDuplicates()
+        .isSubsetOf(
+            FIRST_TEN.stream()
+                .map(number -> segment.encodeShare(number).getData().substring(0, 100))
+                .toList());
+    grid.runForSeconds(5);
+    assertThat(grid.reader.announcements).hasSize(10);
+    assertThat(grid.reader.announcements.subList(4, 10)).noneMatch(Announcement::hasBodyShare);
+  }
+
+  @Test
+  void barrierSendsDeferredAnnouncements() throws IOException {
+    subscribeToAll();
+    grid.writeSegment(100, FIRST_TEN);
+    long startNanos = grid.world.getNanos();
+
+    for (int number : FIRST_TEN) {
+      grid.world.await(grid.reader.sendBarrier(number));
+    }
+
+    assertThat(grid.reader.announcements).hasSize(10);
+    assertThat(Duration.ofNanos(grid.world.getNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void oneReachableHolderAnnouncesEveryCommit() throws IOException {
+    grid.reader.subscribe(0, DotSet.EMPTY, 10);
+
+    for (int index = 0; index < FIRST_TEN.size(); index++) {
+      TestSegment segment = grid.writeSegment(100, FIRST_TEN);
+      grid.runForSeconds(3);
+      assertThat(grid.reader.hasAnnouncement(segment)).isTrue();
+    }
+  }
+
+  @Test
+  void smallBatchesShareOneCredit() throws IOException {
+    grid.reader.subscribe(0, DotSet.EMPTY, 2);
+
+    for (int index = 0; index < 20; index++) {
+      storeSegments(1);
+      grid.runForSeconds(3);
+    }
+
+    assertThat(grid.reader.announcements).hasSize(FeedBatches.UNITS_PER_CREDIT + 1);
   }
 
   @Test
   void subscriberWithoutCreditMissesNothing() throws IOException {
     grid.crashServers(listRange(1, 10));
     grid.reader.subscribe(0, DotSet.EMPTY, 1);
-    List<TestSegment> segments = storeSegments(600);
+    List<TestSegment> segments = storeSegments(1);
+    grid.runForSeconds(3);
+    segments.addAll(storeSegments(599));
     CompletableFuture<Response> barrier = grid.reader.sendBarrier(0);
     grid.runForSeconds(5);
     assertThat(grid.reader.announcements).hasSize(1);
@@ -128,6 +179,12 @@ class FeedTest {
     grid.runForSeconds(5);
 
     assertThat(grid.reader.announcements).hasSize(1);
+  }
+
+  private void subscribeToAll() throws IOException {
+    for (int number : FIRST_TEN) {
+      grid.reader.subscribe(number, DotSet.EMPTY, 10);
+    }
   }
 
   private List<TestSegment> storeSegments(int count) throws IOException {

@@ -44,8 +44,11 @@ final class ChunkFetch {
     private boolean isCoalescible = true;
     private @Nullable IOException lastFailure;
 
-    Target(ChunkRead read) {
+    /** Creates a target that starts with {@code knownShares}, from distinct servers. */
+    Target(ChunkRead read, List<ReceivedShare> knownShares) {
       this.read = read;
+      shares.addAll(knownShares);
+      knownShares.forEach(share -> askedNumbers.set(share.serverNumber()));
     }
 
     PackRange getRange() {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
+import no.flette.grid.format.FeedBatches;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.Barrier;
@@ -24,7 +25,7 @@ import no.flette.platform.Scheduler;
 
 /** One folder's subscriptions, one per reachable server, with credit-based flow control. */
 final class FeedSet {
-  /** The number of batches that a server may send ahead. Credit returns in halves of this. */
+  /** The number of full batches that a server may send ahead. Credit returns in halves of this. */
   private static final int CREDIT_BATCH_COUNT = 6;
 
   /** A feed with more announcements than this in the inbox is told to pause its backlog. */
@@ -48,7 +49,7 @@ final class FeedSet {
     private long announcementCount;
     private boolean isSubscribed;
     private boolean isBacklogPaused;
-    private int usedCredit;
+    private int usedCreditUnits;
     private int unsettledCount;
 
     private Feed(GridServer server, RpcChannel channel) {
@@ -151,7 +152,7 @@ final class FeedSet {
     }
 
     private void acceptBatch(FeedBatch batch) {
-      usedCredit++;
+      usedCreditUnits += FeedBatches.computeCreditUnits(batch);
       unsettledCount += batch.getAnnouncementsCount();
       inbox.acceptBatch(
           server.getNumber(),
@@ -168,7 +169,10 @@ final class FeedSet {
       boolean shouldPause =
           inbox.isAwaitingCheckpoint()
               || unsettledCount > (isBacklogPaused ? MAX_BACKLOG_COUNT / 2 : MAX_BACKLOG_COUNT);
-      int credit = unsettledCount <= MAX_UNSETTLED_COUNT ? usedCredit : 0;
+      int credit =
+          unsettledCount <= MAX_UNSETTLED_COUNT
+              ? usedCreditUnits / FeedBatches.UNITS_PER_CREDIT
+              : 0;
       if (credit >= CREDIT_BATCH_COUNT / 2 || shouldPause != isBacklogPaused) {
         isBacklogPaused = shouldPause;
         channel.sendNotification(
@@ -177,7 +181,7 @@ final class FeedSet {
                 .setFeedCredit(
                     FeedCredit.newBuilder().setCredit(credit).setIsBacklogPaused(shouldPause))
                 .build());
-        usedCredit -= credit;
+        usedCreditUnits -= credit * FeedBatches.UNITS_PER_CREDIT;
       }
     }
   }

@@ -67,6 +67,7 @@ final class SegmentInbox implements SegmentLoader.Listener {
   private final Runnable onMerged;
   private final Consumer<DotSet> onGap;
   private final SegmentLoader loader;
+  private final AnnouncedShares announcedShares;
   private final CausalDelivery delivery;
   private final Map<Key, Entry> entries = new LinkedHashMap<>();
   private final List<MergeWaiter> waiters = new ArrayList<>();
@@ -100,6 +101,7 @@ final class SegmentInbox implements SegmentLoader.Listener {
     this.onCommit = onCommit;
     this.onMerged = onMerged;
     this.onGap = onGap;
+    this.announcedShares = transfer.getAnnouncedShares();
     this.loader = new SegmentLoader(scheduler, transfer, this);
     this.delivery = new CausalDelivery(environment, listener::getKnowledge, onGap);
   }
@@ -184,6 +186,9 @@ final class SegmentInbox implements SegmentLoader.Listener {
         added.add(entry.segment());
       }
       entry.settleCallbacks().add(onSettled);
+      announcement
+          .getContentSharesList()
+          .forEach(share -> announcedShares.addShare(serverNumber, share));
       if (announcement.hasBodyShare()
           && entry.segment().addInlineShare(serverNumber, announcement.getBodyShare())) {
         loader.notifySharesComplete(entry.segment());

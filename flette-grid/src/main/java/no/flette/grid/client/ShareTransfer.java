@@ -45,6 +45,7 @@ final class ShareTransfer implements ChunkStore {
   private final FolderId folderId;
   private final BaseVectors baseVectors;
   private final SharedBudget backlogBudget;
+  private final AnnouncedShares announcedShares = new AnnouncedShares();
   private int group;
   private long groupEndNanos = Long.MIN_VALUE;
   private long groupShareBytes;
@@ -112,7 +113,12 @@ final class ShareTransfer implements ChunkStore {
     } catch (IOException e) {
       return reads.stream().map(_ -> CompletableFuture.<byte[]>failedFuture(e)).toList();
     }
-    List<Target> targets = reads.stream().map(Target::new).toList();
+    List<Target> targets =
+        reads.stream()
+            .map(read -> new Target(read, announcedShares.listShares(read.chunk().range())))
+            .toList();
+    // A retry must not start from the same shares, which may be the cause of the failure.
+    targets.forEach(target -> announcedShares.removePack(target.getRange().packId()));
     List<Target> sorted = new ArrayList<>(targets);
     sorted.sort(Comparator.comparing(Target::getRange, PackRanges.ORDER));
     for (List<Target> batch :
@@ -144,6 +150,10 @@ final class ShareTransfer implements ChunkStore {
               (prefix, chunk) -> prefix.concat(UnsafeByteOperations.unsafeWrap(chunk)));
     }
     return result;
+  }
+
+  AnnouncedShares getAnnouncedShares() {
+    return announcedShares;
   }
 
   BaseVectors getBaseVectors() {

@@ -1,14 +1,14 @@
 package no.flette.server.feed;
 
+import static no.flette.grid.format.FeedBatches.MAX_ANNOUNCEMENT_COUNT;
+import static no.flette.grid.format.FeedBatches.TARGET_BYTES;
+
 import no.flette.grid.proto.Announcement;
 import no.flette.grid.proto.FeedBatch;
 import no.flette.grid.trust.SignedCommit;
 
 /** Collects announcements up to the limits of one {@link FeedBatch}. */
 public final class BatchBuilder {
-  static final int MAX_ANNOUNCEMENT_COUNT = 256;
-  private static final int TARGET_BYTES = 256 << 10;
-
   private final FeedBatch.Builder batch = FeedBatch.newBuilder();
   private int size;
 

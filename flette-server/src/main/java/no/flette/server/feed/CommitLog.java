@@ -15,7 +15,6 @@ import no.flette.grid.FolderId;
 import no.flette.grid.format.ParsedHeader;
 import no.flette.grid.proto.Announcement;
 import no.flette.grid.proto.Failure;
-import no.flette.grid.proto.Share;
 import no.flette.grid.rpc.RpcChannel;
 import no.flette.grid.trust.SignedCommit;
 import no.flette.platform.Scheduler;
@@ -35,7 +34,14 @@ public final class CommitLog {
    *
    * @param priorSequence the log's head at admission; every commit up to it was admitted earlier
    */
-  record Admission(SignedCommit commit, Announcement announcement, long priorSequence) {}
+  record Admission(SignedCommit commit, Announcement announcement, long priorSequence) {
+    Admission withoutShares() {
+      return new Admission(
+          commit,
+          announcement.toBuilder().clearBodyShare().clearContentShares().build(),
+          priorSequence);
+    }
+  }
 
   private record Write(Admission admission, CompletableFuture<Void> result) {}
 
@@ -55,14 +61,13 @@ public final class CommitLog {
     listeners.add(listener);
   }
 
-  /** Admits a commit that a device sent. Completes like {@link #importCommit}. */
+  /**
+   * Admits a commit that a device sent, and announces it with {@code shares}. Completes like {@link
+   * #importCommit}.
+   */
   public CompletableFuture<Void> admitLiveCommit(
-      SignedCommit commit, ParsedHeader header, @Nullable Share bodyShare) {
-    Announcement.Builder announcement = Announcement.newBuilder().setIsLive(true);
-    if (bodyShare != null) {
-      announcement.setBodyShare(bodyShare);
-    }
-    return admitCommit(commit, header, true, announcement);
+      SignedCommit commit, ParsedHeader header, Announcement.Builder shares) {
+    return admitCommit(commit, header, true, shares.setIsLive(true));
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
 import no.flette.grid.FolderId;
+import no.flette.grid.format.FeedBatches;
 import no.flette.grid.proto.CheckpointStatus;
 import no.flette.grid.proto.FeedBatch;
 import no.flette.grid.proto.Notification;
@@ -18,17 +19,24 @@ import no.flette.server.feed.CommitLog.Admission;
 import no.flette.server.proto.LogRow;
 import no.flette.server.store.CommitIndex;
 import no.flette.server.store.CommitKey;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The feed of one folder on one connection. While it is live it sends commits from memory as they
  * are admitted. A subscriber that falls behind is served from the log, so its memory is bounded.
  * The backlog from before the subscription fills the rest of each batch unless the subscriber
  * pauses it, so it never delays a new commit (P5). A commit may be sent twice.
+ *
+ * <p>A new commit that other holders announce to this subscriber is <em>deferred</em>: it waits,
+ * without its shares, for the next batch, a barrier or {@link #MAX_DEFERRAL}. So any one holder
+ * that the subscriber reaches still suffices (P5).
  */
 public final class Subscription {
   private static final int MAX_QUEUED_COUNT = 256;
   private static final long MAX_UNSENT_BYTES = 1 << 20;
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(20);
+
+  private static final Duration MAX_DEFERRAL = Duration.ofSeconds(2);
 
   private record Barrier(long sequence, CompletableFuture<Void> result) {}
 
@@ -38,13 +46,15 @@ public final class Subscription {
   private final RpcChannel channel;
   private final FolderId folderId;
   private final DotSet known;
+  private final AnnouncerRule announcerRule;
   private final Backlog backlog;
   private final Queue<Admission> queue = new ArrayDeque<>();
   private final Queue<Barrier> barriers = new ArrayDeque<>();
 
   // While the feed is not live, the log after this sequence number is unsent.
   private long logSequence;
-  private long credit;
+  private long creditUnits;
+  private Scheduler.@Nullable Timer deferralTimer;
   private boolean isLive;
   private boolean isBacklogPaused;
   private boolean isSendScheduled;
@@ -56,13 +66,15 @@ public final class Subscription {
       CommitIndex commits,
       RpcChannel channel,
       FolderId folderId,
-      DotSet known) {
+      DotSet known,
+      AnnouncerRule announcerRule) {
     this.scheduler = scheduler;
     this.log = log;
     this.commits = commits;
     this.channel = channel;
     this.folderId = folderId;
     this.known = known;
+    this.announcerRule = announcerRule;
     this.backlog = Backlog.findUnknown(commits, folderId, known);
     this.logSequence = commits.getHead().getSequence();
     log.addSubscription(folderId, this);
@@ -71,7 +83,10 @@ public final class Subscription {
   /** Adds {@code batchCount}, which is unsigned, to the credit. */
   public void addCredit(int batchCount, boolean isBacklogPaused) {
     this.isBacklogPaused = isBacklogPaused;
-    credit = Math.min(credit + Integer.toUnsignedLong(batchCount), Integer.MAX_VALUE);
+    creditUnits =
+        Math.min(
+            creditUnits + Integer.toUnsignedLong(batchCount) * FeedBatches.UNITS_PER_CREDIT,
+            Integer.MAX_VALUE);
     scheduleSend();
   }
 
@@ -105,13 +120,33 @@ public final class Subscription {
   }
 
   private void enqueueCommit(Admission admission) {
-    if (!known.containsAll(admission.commit().getDots())) {
+    SignedCommit commit = admission.commit();
+    if (known.containsAll(commit.getDots())) {
+      return;
+    }
+    if (!admission.announcement().getIsLive()
+        || announcerRule.isPrompt(commit.firstDot(), commit.holders())) {
       queue.add(admission);
       scheduleSend();
+      return;
+    }
+    queue.add(admission.withoutShares());
+    if (queue.size() >= MAX_QUEUED_COUNT / 2) {
+      scheduleSend();
+    } else if (deferralTimer == null) {
+      deferralTimer = scheduler.schedule(MAX_DEFERRAL, this::scheduleSend);
     }
   }
 
+  private boolean hasCredit() {
+    return creditUnits >= FeedBatches.UNITS_PER_CREDIT;
+  }
+
   private void scheduleSend() {
+    if (deferralTimer != null) {
+      deferralTimer.cancel();
+      deferralTimer = null;
+    }
     if (!isSendScheduled) {
       isSendScheduled = true;
       scheduler.execute(this::sendBatch);
@@ -130,9 +165,9 @@ public final class Subscription {
     if (!isLive && commits.listFolderLog(folderId, logSequence + 1, 1).isEmpty()) {
       enterLiveState();
     }
-    FeedBatch batch = credit > 0 ? collectBatch() : FeedBatch.getDefaultInstance();
+    FeedBatch batch = hasCredit() ? collectBatch() : FeedBatch.getDefaultInstance();
     if (batch.getAnnouncementsCount() > 0) {
-      credit--;
+      creditUnits -= FeedBatches.computeCreditUnits(batch);
       channel.sendNotification(
           Notification.newBuilder().setFolderId(folderId.value()).setFeedBatch(batch).build());
     }
@@ -143,8 +178,8 @@ public final class Subscription {
     }
     isSendScheduled = false;
     if (isLive
-        ? credit > 0 && !(queue.isEmpty() && (isBacklogPaused || backlog.isEmpty()))
-        : credit > 0 || batch.getAnnouncementsCount() > 0) {
+        ? hasCredit() && !(queue.isEmpty() && (isBacklogPaused || backlog.isEmpty()))
+        : hasCredit() || batch.getAnnouncementsCount() > 0) {
       scheduleSend();
     }
   }
@@ -174,7 +209,7 @@ public final class Subscription {
 
   private void collectFromLog(BatchBuilder batch) {
     List<LogRow> rows =
-        commits.listFolderLog(folderId, logSequence + 1, BatchBuilder.MAX_ANNOUNCEMENT_COUNT);
+        commits.listFolderLog(folderId, logSequence + 1, FeedBatches.MAX_ANNOUNCEMENT_COUNT);
     for (int index = 0; index < rows.size() && !batch.isFull(); index++) {
       SignedCommit commit = commits.getCommit(CommitKey.of(rows.get(index))).commit();
       if (!known.containsAll(commit.getDots())) {

@@ -19,6 +19,7 @@ import no.flette.grid.format.ParsedHeader;
 import no.flette.grid.format.ShareMessages;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.Abort;
+import no.flette.grid.proto.Announcement;
 import no.flette.grid.proto.Failure;
 import no.flette.grid.proto.GetCommits;
 import no.flette.grid.proto.Prepare;
@@ -53,6 +54,7 @@ final class SegmentService {
   private final ServerContext context;
   private final ShareStore store;
   private final Member peer;
+  private final PreparedContent preparedContent = new PreparedContent();
 
   SegmentService(ServerContext context, Member peer) {
     this.context = context;
@@ -90,6 +92,7 @@ final class SegmentService {
         stored != null
             ? store.getCommits().isPinned(stored.commit())
             : store.getCommits().getPrepared().findRecord(folderId, header.segmentId()) != null;
+    preparedContent.recordPrepare(folderId, header.segmentId(), shares);
     Lane lane = ShareStore.chooseLane(PackRanges.sumLengths(supplied));
     PrepareRecord record =
         PrepareRecord.newBuilder()
@@ -252,9 +255,11 @@ final class SegmentService {
 
   /** Attaches a small body's share, which saves every subscriber a round trip. */
   private CompletableFuture<Void> admitCommit(SignedCommit commit, ParsedHeader header) {
+    Announcement.Builder announcement =
+        Announcement.newBuilder().addAllContentShares(preparedContent.removeShares(commit));
     PackRange body = commit.body().getFirst().range();
     if (commit.body().size() > 1 || body.length() > MAX_BODY_SHARE_BYTES) {
-      return context.commitLog().admitLiveCommit(commit, header, null);
+      return context.commitLog().admitLiveCommit(commit, header, announcement);
     }
     return store
         .readShares(Lane.INTERACTIVE, commit.folder(), List.of(body))
@@ -265,6 +270,9 @@ final class SegmentService {
                 : context
                     .commitLog()
                     .admitLiveCommit(
-                        commit, header, ShareMessages.createShare(body, data.getFirst())));
+                        commit,
+                        header,
+                        announcement.setBodyShare(
+                            ShareMessages.createShare(body, data.getFirst()))));
   }
 }

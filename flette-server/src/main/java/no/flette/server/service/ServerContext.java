@@ -15,6 +15,7 @@ import no.flette.server.store.ShareStore;
 
 /** The components of one server that its sessions share. */
 public record ServerContext(
+    int serverNumber,
     Scheduler scheduler,
     Clock clock,
     MembershipStore membership,

@@ -26,6 +26,7 @@ import no.flette.grid.trust.Member;
 import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.ServerInfo;
 import no.flette.platform.Futures;
+import no.flette.server.feed.AnnouncerRule;
 import no.flette.server.feed.Subscription;
 import no.flette.server.store.DiskFullException;
 
@@ -192,7 +193,8 @@ public final class Session implements RpcChannel.Handler {
             context.store().getCommits(),
             channel,
             folderId,
-            known);
+            known,
+            new AnnouncerRule(context.serverNumber(), peer.fingerprint()));
     Subscription replaced = subscriptions.put(folderId, subscription);
     if (replaced != null) {
       replaced.close(new RemoteException(Failure.Code.UNAVAILABLE, "the feed was opened again"));
