@@ -211,7 +211,8 @@ final class AdoptionRun {
     phase = Phase.MATCHING;
     index.finishHashing();
     followLog();
-    if (index.getCount(Counter.UNPUBLISHED) == 0 && !hasUnmatchedSegments) {
+    if (index.getCount(Counter.UNPUBLISHED) == 0
+        && (!hasUnmatchedSegments || index.getCount(Counter.PUBLISHED) == 0)) {
       finishAdoption();
       return;
     }
@@ -252,26 +253,25 @@ final class AdoptionRun {
 
   /** Without a barrier, installs start once the reachable part of the log is merged. */
   private void schedulePartialInstall() {
-    boolean wasHashing = phase == Phase.HASHING;
     scheduler.schedule(
         PARTIAL_VIEW_DELAY,
         () -> {
-          if (phase == Phase.DONE) {
-            return;
-          }
-          if (context.log().isFarBehind()
-              || context.log().getUnmergedRecordCount() > 0
-              || index.isMergingCheckpoint()) {
-            schedulePartialInstall();
-            return;
-          }
-          recentPaths.finishReplay();
-          if (wasHashing) {
-            schedulePartialInstall();
-          } else {
-            installer.setPaused(false);
+          if (phase != Phase.DONE) {
+            scheduler.observe(
+                context.log().awaitPartialBarrier().thenCompose(_ -> shownVersions),
+                this::startPartialInstall,
+                _ -> schedulePartialInstall());
           }
         });
+  }
+
+  private void startPartialInstall(ShownVersionTable shown) {
+    recentPaths.showVersionsAfter(shown.getModifiedMillis());
+    if (phase == Phase.HASHING) {
+      schedulePartialInstall();
+    } else {
+      installer.setPaused(false);
+    }
   }
 
   /** Existing files are published only once the folder's ignore rules are here. */

@@ -352,6 +352,12 @@ final class FolderSync implements Closeable {
       scanner.resume();
     }
 
+    /** A rebuild installs nothing old before the merge, which the hashing would prolong. */
+    @Override
+    public CompletableFuture<Void> awaitBulkCaptures() {
+      return index.isHashing() ? merger.awaitIdle() : CompletableFuture.completedFuture(null);
+    }
+
     @Override
     public boolean isScanning() {
       return scanner.hasPendingListings();

@@ -49,6 +49,7 @@ final class RecentPaths {
   private final long minTimeMillis;
   private final SequencedMap<String, RecentPath> recentByPath = new LinkedHashMap<>();
   private DotSet newDots = DotSet.EMPTY;
+  private long shownAfterMillis = Long.MAX_VALUE;
   private boolean hasHiddenVersions;
   private boolean isReplayed;
 
@@ -66,8 +67,9 @@ final class RecentPaths {
   /** Adds the recent paths of a segment that is about to be merged. */
   void addSegment(CommittedSegment committed, Lane lane, boolean isLive) {
     Segment segment = committed.segment();
-    boolean isInstallable = isReplayed || isNewSegment(segment, isLive);
-    if (isInstallable && !isReplayed) {
+    boolean isNew = !isReplayed && isNewSegment(segment, isLive);
+    boolean isInstallable = isNew || isInstallingAll();
+    if (isNew) {
       newDots = newDots.union(segment.getDots());
     }
     SegmentMerge merge = new SegmentMerge(committed, context.index().getKnowledge());
@@ -85,7 +87,7 @@ final class RecentPaths {
   void addMergedPath(String path) {
     if (context.index().getEntry(path).getLive().stream()
         .anyMatch(version -> version.timeMillis() >= minTimeMillis)) {
-      addPath(path, Lane.INTERACTIVE, null, isReplayed);
+      addPath(path, Lane.INTERACTIVE, null, isInstallingAll());
     }
   }
 
@@ -94,10 +96,18 @@ final class RecentPaths {
     if (!isReplayed) {
       isReplayed = true;
       newDots = DotSet.EMPTY;
-      recentByPath.forEach((path, recent) -> expeditePath(path, recent.lane()));
-      if (hasHiddenVersions) {
-        installer.requestAll();
-      }
+      installRecentPaths();
+    }
+  }
+
+  /**
+   * Reports that the reachable part of the log is merged. The rest may replace any version, but
+   * this working copy has not seen that for one that was written after {@code timeMillis}.
+   */
+  void showVersionsAfter(long timeMillis) {
+    if (!isReplayed && timeMillis < shownAfterMillis) {
+      shownAfterMillis = timeMillis;
+      installRecentPaths();
     }
   }
 
@@ -113,7 +123,10 @@ final class RecentPaths {
             .map(LocalFile::base)
             .reduce(newDots, DotSet::union);
     List<Version> shown =
-        entry.getLive().stream().filter(version -> shownDots.contains(version.dot())).toList();
+        entry.getLive().stream()
+            .filter(version ->
+                shownDots.contains(version.dot()) || version.timeMillis() > shownAfterMillis)
+            .toList();
     hasHiddenVersions |= shown.size() < entry.getLive().size();
     return entry.withState(new PathState(shown, entry.state().pending()));
   }
@@ -121,7 +134,7 @@ final class RecentPaths {
   /** Plans {@code path} again if it is recent, even while the installer is paused. */
   void requestInstall(String path) {
     RecentPath recent = recentByPath.get(path);
-    if (recent != null && (isReplayed || recent.isInstallable())) {
+    if (recent != null && (isInstallingAll() || recent.isInstallable())) {
       beforeInstall.accept(path);
       installer.expedite(path, recent.lane());
     }
@@ -141,6 +154,17 @@ final class RecentPaths {
   private boolean isNewSegment(Segment segment, boolean isLive) {
     return (isLive && segment.records().getFirst().timeMillis() >= minTimeMillis)
         || !newDots.minus(segment.context()).equals(newDots);
+  }
+
+  private void installRecentPaths() {
+    recentByPath.forEach((path, recent) -> expeditePath(path, recent.lane()));
+    if (hasHiddenVersions) {
+      installer.requestAll();
+    }
+  }
+
+  private boolean isInstallingAll() {
+    return isReplayed || shownAfterMillis != Long.MAX_VALUE;
   }
 
   private void addPath(String path, Lane lane, @Nullable Version version, boolean isInstallable) {

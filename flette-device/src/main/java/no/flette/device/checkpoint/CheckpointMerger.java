@@ -39,7 +39,7 @@ public final class CheckpointMerger {
   /** A segment of at most this many records is taken for ordinary saves. */
   public static final int MAX_SAVE_RECORD_COUNT = 32;
 
-  private static final int SLICE_ENTRY_COUNT = 512;
+  private static final int SLICE_ENTRY_COUNT = 256;
   private static final int DECODED_PAGE_COUNT = 3;
 
   private final FolderContext context;
@@ -54,6 +54,7 @@ public final class CheckpointMerger {
   private int stagedPageCount;
   private String lastStagedPath = "";
   private long remainingEntryCount;
+  private CompletableFuture<Void> idle = CompletableFuture.completedFuture(null);
 
   /**
    * Creates an idle merger.
@@ -80,7 +81,7 @@ public final class CheckpointMerger {
       staged.removePages();
       return Optional.empty();
     }
-    return Optional.of(new Application().start().thenApply(_ -> vector));
+    return Optional.of(trackMerge(new Application().start()).thenApply(_ -> vector));
   }
 
   /** Implements {@link FolderLog.Listener#mergeCheckpoint}. */
@@ -92,14 +93,19 @@ public final class CheckpointMerger {
       lastStagedPath = "";
     }
     remainingEntryCount = reader.getCheckpoint().entryCount();
-    return reader
-        .readPages(stagedPageCount, lastStagedPath, this::stagePage)
-        .thenCompose(_ -> {
-          stagedId = null;
-          staged.startMerge(reader.getVector(), reader.getPageCount());
-          return new Application().start();
-        })
-        .whenComplete((_, _) -> remainingEntryCount = 0);
+    return trackMerge(
+        reader
+            .readPages(stagedPageCount, lastStagedPath, this::stagePage)
+            .thenCompose(_ -> {
+              stagedId = null;
+              staged.startMerge(reader.getVector(), reader.getPageCount());
+              return new Application().start();
+            }));
+  }
+
+  /** Completes when the running download and application end, with or without success. */
+  public CompletableFuture<Void> awaitIdle() {
+    return idle;
   }
 
   /** Returns whether the checkpoint that is being applied has {@code dots}. */
@@ -110,6 +116,15 @@ public final class CheckpointMerger {
 
   public long getRemainingEntryCount() {
     return Math.max(0, remainingEntryCount);
+  }
+
+  private CompletableFuture<Void> trackMerge(CompletableFuture<Void> merge) {
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    idle = ended;
+    return merge.whenComplete((_, _) -> {
+      remainingEntryCount = 0;
+      ended.complete(null);
+    });
   }
 
   private void stagePage(CheckpointReader.Page page) {
@@ -220,7 +235,7 @@ public final class CheckpointMerger {
       }
       cursor = new StagedCheckpoint.Cursor(pageIndex, cursor.pageCount(), path);
       staged.setCursor(cursor);
-      scheduler.execute(entries.isEmpty() ? this::loadPage : this::applySlice);
+      scheduler.executeDeferred(entries.isEmpty() ? this::loadPage : this::applySlice);
     }
 
     private void mergePath(String path, PathState local, @Nullable CheckpointEntry entry) {

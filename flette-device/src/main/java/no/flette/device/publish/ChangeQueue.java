@@ -58,12 +58,16 @@ public final class ChangeQueue {
     boolean isScanning();
 
     Adoption.Phase getAdoptionPhase(String path);
+
+    /** Completes when bulk captures no longer compete with more urgent work. */
+    CompletableFuture<Void> awaitBulkCaptures();
   }
 
   private final FolderContext context;
   private final Listener listener;
   private final Spool spool;
   private final Sealer sealer;
+  private final Capturer capturer;
   private final TransferLimits.TransferQueue<Change> captures;
   private final RenameTracker renames = new RenameTracker();
   private final Map<String, Set<String>> pathsByDirectory = new HashMap<>();
@@ -79,7 +83,8 @@ public final class ChangeQueue {
     this.spool = spool;
     this.unparkedChanges = context.budgets().changes().openAccount();
     this.sealer = new Sealer(context, this, spool, listener);
-    this.captures = limits.createQueue(new Capturer(context, this, spool, listener)::processBatch);
+    this.capturer = new Capturer(context, this, spool, listener);
+    this.captures = limits.createQueue(this::captureBatch);
   }
 
   /** Resumes the commits and spooled files of earlier runs. */
@@ -398,6 +403,23 @@ public final class ChangeQueue {
       source.partner = change;
       change.partner = source;
     }
+  }
+
+  /** A postponed batch returns its permit, which other folders share. */
+  private CompletableFuture<Void> captureBatch(Lane lane, List<Change> batch) {
+    CompletableFuture<Void> allowed = listener.awaitBulkCaptures();
+    if (allowed.isDone() || batch.stream().anyMatch(change -> change.lane == Lane.INTERACTIVE)) {
+      return capturer.processBatch(lane, batch);
+    }
+    context
+        .getScheduler()
+        .observe(
+            allowed,
+            _ ->
+                batch.stream()
+                    .filter(change -> change.state == Change.State.QUEUED)
+                    .forEach(this::requeue));
+    return CompletableFuture.completedFuture(null);
   }
 
   private void suspend(Change change, Change.State state, @Nullable Duration delay) {

@@ -15,7 +15,7 @@ import no.flette.device.work.FolderContext;
  * was lost. Needs no server, so it precedes the {@link HistoryMatcher}.
  */
 public final class ShownVersionMatcher {
-  private static final int SLICE_ENTRY_COUNT = 1024;
+  private static final int SLICE_ENTRY_COUNT = 256;
 
   private final FolderContext context;
   private final FolderIndex index;
@@ -61,7 +61,7 @@ public final class ShownVersionMatcher {
     if (entries.isEmpty()) {
       result.complete(null);
     } else {
-      context.getScheduler().execute(() -> matchSlice(entries.getLast().path()));
+      context.getScheduler().executeDeferred(() -> matchSlice(entries.getLast().path()));
     }
   }
 }

@@ -2,8 +2,10 @@ package no.flette.device.recovery;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
+import no.flette.grid.format.FormatException;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileStat;
@@ -24,13 +26,14 @@ record ShownVersionFile(WorkingCopy workingCopy) {
   }
 
   ShownVersionTable readTable() throws IOException {
-    long size = getSize();
-    if (size > MAX_READ_BYTES) {
-      throw new IOException(PATH + " has " + size + " bytes; the limit is " + MAX_READ_BYTES);
+    FileStat stat = getFileSystem().stat(PATH);
+    if (stat == null || stat.size() == 0) {
+      return ShownVersionTable.EMPTY;
     }
-    return size == 0
-        ? ShownVersionTable.EMPTY
-        : ShownVersionTable.parseLog(FileOperations.readAll(getFileSystem(), PATH));
+    FormatException.checkRange("size of " + PATH, stat.size(), 1, MAX_READ_BYTES);
+    return ShownVersionTable.parseLog(
+        FileOperations.readAll(getFileSystem(), PATH),
+        TimeUnit.NANOSECONDS.toMillis(stat.modifiedNanos()));
   }
 
   /** Returns the new size. */

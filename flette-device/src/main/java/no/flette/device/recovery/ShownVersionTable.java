@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Immutable. The records stay encoded, because a folder can have millions.
  */
 public final class ShownVersionTable {
-  public static final ShownVersionTable EMPTY = new ShownVersionTable(new byte[0]);
+  public static final ShownVersionTable EMPTY = new ShownVersionTable(new byte[0], Long.MIN_VALUE);
 
   /** The record count and the checksum. */
   private static final int BLOCK_OVERHEAD_BYTES = 2 * Integer.BYTES;
@@ -24,14 +24,17 @@ public final class ShownVersionTable {
   /** Offsets of records, in open addressing by path hash. No record starts at offset 0. */
   private final int[] offsets;
 
-  private ShownVersionTable(byte[] bytes) {
+  private final long modifiedMillis;
+
+  private ShownVersionTable(byte[] bytes, long modifiedMillis) {
+    this.modifiedMillis = modifiedMillis;
     this.bytes = ByteBuffer.wrap(bytes);
     this.offsets = new int[bytes.length / ShownVersion.RECORD_BYTES * 3 / 2 + 1];
   }
 
   /** Fails on any damage, because an unreadable record may have withdrawn an earlier one. */
-  static ShownVersionTable parseLog(byte[] log) throws IOException {
-    ShownVersionTable table = new ShownVersionTable(log);
+  static ShownVersionTable parseLog(byte[] log, long modifiedMillis) throws IOException {
+    ShownVersionTable table = new ShownVersionTable(log, modifiedMillis);
     int start = 0;
     while (start < log.length) {
       int capacity = log.length - start - BLOCK_OVERHEAD_BYTES;
@@ -61,6 +64,11 @@ public final class ShownVersionTable {
     block.putInt(records.size());
     records.forEach(record -> record.writeRecord(block));
     return block.putInt(computeChecksum(block.array(), 0, block.position())).flip();
+  }
+
+  /** Returns when the last record was written; the minimum if there is none. */
+  public long getModifiedMillis() {
+    return modifiedMillis;
   }
 
   public boolean isEmpty() {

@@ -24,18 +24,31 @@ final class Barriers {
     private final Set<Feed> askedFeeds = new LinkedHashSet<>();
     private final Set<GridServer> answeredServers = new LinkedHashSet<>();
 
+    private final boolean isPartial;
+
+    Round(boolean isPartial) {
+      this.isPartial = isPartial;
+    }
+
+    private boolean hasEnoughAnswers() {
+      return !answeredServers.isEmpty()
+          && (isPartial
+              ? answeredServers.containsAll(pool.listReachableServers())
+              : answeredServers.size() >= pool.getServerCount() - (HOLDER_COUNT - 1));
+    }
+
     void advance() {
       // The pool has one open GridServer per number, so these have distinct numbers.
       answeredServers.removeIf(GridServer::isClosed);
-      if (answeredServers.size() >= Math.max(1, pool.getServerCount() - (HOLDER_COUNT - 1))) {
+      if (hasEnoughAnswers()) {
         rounds.remove(this);
-        inbox.completeWhenMerged(catalog.getCoveredDots(), result);
+        inbox.completeWhenMerged(catalog.getCoveredDots(), isPartial, result);
         return;
       }
       for (Feed feed : feeds.listSubscribedFeeds()) {
         if (!answeredServers.contains(feed.getServer()) && askedFeeds.add(feed)) {
           scheduler.observe(
-              feed.awaitBarrier(),
+              feed.awaitBarrier(isPartial),
               _ -> {
                 answeredServers.add(feed.getServer());
                 if (rounds.contains(this)) {
@@ -68,14 +81,14 @@ final class Barriers {
     this.retryTimer = new RetryTimer(scheduler, ServerPool.RETRY_DELAYS, this::advanceAll);
   }
 
-  /** Implements {@link FolderLog#awaitBarrier}. */
-  CompletableFuture<Void> startBarrier() {
+  /** Implements {@link FolderLog#awaitBarrier} and {@link FolderLog#awaitPartialBarrier}. */
+  CompletableFuture<Void> startBarrier(boolean isPartial) {
     rounds.removeIf(round -> round.result.isDone());
     if (rounds.size() >= MAX_WAITING_COUNT) {
       return CompletableFuture.failedFuture(
           new IOException(MAX_WAITING_COUNT + " barriers are already waiting"));
     }
-    Round round = new Round();
+    Round round = new Round(isPartial);
     rounds.add(round);
     retryTimer.reset();
     advanceAll();

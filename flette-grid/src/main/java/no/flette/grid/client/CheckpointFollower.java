@@ -1,13 +1,16 @@
 package no.flette.grid.client;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import no.flette.core.DotSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.platform.Futures;
 import no.flette.platform.RetryTimer;
 import no.flette.platform.Scheduler;
 import org.slf4j.LoggerFactory;
@@ -20,6 +23,14 @@ import org.slf4j.LoggerFactory;
  */
 final class CheckpointFollower {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A merge costs about this much, so a large checkpoint is worth a longer wait for the log. */
+  private static final Duration STALL_TIME_PER_ENTRY = Duration.ofNanos(20_000);
+
+  /** Servers soon drop a superseded checkpoint, which is no reason to read the log instead. */
+  private static final int MAX_SUPERSEDED_FAILURE_COUNT = 2;
+
+  private static final long MAX_STALL_ENTRY_COUNT = 500_000;
 
   private final Scheduler scheduler;
   private final FolderId folderId;
@@ -34,6 +45,7 @@ final class CheckpointFollower {
   private boolean isMerging;
 
   private int attemptCount;
+  private int supersededFailureCount;
   private boolean hasFailed;
   private boolean isStallCheckScheduled;
 
@@ -84,7 +96,7 @@ final class CheckpointFollower {
     onGap.accept(missing);
     if (!isStallCheckScheduled && !hasFailed) {
       isStallCheckScheduled = true;
-      scheduler.schedule(STALL_TIMEOUT, () -> checkStall(missing));
+      scheduler.schedule(getStallTimeout(), () -> checkStall(missing));
     }
   }
 
@@ -93,6 +105,16 @@ final class CheckpointFollower {
     if (hasFailed && !isMerging) {
       retryTimer.expedite();
     }
+  }
+
+  private Duration getStallTimeout() {
+    long entryCount =
+        catalog.listNewest().stream()
+            .mapToLong(known -> known.checkpoint().checkpoint().entryCount())
+            .max()
+            .orElse(0);
+    return STALL_TIMEOUT.plus(
+        STALL_TIME_PER_ENTRY.multipliedBy(Math.min(entryCount, MAX_STALL_ENTRY_COUNT)));
   }
 
   private void checkStall(DotSet awaited) {
@@ -123,12 +145,26 @@ final class CheckpointFollower {
   }
 
   private void startMerge(ParsedCheckpoint checkpoint) {
-    observeMerge(
-        chooseSource(checkpoint)
-            .thenCompose(source ->
-                listener
-                    .mergeCheckpoint(new CheckpointReader(scheduler, transfer, source))
-                    .thenApply(_ -> source.vector())));
+    observeMerge(mergeCheckpoint(checkpoint));
+  }
+
+  private CompletableFuture<DotSet> mergeCheckpoint(ParsedCheckpoint checkpoint) {
+    return chooseSource(checkpoint)
+        .thenCompose(source ->
+            listener
+                .mergeCheckpoint(new CheckpointReader(scheduler, transfer, source))
+                .thenApply(_ -> source.vector()))
+        .exceptionallyCompose(error -> {
+          IOException failure = Futures.requireIoException(error);
+          Optional<ParsedCheckpoint> successor =
+              catalog.listNewest().stream()
+                  .map(CheckpointCatalog.Known::checkpoint)
+                  .filter(newer -> newer.supersedes(checkpoint))
+                  .findFirst();
+          return successor.isPresent() && supersededFailureCount++ < MAX_SUPERSEDED_FAILURE_COUNT
+              ? mergeCheckpoint(successor.get())
+              : CompletableFuture.failedFuture(failure);
+        });
   }
 
   /**
@@ -143,6 +179,7 @@ final class CheckpointFollower {
         vector -> {
           hasFailed = false;
           retryTimer.reset();
+          supersededFailureCount = 0;
           inbox.acceptCheckpoint(vector);
           finishMerge();
         },

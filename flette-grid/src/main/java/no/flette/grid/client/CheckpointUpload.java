@@ -97,7 +97,7 @@ final class CheckpointUpload {
         && lastPageBytes >= TARGET_PAGE_BYTES / 2) {
       scheduler.observe(uploadPages(), _ -> readSlice(), this::fail);
     } else {
-      scheduler.execute(this::readSlice);
+      scheduler.executeDeferred(this::readSlice);
     }
   }
 

@@ -67,8 +67,8 @@ final class FeedSet {
     }
 
     /** Completes when the feed has announced all that the server held at this call. */
-    CompletableFuture<Void> awaitBarrier() {
-      return send(Request.newBuilder().setBarrier(Barrier.getDefaultInstance()))
+    CompletableFuture<Void> awaitBarrier(boolean isPartial) {
+      return send(Request.newBuilder().setBarrier(Barrier.newBuilder().setIsPartial(isPartial)))
           .thenCompose(_ -> awaitAnnouncements());
     }
 

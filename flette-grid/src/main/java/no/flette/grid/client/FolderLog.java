@@ -106,7 +106,7 @@ public interface FolderLog {
   long getUnmergedRecordCount();
 
   /**
-   * Returns whether a checkpoint or thousands of records await their merge. Takes constant time.
+   * Completes when all that the reachable servers can serve has been merged, if one is reachable.
    */
-  boolean isFarBehind();
+  CompletableFuture<Void> awaitPartialBarrier();
 }

@@ -156,7 +156,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
 
   @Override
   public CompletableFuture<Void> awaitBarrier() {
-    return getReader().barriers().startBarrier();
+    return getReader().barriers().startBarrier(false);
   }
 
   @Override
@@ -165,8 +165,8 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   }
 
   @Override
-  public boolean isFarBehind() {
-    return reader != null && reader.inbox().isFarBehind();
+  public CompletableFuture<Void> awaitPartialBarrier() {
+    return getReader().barriers().startBarrier(true);
   }
 
   @Override

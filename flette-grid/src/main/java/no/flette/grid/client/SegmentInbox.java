@@ -37,8 +37,6 @@ final class SegmentInbox implements SegmentLoader.Listener {
   /** A new entry is urgent if there are at most this many, or it is one of this many live ones. */
   private static final int MAX_STEADY_STATE_COUNT = 32;
 
-  private static final int MAX_STEADY_STATE_RECORD_COUNT = 8192;
-
   /** Includes the signature, so that a forged copy cannot shadow the real commit. */
   private record Key(ByteString payload, ByteString signature) {
     Key(Signed signed) {
@@ -54,7 +52,10 @@ final class SegmentInbox implements SegmentLoader.Listener {
     final Set<AnnouncedSegment> unsettled = new LinkedHashSet<>();
     DotSet requiredDots;
 
-    MergeWaiter(CompletableFuture<Void> result, DotSet requiredDots) {
+    final boolean skipsUnreadable;
+
+    MergeWaiter(CompletableFuture<Void> result, DotSet requiredDots, boolean skipsUnreadable) {
+      this.skipsUnreadable = skipsUnreadable;
       this.result = result;
       this.requiredDots = requiredDots;
     }
@@ -77,7 +78,7 @@ final class SegmentInbox implements SegmentLoader.Listener {
   private DotSet malformedDots = DotSet.EMPTY;
 
   private int liveEntryCount;
-  private long entryRecordCount;
+
   private boolean isAwaitingCheckpoint;
 
   /**
@@ -112,11 +113,6 @@ final class SegmentInbox implements SegmentLoader.Listener {
 
   boolean isCatchingUp() {
     return isAwaitingCheckpoint || entries.size() > MAX_STEADY_STATE_COUNT;
-  }
-
-  /** Implements {@link FolderLog#isFarBehind}. */
-  boolean isFarBehind() {
-    return isAwaitingCheckpoint || entryRecordCount > MAX_STEADY_STATE_RECORD_COUNT;
   }
 
   boolean isAwaitingCheckpoint() {
@@ -154,9 +150,12 @@ final class SegmentInbox implements SegmentLoader.Listener {
 
   /**
    * Completes {@code result} once {@code dots} and every valid commit announced so far are merged.
+   *
+   * @param skipsUnreadable whether one failed attempt to read a segment suffices
    */
-  void completeWhenMerged(DotSet dots, CompletableFuture<Void> result) {
-    MergeWaiter waiter = new MergeWaiter(result, failedDots.union(dots).minus(getKnowledge()));
+  void completeWhenMerged(DotSet dots, boolean skipsUnreadable, CompletableFuture<Void> result) {
+    DotSet required = skipsUnreadable ? dots : dots.union(failedDots);
+    MergeWaiter waiter = new MergeWaiter(result, required.minus(getKnowledge()), skipsUnreadable);
     entries.values().forEach(entry -> waiter.unsettled.add(entry.segment()));
     waiters.add(waiter);
     completeWaiters();
@@ -181,7 +180,7 @@ final class SegmentInbox implements SegmentLoader.Listener {
                 || announcement.hasBodyShare()
                 || (isLive && liveEntryCount < MAX_STEADY_STATE_COUNT);
         entry = new Entry(new AnnouncedSegment(commit.get(), isUrgent, isLive), new ArrayList<>());
-        countEntry(entry.segment(), 1);
+        liveEntryCount += isLive ? 1 : 0;
         entries.put(new Key(commit.get().signed()), entry);
         added.add(entry.segment());
       }
@@ -232,7 +231,7 @@ final class SegmentInbox implements SegmentLoader.Listener {
     }
     failedDots = failedDots.union(dots);
     for (MergeWaiter waiter : waiters) {
-      if (waiter.unsettled.contains(announced)) {
+      if (!waiter.skipsUnreadable && waiter.unsettled.contains(announced)) {
         waiter.requiredDots = waiter.requiredDots.union(dots);
       }
     }
@@ -299,14 +298,9 @@ final class SegmentInbox implements SegmentLoader.Listener {
     }
   }
 
-  private void countEntry(AnnouncedSegment segment, int delta) {
-    liveEntryCount += segment.isLive() ? delta : 0;
-    entryRecordCount += delta * segment.getCommit().getDots().countDots();
-  }
-
   private void settleEntry(AnnouncedSegment segment) {
     Entry entry = entries.remove(new Key(segment.getCommit().signed()));
-    countEntry(segment, -1);
+    liveEntryCount -= segment.isLive() ? 1 : 0;
     loader.releaseSegment(segment);
     Objects.requireNonNull(entry).settleCallbacks().forEach(Runnable::run);
     waiters.forEach(waiter -> waiter.unsettled.remove(segment));

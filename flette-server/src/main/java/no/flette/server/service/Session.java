@@ -152,7 +152,7 @@ public final class Session implements RpcChannel.Handler {
       case PUT_COMMIT -> segments.putCommit(folderId, request.getPutCommit());
       case ABORT -> segments.abortSegment(folderId, request.getAbort());
       case PUT_CHECKPOINT -> checkpoints.putCheckpoint(folderId, request.getPutCheckpoint());
-      case BARRIER -> awaitBarrier(folderId);
+      case BARRIER -> awaitBarrier(folderId, request.getBarrier().getIsPartial());
       case FIND_COMMITS -> CommitSearch.findCommits(context, folderId, request.getFindCommits());
       case GET_STATUS -> inventory.getStatus();
       default -> CompletableFuture.completedFuture(answerFromIndex(folderId, request));
@@ -204,8 +204,9 @@ public final class Session implements RpcChannel.Handler {
     return Response.getDefaultInstance();
   }
 
-  private CompletableFuture<Response> awaitBarrier(FolderId folderId) {
-    return recovered.thenCompose(_ -> {
+  private CompletableFuture<Response> awaitBarrier(FolderId folderId, boolean isPartial) {
+    CompletableFuture<Void> ready = isPartial ? CompletableFuture.completedFuture(null) : recovered;
+    return ready.thenCompose(_ -> {
       Subscription subscription = subscriptions.get(folderId);
       return subscription == null
           ? RpcChannel.refuseRequest(

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.TreeMap;
+import no.flette.simulation.FileSystemProfile;
 import org.junit.jupiter.api.Test;
 
 /** {@code gamma} reads a backlog over a slow link, while {@code alpha} saves (P5). */
@@ -93,6 +94,45 @@ class CatchUpScenarioTest extends BaseScenarioTest {
     assertThat(containsText(gamma, "deleted")).isFalse();
     alpha.start();
     finishCatchUp();
+  }
+
+  /** An idle connection is no evidence that the feeds have sent their backlog. */
+  @Test
+  void rebuildDoesNotShowAFileThatTheLogAfterTheCheckpointDeletes() throws IOException {
+    writeExpected("kept", "kept");
+    alpha.writeText("deleted", "");
+    writeBacklog();
+    runFor(200);
+    alpha.getDisk().deleteFile("deleted");
+    cluster.awaitSynced();
+    gamma.getNode().wipeStores();
+    gamma.getDisk().deleteFile(".flette/shown-v1");
+
+    gamma.start();
+    waitUntil(() -> gamma.getFolderStatus().fileCount() > 0);
+    gamma.setIsolated(true);
+    runFor(45);
+
+    assertThat(gamma.listEntries()).doesNotContainKey("deleted");
+    gamma.setIsolated(false);
+    assertEverywhere(expected);
+  }
+
+  @Test
+  void rebuildWithoutABarrierShowsWhatWasWrittenAfterTheLoss() throws IOException {
+    startCluster(1, 14, FileSystemProfile.LINUX);
+    writeAndSync(alpha, "kept", "kept");
+    runFor(5);
+    gamma.getNode().wipeStores();
+    cluster.getServers().subList(10, 14).forEach(server -> server.getNode().crash());
+    runFor(5);
+    writeExpected("new", "created");
+    cluster.getServers().subList(3, 10).forEach(server -> server.getNode().crash());
+    gamma.writeText("unexplained", "local");
+
+    gamma.start();
+
+    waitUntil(() -> containsText(gamma, "created"));
   }
 
   /** Random names do not compress, so the metadata needs many seconds on the slow link. */
