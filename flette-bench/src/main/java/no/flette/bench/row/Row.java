@@ -15,6 +15,7 @@ public enum Row {
   S1C,
   S2,
   S2E,
+  S2H,
   S3,
   S4,
   S5,
@@ -56,7 +57,7 @@ public enum Row {
   /** Returns whether a system without servers can run this row. */
   public boolean supportsPeer() {
     return switch (this) {
-      case S1F, S1P, S1S, S1R, C1, C2, ROOFLINE -> false;
+      case S1F, S1P, S1S, S1R, S2H, C1, C2, ROOFLINE -> false;
       default -> true;
     };
   }
@@ -80,6 +81,7 @@ public enum Row {
       case S1C -> TailLatencyRows.measureAfterColdStart(trial, options);
       case S2 -> SaveRows.measureInLargeFolder(trial, options);
       case S2E -> SaveRows.measureInSmallFolder(trial, options);
+      case S2H -> PartialSaveRow.measurePartialSaves(trial, options);
       case S3 -> TransferRows.measureImport(trial, options);
       case S4 -> TransferRows.measureLargeFile(trial, options);
       case S5 -> TransferRows.measureSmallChanges(trial, options);

@@ -19,12 +19,12 @@ import no.flette.testkit.process.TestFiles;
 final class SaveRows {
   static final int LARGE_FOLDER_FILE_COUNT = 133_000;
   static final int PEAK_SAMPLE_COUNT = 1000;
+  static final double OFFICE_SAVES_PER_SECOND = 14;
 
   private static final int SMALL_FOLDER_FILE_COUNT = 25;
   private static final int WORKING_SET_FILES_PER_FOLDER = 1000;
   private static final int MIN_WORKING_SET_FILES_PER_FOLDER = 100;
   private static final double PEAK_SAVES_PER_SECOND = 70;
-  private static final double OFFICE_SAVES_PER_SECOND = 14;
   private static final int OFFICE_SAMPLE_COUNT = 500;
   private static final int FAILED_SERVER_COUNT = 7;
 

@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.util.Optional;
 
 /**
  * Recognizes a version of a file without reading it. Both systems preserve modification times and
@@ -18,12 +19,16 @@ public record FileStamp(String path, long size, FileTime modifiedTime) {
     return new FileStamp(path, attributes.size(), attributes.lastModifiedTime());
   }
 
-  boolean isPresent(Path root) throws IOException {
+  public static Optional<FileStamp> findStamp(Path root, String path) throws IOException {
     try {
       // The first test avoids the cost of an exception for each poll.
-      return Files.exists(root.resolve(path)) && equals(read(root, path));
+      return Files.exists(root.resolve(path)) ? Optional.of(read(root, path)) : Optional.empty();
     } catch (NoSuchFileException _) {
-      return false;
+      return Optional.empty();
     }
+  }
+
+  boolean isPresent(Path root) throws IOException {
+    return findStamp(root, path).filter(this::equals).isPresent();
   }
 }
