@@ -105,6 +105,9 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--timeout", description = "The seconds that one wait may take. Default: 900.")
   private int timeoutSeconds = 900;
 
+  @Option(names = "--plot", description = "Run nothing; print this saved output as an SVG plot.")
+  private @Nullable Path plottedFile;
+
   @Option(names = "--help", usageHelp = true, description = "Show this help.")
   boolean isHelpRequested;
 
@@ -122,6 +125,10 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (plottedFile != null) {
+      printPlot(plottedFile);
+      return CommandLine.ExitCode.OK;
+    }
     checkOptions();
     if (launcher != null) {
       System.setProperty("flette.launcher", launcher.toAbsolutePath().toString());
@@ -131,6 +138,14 @@ public final class BenchCommand implements Callable<Integer> {
       isValid &= runRow(row);
     }
     return isValid ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
+  }
+
+  private void printPlot(Path file) {
+    try {
+      printLine(LatencyPlot.renderSvg(Files.readAllLines(file)).strip());
+    } catch (IOException | IllegalArgumentException error) {
+      throw new ParameterException(getCommandLine(), "cannot plot %s: %s".formatted(file, error));
+    }
   }
 
   private void checkOptions() {

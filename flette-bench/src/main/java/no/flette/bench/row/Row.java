@@ -19,6 +19,7 @@ public enum Row {
   S3,
   S4,
   S5,
+  S5R,
   S6,
   S7,
   S7L,
@@ -64,7 +65,7 @@ public enum Row {
 
   /** Returns whether the row reports the writer's traffic, which a proxy must then count. */
   public boolean countsTraffic() {
-    return this == S5;
+    return this == S5 || this == S5R;
   }
 
   /** Starts the system and runs the workload. The caller verifies the result. */
@@ -85,6 +86,7 @@ public enum Row {
       case S3 -> TransferRows.measureImport(trial, options);
       case S4 -> TransferRows.measureLargeFile(trial, options);
       case S5 -> TransferRows.measureSmallChanges(trial, options);
+      case S5R -> TransferRows.measureRename(trial, options);
       case S6 -> RestartRows.measureRestart(trial, options);
       case S7 -> RestartRows.measureReturn(trial, options);
       case S7L -> RestartRows.measureFirstListing(trial, options);

@@ -68,11 +68,16 @@ final class TransferRows {
 
   static Figures measureSmallChanges(Trial trial, Options options) throws IOException {
     trial.importTree(MAIN_FOLDER, stageLargeFile(trial, options));
-    StagedTree tree =
-        trial.populateFolder(MAIN_FOLDER, options.scaleCount(TestFiles.IMPORT_FILE_COUNT));
     Figures figures = new Figures();
     measureChange(trial, figures, "overwrite", () -> overwriteBytes(trial));
     measureChange(trial, figures, "insert", () -> insertBytes(trial));
+    return figures;
+  }
+
+  static Figures measureRename(Trial trial, Options options) throws IOException {
+    StagedTree tree =
+        trial.populateFolder(MAIN_FOLDER, options.scaleCount(TestFiles.IMPORT_FILE_COUNT));
+    Figures figures = new Figures();
     measureChange(trial, figures, "rename", () -> renameTree(trial, tree));
     return figures;
   }

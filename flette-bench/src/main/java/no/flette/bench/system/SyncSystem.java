@@ -31,6 +31,12 @@ public interface SyncSystem extends Closeable {
   /** Waits until a device, which may still be starting, reports that it has nothing to do. */
   void waitUntilSynced(int device, Duration timeout) throws IOException;
 
+  /**
+   * Points a peer to a save that is overdue, because its watcher may have missed it. Flette gets no
+   * such help, so a save that it misses fails the run.
+   */
+  default void requestScan(String folder, String path) throws IOException {}
+
   /** Returns how many files a device knows of, or 0 while it is starting. */
   long countListedFiles(int device, String folder) throws IOException;
 

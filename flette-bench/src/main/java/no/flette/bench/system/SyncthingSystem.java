@@ -161,6 +161,13 @@ public final class SyncthingSystem implements SyncSystem {
   }
 
   @Override
+  public void requestScan(String folder, String path) throws IOException {
+    for (int device : processesByDevice.keySet()) {
+      sendRequest(device, "POST", "db/scan?folder=%s&sub=%s".formatted(folder, path));
+    }
+  }
+
+  @Override
   public long countListedFiles(int device, String folder) throws IOException {
     return findFolderStatus(device, folder)
         .map(status -> status.get("globalFiles").getAsLong())

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import no.flette.cli.api.Deadline;
 import no.flette.testkit.process.TestFiles;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class SaveLoad implements Closeable {
   /** Random content of this length is unique. */
   private static final int MIN_SAVE_BYTES = 16;
+
+  /** Counted from the last write. */
+  private static final Duration OVERDUE_DELAY = Duration.ofSeconds(15);
 
   /** A file that exists on all devices. */
   public record Target(String folder, String path) {}
@@ -87,9 +93,15 @@ public final class SaveLoad implements Closeable {
 
   /** Waits until saving has ended and every save has arrived. Returns all samples so far. */
   public List<Sample> collectSamples() throws IOException {
-    trial.waitUntil(
-        () -> "the saves of " + pendingFiles.keySet().stream().limit(5).toList(),
-        () -> poller.isDone() || (areWritesDone() && pendingFiles.isEmpty()));
+    Supplier<String> description =
+        () -> "the saves of " + pendingFiles.keySet().stream().limit(5).toList();
+    trial.waitUntil(description, () -> poller.isDone() || areWritesDone());
+    Deadline overdueDeadline = new Deadline(OVERDUE_DELAY);
+    trial.waitUntil(description, () -> isDrained() || overdueDeadline.getRemaining().isZero());
+    for (Target target : pendingFiles.keySet()) {
+      trial.getSystem().requestScan(target.folder(), target.path());
+    }
+    trial.waitUntil(description, this::isDrained);
     checkNotFailed(poller);
     checkNotFailed(scheduler);
     List<Sample> samples = new ArrayList<>();
@@ -115,6 +127,10 @@ public final class SaveLoad implements Closeable {
 
   public boolean areWritesDone() {
     return scheduler.isDone() && saves.stream().allMatch(Future::isDone);
+  }
+
+  private boolean isDrained() {
+    return poller.isDone() || pendingFiles.isEmpty();
   }
 
   private static void checkNotFailed(Future<?> future) throws IOException {
