@@ -29,6 +29,20 @@ Network namespaces need privileges that a test run may lack. One proxy per serve
 TLS 1.3 encrypts the client certificate. Giving each JVM its own hosts file does: the one server host name resolves to a
 loopback address per node. The proxies follow the plan by the clock, so the same code works across machines.
 
+## Clock jumps and full disks
+
+| Fault | Option | Outcome |
+|---|---|---|
+| Clock jump | An offset in the daemon's `Clock` | Not built. It needs a test switch in the product, and leaves file times and TLS on the true time. |
+| | Set the machine's time | Chosen. The recorder reads the wall clock once and the monotonic clock after that. It needs one machine per clock. |
+| Full disk | `RLIMIT_FSIZE` on the daemon | Not built. The error differs, and the free space that servers watch does not change. |
+| | Fill the file system | Chosen. A save that fails halfway has no known effect, so the filler is removed during each operation. The daemon thus also meets a disk that fills at arbitrary steps. |
+
+## The final reader
+
+At first 7 servers were killed by hand between two commands. The reader now runs `grid verify` and then refuses its own
+connections to 7 servers. That is one command, and stricter: the grid notices no loss, so it repairs nothing for the reader.
+
 ## Findings
 
 **A lost index replayed history into the working copy.** The first run (40 s, 4 devices) had 9 violations of P2 and P4:
@@ -49,14 +63,30 @@ that its copy still exists. The accepted window is now the recorder's two syncs 
 **A waiver that was removed.** A file that was swapped out while open for writing once came back as `recovered-*`. The
 device no longer does that, so the checker no longer accepts it.
 
-**Open: P5 while an index is rebuilt.** The device hashed every file and merged the whole log before it installed
-anything, so the delay grew with the folder. The 30-minute run had 46 index losses and 7,142 late
-deliveries, the latest after 325 s with 300,000 files and 38,000 segments. That run had no checkpoints yet.
-On an idle machine, with the daemon on 2 cores and no other writers, 100,000 files of 8 KB took 20 s. In the long run, one
-rebuild of 151,000 files took about 55 s: 15 s of hashing, then a wait for servers, then 30 s with the event loop at
-76-90% of a core. Tuning cannot bring 2 million files under 60 s. That would need the newest changes to be matched and
-installed path by path, ahead of the rebuild. The checker still counts these delays as violations, and names the cause.
-The hashing is now overtaken ([working-copy.md](working-copy.md)); the log replay is not.
+**The replay came back.** The fix above had a fallback: install once the inbox is empty at a 10-second tick. Three runs of
+one plan (seed 6, 10 index losses, 300,000 files, retention of 1 minute) showed how little one clean run means:
+
+| Commit | P2 | P4 | P5 (longest) | Cause |
+|---|---|---|---|---|
+| b0c87e9 | 0 | 0 | 1 (87 s) | |
+| 7a31a5a | 18 | 33 | 20 (78 s) | A checkpoint took 10,081 ms to apply, so the tick fell between it and the backlog. |
+| a9b8767 | 7 | 21 | 28 (110 s) | The tick followed a failed read of a checkpoint. |
+
+Most dead versions were back for 1 to 4 s. In the third run some were still on disk at the next index loss, had expired by
+then, and were published again to all devices. An earlier run's one untraced P4 violation had the same form. The simulator
+missed it because it lost no index under a short retention, and a local run with 36,000 files missed it because no rebuild
+lasted much over 10 s. The fallback now needs a barrier on the reachable feeds.
+
+**P5 while an index is rebuilt.** The device first hashed every file and merged the whole log before it installed
+anything, so the delay grew with the folder. A 30-minute run without checkpoints had 46 index losses and 7,142 late
+deliveries, the latest after 325 s with 300,000 files and 38,000 segments. Tuning cannot bring 2 million files under 60 s,
+so new commits now overtake the rebuild. The checker counts every remaining delay as a violation, and names the cause.
+
+**Small deletes waited behind an import.** A device that returned from a 90 s pause removed 5 files only after 100,000
+installs from the same checkpoint, 52.7 s later. That is within P5, but only the report's slowest delivery showed it.
+
+**A full disk stopped the device.** In the first run, all 8 full disks on devices ended the daemon at its next index
+commit. No version was lost. The simulator accepts an exit on an I/O error, so it could not show this.
 
 **Not explained.** On a machine with a load average above 100 from other work, one path was installed 52 s late, and a
 3,000-file import was not complete elsewhere until two minutes after it was written. Other saves flowed meanwhile. A
