@@ -13,6 +13,7 @@ public final class CodingWarmUp {
   private static final List<Integer> SERVERS = List.of(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
   private static final int PACK_COUNT = 60;
   private static final int CHUNKS_PER_PACK = 64;
+  private static final int CHUNKER_CALL_COUNT = 1000;
 
   private static final FolderKeys KEYS =
       new FolderKeys() {
@@ -34,6 +35,7 @@ public final class CodingWarmUp {
     SplittableRandom random = new SplittableRandom(1);
     byte[] data = new byte[2 * ChunkCipher.RECORD_BYTES];
     random.nextBytes(data);
+    warmUpChunker(random);
     try {
       Compression.decompress(
           Objects.requireNonNull(Compression.compress(new byte[1024], 0, 1024)), 1024);
@@ -42,6 +44,15 @@ public final class CodingWarmUp {
       }
     } catch (IOException e) {
       throw new AssertionError("an intact chunk did not decode", e);
+    }
+  }
+
+  /** Chunking is the one sequential stage of an upload, so slow code there delays all of it. */
+  private static void warmUpChunker(SplittableRandom random) {
+    byte[] data = new byte[ContentChunker.MIN_CHUNK_BYTES * 4];
+    random.nextBytes(data);
+    for (int i = 0; i < CHUNKER_CALL_COUNT; i++) {
+      ContentChunker.findChunkEnd(data, random.nextInt(data.length));
     }
   }
 

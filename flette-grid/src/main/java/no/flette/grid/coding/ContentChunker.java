@@ -66,7 +66,7 @@ public final class ContentChunker {
   }
 
   /** Returns the first allowed end whose 64 preceding bytes match, or the last allowed end. */
-  private static int findChunkEnd(byte[] buffer, int start) {
+  static int findChunkEnd(byte[] buffer, int start) {
     int from = start + MIN_CHUNK_BYTES;
     int limit = Math.min(buffer.length, start + MAX_CHUNK_BYTES);
     if (from >= limit) {
