@@ -7,13 +7,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
+import no.flette.core.Item;
 import no.flette.core.ServerSet;
 import no.flette.grid.client.Upload;
 import no.flette.platform.Lane;
 
 /** Changes that wait to be sealed, grouped by the servers that hold their content (I4). */
 final class SealQueue {
-  private static final int MAX_CHANGE_COUNT = 512;
+  /** With the ranges of one more file, this keeps a segment's header below its size limit. */
+  static final int MAX_RANGE_COUNT = 1 << 16;
 
   /** Bounds the content that can travel inside one Prepare request. */
   private static final long MAX_INLINE_BYTES = 4 << 20;
@@ -41,9 +43,10 @@ final class SealQueue {
     unitsByHolders.computeIfAbsent(holders, _ -> new ArrayDeque<>()).add(unit);
   }
 
-  /** Returns whether the next segment would have the maximum size. */
+  /** Returns whether the next segment would have the usual size. */
   boolean isFull() {
-    return unitsByHolders.values().stream().mapToInt(Deque::size).sum() >= MAX_CHANGE_COUNT;
+    return unitsByHolders.values().stream().mapToInt(Deque::size).sum()
+        >= SegmentSizer.SMALL_CHANGE_COUNT;
   }
 
   boolean isEmpty() {
@@ -51,14 +54,14 @@ final class SealQueue {
   }
 
   /** Removes the changes of one segment: those that fit in any, and those of the oldest group. */
-  List<Change> takeSegment() {
+  List<Change> takeSegment(int maxChangeCount) {
     List<Change> changes = new ArrayList<>();
-    drainGroup(ServerSet.EMPTY, changes, MAX_CHANGE_COUNT / 2);
+    drainGroup(ServerSet.EMPTY, changes, maxChangeCount / 2);
     unitsByHolders.keySet().stream()
         .filter(holders -> !holders.equals(ServerSet.EMPTY))
         .findFirst()
-        .ifPresent(holders -> drainGroup(holders, changes, MAX_CHANGE_COUNT));
-    drainGroup(ServerSet.EMPTY, changes, MAX_CHANGE_COUNT);
+        .ifPresent(holders -> drainGroup(holders, changes, maxChangeCount));
+    drainGroup(ServerSet.EMPTY, changes, maxChangeCount);
     return changes;
   }
 
@@ -68,15 +71,26 @@ final class SealQueue {
       return;
     }
     boolean isInline = limitsBytes && holders.equals(ServerSet.EMPTY);
+    long rangeCount = changes.stream().mapToLong(SealQueue::countRanges).sum();
     long bytes = isInline ? changes.stream().mapToLong(change -> change.size).sum() : 0;
-    while (!units.isEmpty() && changes.size() < maxCount && bytes < MAX_INLINE_BYTES) {
+    while (!units.isEmpty()
+        && changes.size() < maxCount
+        && bytes < MAX_INLINE_BYTES
+        && rangeCount < MAX_RANGE_COUNT) {
       for (Change change : units.remove()) {
         changes.add(change);
         bytes += isInline ? change.size : 0;
+        rangeCount += countRanges(change);
       }
     }
     if (!units.isEmpty()) {
       unitsByHolders.putLast(holders, units);
     }
+  }
+
+  private static int countRanges(Change change) {
+    return change.getDraft().item() instanceof Item.File file
+        ? file.content().chunks().size() + file.content().manifestRanges().size()
+        : 0;
   }
 }

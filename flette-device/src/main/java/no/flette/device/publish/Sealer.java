@@ -55,6 +55,7 @@ final class Sealer {
   private final ChangeQueue.Listener listener;
   private final LaneSealer interactive = new LaneSealer(Lane.INTERACTIVE, Duration.ZERO);
   private final LaneSealer bulk = new LaneSealer(Lane.BULK, BULK_LINGER);
+  private final SegmentSizer sizer;
   private final WorkTracker commits;
 
   /** Unlike in {@link #commits}, the ticket of a lost segment closes before its replacement. */
@@ -71,6 +72,7 @@ final class Sealer {
     this.spool = spool;
     this.listener = listener;
     this.transmissions = new WorkTracker(context.getScheduler());
+    this.sizer = new SegmentSizer(context.getMonotonicNanos());
     this.commits = new WorkTracker(context.getScheduler());
   }
 
@@ -135,6 +137,9 @@ final class Sealer {
             context.log().prepare(lane, knowledge, records, uploads),
             prepared -> {
               persistCommit(prepared, changes, edits);
+              if (lane == Lane.BULK) {
+                sizer.addOwnDots(prepared.segment().segment().getDots());
+              }
               onDone.run();
             },
             error -> {
@@ -317,7 +322,10 @@ final class Sealer {
       }
       sealSegment(
           lane,
-          units.takeSegment(),
+          units.takeSegment(
+              lane == Lane.BULK
+                  ? sizer.chooseChangeCount(index.getKnowledge(), context.getMonotonicNanos())
+                  : SegmentSizer.SMALL_CHANGE_COUNT),
           () -> {
             isBusy = false;
             scheduleSealing();

@@ -1,0 +1,40 @@
+package no.flette.device.publish;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import no.flette.core.Content;
+import no.flette.core.Item;
+import no.flette.core.PackId;
+import no.flette.core.PackRange;
+import no.flette.platform.Lane;
+import org.junit.jupiter.api.Test;
+
+class SealQueueTest {
+  private final SealQueue queue = new SealQueue(Lane.BULK);
+
+  @Test
+  void segmentEndsAtTheChangeCount() {
+    addFiles(30, 1);
+    assertThat(queue.takeSegment(20)).hasSize(20);
+    assertThat(queue.takeSegment(20)).hasSize(10);
+  }
+
+  /** The header of a segment lists each range, and its size is limited. */
+  @Test
+  void renameOfManyLargeFilesIsSplitByRangeCount() {
+    addFiles(10, SealQueue.MAX_RANGE_COUNT / 4);
+    assertThat(queue.takeSegment(20)).hasSize(4);
+  }
+
+  private void addFiles(int fileCount, int rangeCount) {
+    List<PackRange> ranges = Collections.nCopies(rangeCount, new PackRange(new PackId(1, 1), 0, 1));
+    Content content = new Content(1L << 30, Content.EMPTY.hash(), List.of(), ranges);
+    for (int index = 0; index < fileCount; index++) {
+      Change change = new Change("f" + index, Lane.BULK, 0);
+      change.draft = new Draft(new Item.File(content, 0, false), null, null, null, null);
+      queue.add(List.of(change));
+    }
+  }
+}
