@@ -50,6 +50,7 @@ class ConflictScenarioTest extends BaseScenarioTest {
             .map(SimulatedServer::getNode)
             .toList();
     unreachable.forEach(server -> cluster.getWorld().getNetwork().block(beta.getNode(), server));
+    waitUntil(() -> beta.getProgram().getStatus().reachableServerCount() == 9);
     beta.writeText("f", "from beta");
     runFor(2);
     alpha.writeText("f", "from alpha");

@@ -12,6 +12,7 @@ import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.WatcherFaults;
 import no.flette.testkit.simulator.SimulatedDevice;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-class DetectionScenarioTest extends BaseScenarioTest {
+class DetectionScenarioTest extends BaseHistoryScenarioTest {
   @ParameterizedTest
   @EnumSource(FileSystemProfile.class)
   void editWithSameSizeAndMtimeIsPublishedOrConflicts(FileSystemProfile profile)
@@ -81,6 +82,21 @@ class DetectionScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void rewriteDuringTheReadOfASmallFileNeverPublishesAPrefix() throws IOException {
+    alpha
+        .getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == Operation.READ && path.equals("f")) {
+            alpha.getNode().setOperationHook(OperationHook.NONE);
+            alpha.writeText("f", "second and longer");
+          }
+        });
+    alpha.writeText("f", "first");
+    assertEverywhere(Map.of("f", "second and longer"));
+    assertThat(listVersions(beta, "f")).hasSize(1);
+  }
+
+  @Test
   void burstArrivesDespiteOverflowsAndWatchLimit() throws IOException {
     alpha.getDisk().setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0.2, 0, 5));
     for (int index = 0; index < 500; index++) {
@@ -89,6 +105,9 @@ class DetectionScenarioTest extends BaseScenarioTest {
     waitUntil(() -> beta.getFolderStatus().fileCount() == 500);
     assertThat(alpha.getFolderStatus().problems())
         .anyMatch(problem -> problem.contains("cannot be watched"));
+    // Without further overflows, only polling finds a file in an unwatched directory.
+    alpha.getDisk().setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 0, 5));
+    runFor(5);
     alpha.writeText("d19/late", "late");
     waitUntil(() -> beta.getFolderStatus().fileCount() == 501);
     assertEverywhere(alpha.readAllTexts());
