@@ -91,11 +91,13 @@ final class DeviceChecks {
     if (status.queuedCount() + status.downloadCount() + status.blockedCount() > 0) {
       throw new Violation(Invariant.P5_VISIBLE, station.name + " is not idle: " + status);
     }
-    List<ShownVersion> shown = listIdleVersions();
+    List<ShownVersion> shown = new ArrayList<>(listIdleVersions());
     context.oracle.checkConverged(station.name, WorkingCopyReader.collectKeys(shown));
-    checkConflictFlags(shown);
     checkOrphans(status, WorkingCopyReader.collectKeys(shown));
     Set<String> summary = new TreeSet<>();
+    shown.stream().filter(this::isRepublishedCopy).forEach(copy -> summary.add(copy.toString()));
+    shown.removeIf(this::isRepublishedCopy);
+    checkConflictFlags(shown);
     for (ShownVersion version : shown) {
       if (!summary.add(version.key().toString()) || version.role() == Role.INCOMING_COPY) {
         throw new Violation(Invariant.P2_REPLACED, station.name + " has surplus " + version);
@@ -145,6 +147,15 @@ final class DeviceChecks {
           path -> station.wasBusySince(path, callSequence));
       station.isIndexLost = false;
     }
+  }
+
+  /** A new index cannot recognize a copy of a collected version, and publishes it as a file. */
+  private boolean isRepublishedCopy(ShownVersion file) {
+    return !file.diskPath().equals(file.key().path())
+        && context.expiredDiskPaths.contains(file.diskPath())
+        && station.device.getProgram().listConflicts().stream()
+            .flatMap(conflict -> conflict.versions().stream())
+            .noneMatch(version -> version.file().equals(file.diskPath()));
   }
 
   /** Every orphan is reported, and a displaced save is either published or an orphan. */

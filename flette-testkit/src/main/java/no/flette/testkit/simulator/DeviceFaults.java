@@ -2,7 +2,6 @@ package no.flette.testkit.simulator;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +11,7 @@ import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedDisk.Action;
 import no.flette.simulation.SimulatedNode;
 import no.flette.simulation.WatcherFaults;
+import no.flette.testkit.simulator.WorkingCopyReader.ShownVersion;
 
 /** The faults of devices, and the exemptions that each adds to the history. */
 final class DeviceFaults {
@@ -41,17 +41,16 @@ final class DeviceFaults {
     faults.put("unreadable entry", () -> applyToIdleStation(this::makeEntryUnreadable));
     faults.put("unmounted root", () -> applyToIdleStation(this::unmountRoot));
     faults.put("device wipe", () -> applyToIdleStation(this::wipeDevice));
-    if (context.scenario.retainsAllVersions()) {
-      faults.put("device index loss", () -> applyToIdleStation(this::loseIndex));
-      faults.put("device index loss in an install", () -> loseIndexInInstall(chooseStation()));
-      faults.put(
-          "device index loss with an unreadable entry",
-          () ->
-              applyToIdleStation(station -> {
-                loseIndex(station);
-                makeEntryUnreadable(station);
-              }));
-    }
+
+    faults.put("device index loss", () -> applyToIdleStation(this::loseIndex));
+    faults.put("device index loss in an install", () -> loseIndexInInstall(chooseStation()));
+    faults.put(
+        "device index loss with an unreadable entry",
+        () ->
+            applyToIdleStation(station -> {
+              loseIndex(station);
+              makeEntryUnreadable(station);
+            }));
     faults.put("device rollback", () -> applyToIdleStation(this::scheduleRollback));
     faults.put("device clone", () -> applyToIdleStation(this::cloneDevice));
   }
@@ -145,7 +144,8 @@ final class DeviceFaults {
 
   /** A save that an install has displaced must then be published, or be a reported orphan. */
   private void loseIndex(Workstation station) throws IOException {
-    Set<VersionKey> shown = WorkingCopyReader.collectKeys(station.reader.listVersions(_ -> true));
+    List<ShownVersion> files = station.reader.listVersions(_ -> true);
+    Set<VersionKey> shown = WorkingCopyReader.collectKeys(files);
     for (Write write : context.history.listUnacknowledged(station.name)) {
       if (write.possibleChildren.isEmpty() && !shown.contains(write.getKey())) {
         if (!write.isOptional
@@ -157,9 +157,7 @@ final class DeviceFaults {
       }
     }
     if (context.scenario.hasShortRetention()) {
-      List<Write> versions = new ArrayList<>();
-      shown.forEach(key -> versions.addAll(context.history.findVersions(key)));
-      excuseCollectedVersions(station, versions);
+      excuseCollectedVersions(station, files);
     }
     context.history.listUnacknowledged(station.name).forEach(context.history::forgetBase);
     station.inheritedWrites.forEach(write -> write.certainParents.clear());
@@ -171,16 +169,20 @@ final class DeviceFaults {
    * A new index cannot recognize a collected version, and publishes it again. That excuses only the
    * versions whose retention expires before the adoption ends.
    */
-  private void excuseCollectedVersions(Workstation station, List<Write> versions) {
+  private void excuseCollectedVersions(Workstation station, List<ShownVersion> files) {
     context.schedule(
         ADOPTION_POLL_INTERVAL,
         () -> {
-          for (Write version : versions) {
-            version.isRepeatable |=
-                context.history.mayBeCollected(version, context.scenario.retention());
+          for (ShownVersion file : files) {
+            for (Write version : context.history.findVersions(file.key())) {
+              if (context.history.mayBeCollected(version, context.scenario.retention())) {
+                version.isRepeatable = true;
+                context.expiredDiskPaths.add(file.diskPath());
+              }
+            }
           }
           if (!station.device.isRunning() || isAdoptionPending(station)) {
-            excuseCollectedVersions(station, versions);
+            excuseCollectedVersions(station, files);
           }
         });
   }

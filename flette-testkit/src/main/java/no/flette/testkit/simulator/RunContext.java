@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +26,9 @@ final class RunContext {
 
   /** The lock and temporary files of the run. They can keep a deleted directory on one device. */
   final Set<String> applicationPaths = new LinkedHashSet<>();
+
+  /** Where a device without an index showed a version that may have been collected. */
+  final Set<String> expiredDiskPaths = new HashSet<>();
 
   int acknowledgedCount;
   int faultCount;

@@ -36,17 +36,6 @@ record Scenario(
     return !retention.equals(SimulatedCluster.DEFAULT_RETENTION);
   }
 
-  /** Longer than the faults and the convergence of any run. */
-  private static final Duration MAX_RUN_DURATION = Duration.ofSeconds(128);
-
-  /**
-   * Returns whether every replaced version stays restorable throughout the run. Otherwise a device
-   * without an index publishes its stale files again, as it must with any file it cannot explain.
-   */
-  boolean retainsAllVersions() {
-    return retention.compareTo(MAX_RUN_DURATION) >= 0;
-  }
-
   static Scenario generate(RandomGenerator random) {
     int serverCount =
         random.nextInt(40) == 0
