@@ -20,7 +20,8 @@ rule.
 ## Product bugs found
 
 All were in the device. The first 600 seeds had 8 failures. The last kinds appeared once in 20,000-40,000 seeds.
-`RaceScenarioTest` has minimal forms of all but 10, 13 and 16.
+`RaceScenarioTest`, `CrashScenarioTest` and `LostIndexScenarioTest` have minimal forms of all but 10, 13 and 16. 22-25 were
+found by reading the code or the oracle's exemptions, not by a seed.
 
 | | Symptom | Cause | Fix |
 |---|---|---|---|
@@ -44,11 +45,21 @@ All were in the device. The first 600 seeds had 8 failures. The last kinds appea
 | 18 | A wait ended with a path neither complete nor reported (P5). | A blocked path closes its ticket, and its retry opens a newer one. | The wait repeats while paths recover. Giving each retry the old ticket was rejected: with many blocked paths, some retry is always running. |
 | 19 | A wait for acknowledgement succeeded while a read error blocked a change (P1). | Read errors were treated like names that can never be synced. | The wait fails and names the paths. The oracle exempts only those paths. |
 | 20 | A device showed two queued changes for ever (seed 21665). | A stale listing indexed empty subdirectories again while their parent was being removed, and a restart dropped the changes that would have cleared them. | Removing a directory forgets its unpublished subdirectories. |
+| 21 | A device published a deleted file again (P2; seed 83098 on `b1db131`). | One start renamed the root marker and failed before the sync. The next start kept only that name and its successor in the index. A power loss restored the name before both, so the device discarded its index. | The marker's directory is synced before its name is trusted. The bug showed only because the retention was 2 s; the oracle now fails any run in which an established index is discarded. |
+| 22 | A displaced save stayed unreported in `.flette/orphans-*` after an index loss (P3). | Only the index knew its path. | See below. |
+| 23 | A file that was unreadable throughout an adoption was published although it was stale (P2). | The adoption had ended. | The unread paths are stored, and each is hashed and matched when it becomes readable. Keeping the whole adoption open was rejected: one locked file would hold back every existing file. |
+| 24 | `flette wait` ended with a directory neither installed nor reported (P5). | It recovered while another folder was awaited, or before the command read the status. | The wait repeats after such a recovery, and its response carries the status. |
+| 25 | A failed wait neither covered nor named a path (P1). | It was not repeated after a recovery while another path stayed unreadable, because each poll of that path counted as a recovery. | Polls no longer count, and the wait always repeats. |
+| 26 | A rescued orphan was never published (first version of 22). | It was queued while a change of its path was uploading, and that change ended without looking at the spool. | A change with spooled files is queued again. |
 
-## Open
+### Finding the path of a displaced save
 
-- A wait is decided per folder, and `flette wait` reads the status afterwards. A blocked directory that recovers in
-  between is not reported, although its files may still be downloading.
+| Option | Outcome |
+|---|---|
+| Only report the directory | The save never reaches other devices. Kept for what cannot be placed: partial downloads, overwritten offline saves, a file caught between the exchange and its rename, and a path that was deleted. |
+| A side file with the path | Not built: another create per rescue, and a crash between the swap and that create is exactly the case in question. |
+| The path in the file's name | Not built: it does not fit into 255 bytes. |
+| Digests of the path and of the expected content in the name | Chosen. It needs no I/O, and tells a save from an unchanged old version. Finding the path takes one pass over the index, only if such a save exists. |
 
 ## Where the oracle or the workload was wrong
 
@@ -57,11 +68,15 @@ All were in the device. The first 600 seeds had 8 failures. The last kinds appea
 - While a version moves from a conflict copy to the main name, both files show it. Deleting the copy then, or between
   two system calls of the device, may remove only a duplicate, so that delete is optional.
 - Without an index, a file renamed back to a path that once held the same bytes is identical to a stale copy. A clone
-  that loses its index also loses the bases of the writes that it inherited. A displaced save that was queued only in
-  the lost index is kept in `.flette/orphans-*` and not published. Unacknowledged saves that such a write overwrote
+  that loses its index also loses the bases of the writes that it inherited. Unacknowledged saves that such a write overwrote
   can vanish with it.
-- A file that stays unreadable throughout an adoption is published later with an empty base. That can only add a
-  conflict, so that pair of faults is not injected.
+- A backup taken inside a resolve does not contain it (seed 14129 on `b1db131`). A rollback now compares the backup's time
+  with the resolve's completion, not with its call.
+- A device crashed between an install's rename and the directory sync, the user renamed the parent, and a power loss
+  undid only the install (seed 77418 on `b1db131`). The disk then has no trace of the moved file, and the bytes return at
+  their old path. The workload had recorded the move as durable; it now syncs the directories that it moves.
+- Indexes were lost only under a retention of at least 128 s, which left out 7 seeds in 16. They are now lost under any.
+  A conflict copy of a collected version can then become an ordinary file, which the name parser had taken for a copy.
 - A clone that inherited a queued delete, and moves the same bytes back before it is sealed, sees no change (seed 27305).
   That move is optional until the clone's first acknowledgement.
 - A lost index first excused every shown version under a short retention, live ones too. It now excuses a version only
@@ -70,15 +85,18 @@ All were in the device. The first 600 seeds had 8 failures. The last kinds appea
 - Stopping on an I/O error is a legitimate reaction. At first only store failures were accepted.
 - A conflict copy of a conflict copy without an extension has its second marker first; the name parser missed that.
 
-## Open failures
+## Do the scenario tests fail without their behavior?
 
-Seeds 1-100,000 on `b1db131` had 3 failures. None has a confirmed cause; each may be the product's or the oracle's.
+Twenty one-line changes to the device, each run against the tests that claim the behavior, showed four weak spots:
 
-| Seed | Violation | What the trace shows |
+| Change | Why it passed | Now |
 |---|---|---|
-| 14129 | `P2_REPLACED` | A writer crashes while a wait is pending, and another device resolves a conflict that includes its version. After its restart the writer shows the replaced version. |
-| 77418 | `P5_VISIBLE` | A device crashes just after an install's rename, before the directory sync. The user renames the parent, and a power loss follows. The file is then missing under the new parent. The power loss may have undone the unsynced rename before any device could publish the move. |
-| 83098 | `P2_REPLACED` | A version is shown although a clone deleted it. |
+| No scan after an overflow | The burst test's unwatched directories were polled. | A test with overflows only. |
+| No polling of unwatched directories | The same test's overflows caused scans. | Its last file is written without overflows. |
+| No check after the read of a small file | Only the path for large files was tested. | A test with a small file. |
+| Knowledge as the base of a queued edit | Nothing forced the merge to precede the upload. | The writer reaches only 9 servers until it has merged. |
+
+The tests of servers and checkpoints were read, and not mutated.
 
 ## Cost
 
