@@ -19,6 +19,10 @@ public final class RateLimiter {
     this.nextStartNanos = clock.getMonotonicNanos();
   }
 
+  long getBytesPerSecond() {
+    return bytesPerSecond;
+  }
+
   /** Completes when a transfer of {@code bytes} may start. */
   public CompletableFuture<Void> acquireBytes(long bytes) {
     long nowNanos = clock.getMonotonicNanos();

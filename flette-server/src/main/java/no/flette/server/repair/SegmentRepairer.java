@@ -1,34 +1,21 @@
 package no.flette.server.repair;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import no.flette.core.PackRange;
-import no.flette.core.ServerSet;
-import no.flette.grid.format.PackRanges;
-import no.flette.grid.proto.SegmentKey;
-import no.flette.platform.Lane;
 import no.flette.platform.RetryTimer;
 import no.flette.platform.Scheduler;
 import no.flette.server.store.Pin;
 import no.flette.server.store.RepairQueue;
 import no.flette.server.store.RepairQueue.Task;
 import no.flette.server.store.ShareStore;
-import no.flette.server.store.WritePurpose;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds the missing ranges of pins. New tasks are ranked before anything is rebuilt, so those
  * with the fewest shares go first.
  */
 final class SegmentRepairer {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentRepairer.class);
-  private static final int RANK_BATCH_COUNT = 64;
-  private static final int PARALLEL_TASK_COUNT = 16;
-  private static final int TRANSFER_BYTES = 1 << 20;
-  private static final int TRANSFER_RANGE_COUNT = 256;
+  private static final int BATCH_TASK_COUNT = 256;
 
   private final Scheduler scheduler;
   private final Peers peers;
@@ -73,12 +60,12 @@ final class SegmentRepairer {
       return;
     }
     if (isRetryDue) {
-      List<Task> deferred = queue.listTasks(RepairQueue.DEFERRED, RANK_BATCH_COUNT);
-      isRetryDue = deferred.size() == RANK_BATCH_COUNT;
+      List<Task> deferred = queue.listTasks(RepairQueue.DEFERRED, BATCH_TASK_COUNT);
+      isRetryDue = deferred.size() == BATCH_TASK_COUNT;
       runStep(rankTasks(deferred));
       return;
     }
-    List<Task> tasks = queue.listTasks(RepairQueue.UNRANKED, RANK_BATCH_COUNT);
+    List<Task> tasks = queue.listTasks(RepairQueue.UNRANKED, BATCH_TASK_COUNT);
     if (tasks.isEmpty()) {
       return;
     }
@@ -90,11 +77,9 @@ final class SegmentRepairer {
       retryTimer.schedule();
     } else {
       runStep(
-          CompletableFuture.allOf(
-              batch.stream()
-                  .limit(PARALLEL_TASK_COUNT)
-                  .map(this::repairSegment)
-                  .toArray(CompletableFuture<?>[]::new)));
+          new RepairBatch(scheduler, store, rebuilder, rateLimiter)
+              .rebuildTasks(batch)
+              .thenAccept(this::finishTasks));
     }
   }
 
@@ -133,50 +118,14 @@ final class SegmentRepairer {
         });
   }
 
-  private CompletableFuture<Void> repairSegment(Task task) {
-    Pin pin = store.getPins().findPin(task.key());
-    List<PackRange> missing = store.getPins().findMissingRanges(task.key());
-    CompletableFuture<Void> result = new CompletableFuture<>();
-    rebuildBatches(
-        task,
-        pin == null ? ServerSet.EMPTY : pin.holders(),
-        PackRanges.partition(missing, TRANSFER_BYTES, TRANSFER_RANGE_COUNT).iterator(),
-        result);
-    return result;
-  }
-
-  /** Continues past a batch without enough sources, since each rebuilt range adds redundancy. */
-  private void rebuildBatches(
-      Task task,
-      ServerSet hint,
-      Iterator<List<PackRange>> batches,
-      CompletableFuture<Void> result) {
-    if (!batches.hasNext() || store.getPins().findPin(task.key()) == null) {
-      finishTask(task, result);
-      return;
-    }
-    List<PackRange> batch = batches.next();
-    WritePurpose purpose =
-        task.key().kind() == SegmentKey.Kind.PAGES ? WritePurpose.CHECKPOINT : WritePurpose.DATA;
-    scheduler.observe(
-        rateLimiter
-            .acquireBytes(PackRanges.sumLengths(batch))
-            .thenCompose(_ ->
-                rebuilder.rebuildRanges(Lane.BULK, purpose, task.key().folderId(), batch, hint)),
-        _ -> rebuildBatches(task, hint, batches, result),
-        failure -> {
-          LOGGER.debug("Repairing {} failed", task.key(), failure);
-          finishTask(task, result);
-        });
-  }
-
-  private void finishTask(Task task, CompletableFuture<Void> result) {
-    if (!store.getPins().findMissingRanges(task.key()).isEmpty()) {
-      queue.setRank(task, RepairQueue.DEFERRED);
-    } else {
-      queue.removeTask(task);
+  private void finishTasks(List<Task> tasks) {
+    for (Task task : tasks) {
+      if (store.getPins().findMissingRanges(task.key()).isEmpty()) {
+        queue.removeTask(task);
+      } else {
+        queue.setRank(task, RepairQueue.DEFERRED);
+      }
     }
     store.getIndex().commit();
-    result.complete(null);
   }
 }

@@ -139,18 +139,24 @@ public final class SelfHealing {
         listUnpinnedBases().stream().filter(base -> !checkpointLog.wasPromoted(base)).count();
     byte[] prefix = Table.DAMAGED_EXTENT.encodeKey();
     int extentCount = store.getIndex().scanPrefix(prefix, prefix, MAX_REPORTED_REPAIR_COUNT).size();
-    return (int) Math.min(MAX_REPORTED_REPAIR_COUNT, pinCount + baseCount + extentCount);
+    // Until the rescan ends, nothing shows what a server must take over from a removed one.
+    int rescanCount = isRescanning() ? 1 : 0;
+    return (int)
+        Math.min(MAX_REPORTED_REPAIR_COUNT, pinCount + baseCount + extentCount + rescanCount);
   }
 
   /** Returns the unavailable peers, once this server has queued its part of their segments. */
   public ServerSet getReplacedServers() {
-    if (!listUnpinnedBases().isEmpty()
-        || peers.listReachable().stream().anyMatch(peer -> getFollower(peer).isRescanning())) {
+    if (!listUnpinnedBases().isEmpty() || isRescanning()) {
       return ServerSet.EMPTY;
     }
     List<Integer> replaced = new ArrayList<>(peers.listNumbers());
     replaced.removeAll(peers.getAvailableServers().numbers());
     return new ServerSet(replaced);
+  }
+
+  private boolean isRescanning() {
+    return peers.listReachable().stream().anyMatch(peer -> getFollower(peer).isRescanning());
   }
 
   private List<StoredCheckpoint> listUnpinnedBases() {

@@ -1,0 +1,133 @@
+package no.flette.server.repair;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.PackRange;
+import no.flette.core.ServerSet;
+import no.flette.grid.FolderId;
+import no.flette.grid.format.PackRanges;
+import no.flette.grid.proto.SegmentKey;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import no.flette.server.store.Pin;
+import no.flette.server.store.RepairQueue.Task;
+import no.flette.server.store.ShareStore;
+import no.flette.server.store.WritePurpose;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The missing ranges of some repair tasks, rebuilt a window of transfers at a time. Small segments
+ * with the same holders share a transfer, since each one costs 13 requests and a sync.
+ */
+final class RepairBatch {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RepairBatch.class);
+  private static final int PARALLEL_TRANSFER_COUNT = 16;
+  private static final int MAX_TRANSFER_BYTES = 1 << 20;
+  private static final int MAX_TRANSFER_RANGE_COUNT = 256;
+
+  /** No task joins a batch of this size, so that a more urgent one soon gets its turn. */
+  private static final long TARGET_BATCH_BYTES = 64 << 20;
+
+  private record Source(FolderId folderId, WritePurpose purpose, ServerSet holders) {}
+
+  private record Transfer(Source source, List<PackRange> ranges) {}
+
+  private final Scheduler scheduler;
+  private final ShareStore store;
+  private final Rebuilder rebuilder;
+  private final RateLimiter rateLimiter;
+  private final List<Task> tasks = new ArrayList<>();
+  private final Deque<Transfer> transfers = new ArrayDeque<>();
+  private final CompletableFuture<List<Task>> result = new CompletableFuture<>();
+  private int runningCount;
+
+  RepairBatch(Scheduler scheduler, ShareStore store, Rebuilder rebuilder, RateLimiter rateLimiter) {
+    this.scheduler = scheduler;
+    this.store = store;
+    this.rebuilder = rebuilder;
+    this.rateLimiter = rateLimiter;
+  }
+
+  /** Attempts the first of {@code candidates}, at least one, and returns those. Call once. */
+  CompletableFuture<List<Task>> rebuildTasks(List<Task> candidates) {
+    int transferBytes = (int) Math.min(MAX_TRANSFER_BYTES, rateLimiter.getBytesPerSecond());
+    selectTasks(candidates)
+        .forEach((source, ranges) ->
+            PackRanges.partition(
+                    PackRanges.coalesce(ranges), transferBytes, MAX_TRANSFER_RANGE_COUNT)
+                .forEach(part -> transfers.add(new Transfer(source, part))));
+    startTransfers();
+    return result;
+  }
+
+  private Map<Source, List<PackRange>> selectTasks(List<Task> candidates) {
+    Map<Source, List<PackRange>> rangesBySource = new LinkedHashMap<>();
+    long batchBytes = 0;
+    for (Task task : candidates) {
+      if (batchBytes >= TARGET_BATCH_BYTES) {
+        break;
+      }
+      tasks.add(task);
+      Pin pin = store.getPins().findPin(task.key());
+      if (pin != null) {
+        List<PackRange> missing = store.getPins().findMissingRanges(task.key());
+        WritePurpose purpose =
+            task.key().kind() == SegmentKey.Kind.PAGES
+                ? WritePurpose.CHECKPOINT
+                : WritePurpose.DATA;
+        rangesBySource
+            .computeIfAbsent(
+                new Source(task.key().folderId(), purpose, pin.holders()), _ -> new ArrayList<>())
+            .addAll(missing);
+        batchBytes += PackRanges.sumLengths(missing);
+      }
+    }
+    return rangesBySource;
+  }
+
+  /** Continues past a transfer without enough sources, since each rebuilt range adds redundancy. */
+  private void startTransfers() {
+    if (tasks.stream().allMatch(task -> store.getPins().findPin(task.key()) == null)) {
+      transfers.clear();
+    }
+    while (runningCount < PARALLEL_TRANSFER_COUNT && !transfers.isEmpty()) {
+      startTransfer(transfers.remove());
+    }
+    if (runningCount == 0) {
+      result.complete(tasks);
+    }
+  }
+
+  private void startTransfer(Transfer transfer) {
+    Source source = transfer.source();
+    runningCount++;
+    scheduler.observe(
+        rateLimiter
+            .acquireBytes(PackRanges.sumLengths(transfer.ranges()))
+            .thenCompose(_ ->
+                rebuilder.rebuildRanges(
+                    Lane.BULK,
+                    source.purpose(),
+                    source.folderId(),
+                    transfer.ranges(),
+                    source.holders())),
+        _ -> finishTransfer(),
+        failure -> {
+          LOGGER.debug("Repairing from {} failed", source, failure);
+          // The local write failed, as it would for the rest.
+          transfers.removeIf(other -> other.source().equals(source));
+          finishTransfer();
+        });
+  }
+
+  private void finishTransfer() {
+    runningCount--;
+    startTransfers();
+  }
+}
