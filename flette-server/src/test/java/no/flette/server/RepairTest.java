@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import no.flette.grid.inspect.GridStatus;
 import no.flette.grid.inspect.VerifyReport;
 import no.flette.platform.fs.DirectoryEntry;
@@ -106,6 +107,36 @@ class RepairTest {
     grid.runForSeconds(20);
 
     assertClean(grid, 8);
+  }
+
+  @Test
+  void statusShowsNoFullRedundancyUntilARemovedServerIsReplaced() throws IOException {
+    TestGrid grid = TestGrid.start(11, CONFIG);
+    for (int index = 0; index < 300; index++) {
+      grid.writeSegment(10, FIRST_TEN);
+    }
+    // On the second page of its holders' logs, which server 0 reads after a delay.
+    TestSegment segment = grid.writeSegment(10, listRange(1, 11));
+    grid.runForSeconds(5);
+    grid.crashServers(List.of(10));
+
+    grid.startMembershipChange(edit -> edit.removeServer(10));
+    for (int pollCount = 0; grid.readStatus().minShareCount() < 10; pollCount++) {
+      assertThat(pollCount).isLessThan(1000);
+    }
+
+    assertThat(grid.hasShare(0, segment)).isTrue();
+  }
+
+  @Test
+  void statusDoesNotWaitForAServerThatRefusesConnections() throws IOException {
+    TestGrid grid = TestGrid.start(10, CONFIG);
+    grid.crashServers(List.of(0));
+
+    CompletableFuture<GridStatus> status = grid.reader.createInspector().readStatus();
+    grid.runForSeconds(1);
+
+    assertThat(status.getNow(null).minShareCount()).isEqualTo(9);
   }
 
   @Test

@@ -164,10 +164,15 @@ final class TestGrid {
 
   /** Gives the change to the writer, which passes it to the servers that it is connected to. */
   void changeMembership(MembershipChange change) throws IOException {
+    startMembershipChange(change);
+    runForSeconds(1);
+  }
+
+  /** Like {@link #changeMembership}, without time for the servers to act on it. */
+  void startMembershipChange(MembershipChange change) throws IOException {
     MembershipEdit edit = administrator.startEdit(writer.membership.get());
     change.apply(edit);
     world.await(writer.membership.merge(edit.signStatements()));
-    runForSeconds(1);
   }
 
   TestSegment createSegment(int shareBytes, List<Integer> holders) {

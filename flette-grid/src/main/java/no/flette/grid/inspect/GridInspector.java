@@ -29,6 +29,9 @@ import no.flette.platform.net.Network;
  * opens and closes its own connections. Confined to the event loop.
  */
 public final class GridInspector {
+  /** The second attempt follows a change of the server's address or key during the first. */
+  private static final int STATUS_ATTEMPT_COUNT = 2;
+
   /** How far a verification has come. */
   public record Progress(
       int finishedFolderCount, int folderCount, long segmentCount, long shareBytes) {}
@@ -49,15 +52,17 @@ public final class GridInspector {
   /** Asks each server for its state and space. The cost does not depend on the stored data. */
   public CompletableFuture<GridStatus> readStatus() {
     Request.Builder request = Request.newBuilder().setGetStatus(GetStatus.getDefaultInstance());
-    return runInspection(links -> {
-      List<ServerInfo> servers =
-          links.listNumbers().stream()
-              .flatMap(number -> membership.get().findServer(number).stream())
-              .toList();
-      return links
-          .sendToEach(servers.stream().map(ServerInfo::number).toList(), _ -> request)
-          .thenApply(answers -> createStatus(servers, answers));
-    });
+    return runInspection(
+        STATUS_ATTEMPT_COUNT,
+        links -> {
+          List<ServerInfo> servers =
+              links.listNumbers().stream()
+                  .flatMap(number -> membership.get().findServer(number).stream())
+                  .toList();
+          return links
+              .sendToEach(servers.stream().map(ServerInfo::number).toList(), _ -> request)
+              .thenApply(answers -> createStatus(servers, answers));
+        });
   }
 
   /**
@@ -70,26 +75,30 @@ public final class GridInspector {
 
   /** Like {@link #verifyShares()}, and calls {@code onProgress} before each batch of segments. */
   public CompletableFuture<VerifyReport> verifyShares(Consumer<Progress> onProgress) {
-    return runInspection(links -> {
-      Membership current = membership.get();
-      Optional<DeviceInfo> device = current.findDevice(identity.getFingerprint());
-      List<FolderId> folderIds =
-          current.listFolders().stream()
-              .map(FolderInfo::id)
-              .filter(id -> device.isEmpty() || current.canRead(device.get().name(), id))
-              .toList();
-      int skippedCount = current.listFolders().size() - folderIds.size();
-      return new Verification(environment.scheduler(), links, folderIds, skippedCount, onProgress)
-          .start();
-    });
+    // A verification is long, so it waits the whole timeout for a server that is restarting.
+    return runInspection(
+        Integer.MAX_VALUE,
+        links -> {
+          Membership current = membership.get();
+          Optional<DeviceInfo> device = current.findDevice(identity.getFingerprint());
+          List<FolderId> folderIds =
+              current.listFolders().stream()
+                  .map(FolderInfo::id)
+                  .filter(id -> device.isEmpty() || current.canRead(device.get().name(), id))
+                  .toList();
+          int skippedCount = current.listFolders().size() - folderIds.size();
+          return new Verification(
+                  environment.scheduler(), links, folderIds, skippedCount, onProgress)
+              .start();
+        });
   }
 
   private <T> CompletableFuture<T> runInspection(
-      Function<InspectionLinks, CompletableFuture<T>> inspection) {
+      int maxAttemptCount, Function<InspectionLinks, CompletableFuture<T>> inspection) {
     InspectionLinks links =
         new InspectionLinks(environment, network, identity.getFingerprint(), membership);
     return links
-        .connect()
+        .connectServers(maxAttemptCount)
         .thenCompose(_ -> inspection.apply(links))
         .whenComplete((_, _) -> links.close());
   }

@@ -41,7 +41,11 @@ public record GridStatus(int minShareCount, List<Server> servers) {
       long commitCount,
       int pendingRepairCount,
       ServerSet replacedServers,
-      String failure) {}
+      String failure) {
+    public boolean mayLackShares() {
+      return state == State.RECOVERING || pendingRepairCount > 0;
+    }
+  }
 
   /**
    * Each server that may lack shares lowers the bound by one, unless substitutes have replaced it.
@@ -49,10 +53,7 @@ public record GridStatus(int minShareCount, List<Server> servers) {
   static GridStatus summarizeServers(List<Server> servers) {
     List<Server> reachable =
         servers.stream().filter(server -> server.state() != State.UNREACHABLE).toList();
-    long incompleteCount =
-        reachable.stream()
-            .filter(server -> server.state() == State.RECOVERING || server.pendingRepairCount() > 0)
-            .count();
+    long incompleteCount = reachable.stream().filter(Server::mayLackShares).count();
     long unreplacedCount =
         servers.stream()
             .filter(server -> server.state() == State.UNREACHABLE)
@@ -74,8 +75,7 @@ public record GridStatus(int minShareCount, List<Server> servers) {
             .toList();
     return server.state() == State.DRAINING
         && others.size() >= Placement.HOLDER_COUNT
-        && others.stream()
-            .allMatch(other -> other.state() != State.RECOVERING && other.pendingRepairCount() == 0)
+        && others.stream().noneMatch(Server::mayLackShares)
         && servers.stream()
             .filter(other -> !others.contains(other))
             .allMatch(other -> isReplaced(other, others));

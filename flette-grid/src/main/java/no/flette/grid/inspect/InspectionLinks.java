@@ -3,6 +3,7 @@ package no.flette.grid.inspect;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -36,7 +37,9 @@ final class InspectionLinks implements ServerLink.Listener {
   private final Fingerprint self;
   private final MembershipStore membership;
   private final NavigableMap<Integer, ServerLink> links = new TreeMap<>();
+  private final Map<Integer, Integer> failureCountsByServer = new TreeMap<>();
   private final CompletableFuture<Void> connected = new CompletableFuture<>();
+  private int maxAttemptCount;
 
   InspectionLinks(
       Environment environment, Network network, Fingerprint self, MembershipStore membership) {
@@ -46,8 +49,12 @@ final class InspectionLinks implements ServerLink.Listener {
     this.membership = membership;
   }
 
-  /** Completes when every server is connected, or after a timeout. */
-  CompletableFuture<Void> connect() {
+  /**
+   * Completes when every server is connected or has failed {@code maxAttemptCount} times, or after
+   * a timeout.
+   */
+  CompletableFuture<Void> connectServers(int maxAttemptCount) {
+    this.maxAttemptCount = maxAttemptCount;
     Scheduler.Timer timer =
         environment.scheduler().schedule(CONNECT_TIMEOUT, () -> connected.complete(null));
     addLinks();
@@ -92,6 +99,20 @@ final class InspectionLinks implements ServerLink.Listener {
     // The link reconnects by itself, and its pending requests report the failure.
   }
 
+  @Override
+  public void onConnectFailure(int serverNumber) {
+    failureCountsByServer.merge(serverNumber, 1, Integer::sum);
+    if (!connected.isDone()) {
+      addLinks();
+    }
+  }
+
+  private boolean isSettled(Map.Entry<Integer, ServerLink> link) {
+    return link.getValue().isUp()
+        || membership.get().findServer(link.getKey()).isEmpty()
+        || failureCountsByServer.getOrDefault(link.getKey(), 0) >= maxAttemptCount;
+  }
+
   /** A handshake can add servers to the membership. */
   private void addLinks() {
     for (ServerInfo server : membership.get().listServers()) {
@@ -102,7 +123,7 @@ final class InspectionLinks implements ServerLink.Listener {
         link.setEnabled(true);
       }
     }
-    if (links.values().stream().allMatch(ServerLink::isUp)) {
+    if (links.entrySet().stream().allMatch(this::isSettled)) {
       environment.scheduler().execute(() -> connected.complete(null));
     }
   }

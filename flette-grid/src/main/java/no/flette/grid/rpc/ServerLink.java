@@ -35,6 +35,9 @@ public final class ServerLink {
     /** Reports the end of the connection, before its pending requests fail. */
     void onDown(IOException cause);
 
+    /** Reports an attempt that ended before the link was up. */
+    default void onConnectFailure(int serverNumber) {}
+
     default void onNotification(Notification notification) {}
   }
 
@@ -277,6 +280,8 @@ public final class ServerLink {
       }
       if (isUp) {
         listener.onDown(cause);
+      } else {
+        listener.onConnectFailure(serverNumber);
       }
     }
   }
