@@ -56,6 +56,8 @@ build_distribution() (
     exit_with_error "the build of $module failed."
   fi
   remove_jar_signature "$workspace/$module"/target/dependency/bcprov-*.jar
+  "$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1 "$ROOT_DIRECTORY/bin/lib/UpgradeClassFiles.java" \
+    "$module"/target/dependency/picocli-*.jar
   mkdir "${distribution##*/}"
   mv "$module/target/dependency" "${distribution##*/}/lib"
   mv "$module/target/$module"-*.jar "${distribution##*/}/lib"

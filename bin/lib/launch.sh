@@ -95,10 +95,10 @@ exec_flette() {
     [[ ! -s $aot_cache ]] || JAVA_OPTIONS+=("-XX:AOTCache=$aot_cache")
   fi
 
-  local profile=command
-  case ${1:-} in
-    device) profile=device ;;
-    server | status | ui | health | metrics | wait | pause | resume | resolve | history | restore) profile=light ;;
+  local profile=light
+  case "${1:-} ${2:-}" in
+    "device run") profile=device ;;
+    "grid verify" | "admin backup" | "admin recover") profile=command ;;
   esac
   JAVA_OPTIONS+=("@$ROOT_DIRECTORY/bin/lib/$profile.options")
   # The JVM rejects two collectors, so the user's choice must turn the default off.
