@@ -36,6 +36,11 @@ function runOnDevice(device, ...commandLine) {
   return runFlette(...commandLine, "--home", path.join(cluster, "devices", device));
 }
 
+/** @param {string[]} commandLine */
+function runAdmin(...commandLine) {
+  return runFlette("admin", ...commandLine, "--home", path.join(cluster, "admin"));
+}
+
 /** @param {string} device @param {string} name */
 function getPath(device, name) {
   return path.join(cluster, "devices", device, "folders", FOLDER, name);
@@ -366,6 +371,17 @@ test("names like markup or commands stay text in the page and in the terminal", 
   plainNames.forEach((name) => assert.equal(readFile("d000", name), "d001"));
 });
 
+test("the grid's picture shows a drained server", async () => {
+  runAdmin("drain", "3");
+  await openTab("Servers");
+  await page
+    .getByRole("listitem")
+    .filter({ hasText: /Server 3.*Drained/ })
+    .waitFor();
+  runAdmin("drain", "3", "--cancel");
+  await openTab("Overview");
+});
+
 test("the grid's picture shows a stopped server", async () => {
   await openTab("Servers");
   await page.getByRole("heading", { name: "if 7 more" }).waitFor();
@@ -379,7 +395,26 @@ test("the grid's picture shows a stopped server", async () => {
   await saveScreenshot("servers");
 });
 
+test("an edit in a read-only folder needs attention and is not shown as syncing", async () => {
+  runAdmin("share", FOLDER, "d000", "--read-only");
+  await openTab("Overview");
+  await page.getByText("has read-only access").waitFor();
+  writeFile("d000", "skisse.txt", "sketch");
+  await page.getByText("Waiting to be saved (1)").waitFor();
+  await page.getByRole("heading", { name: "Some files need attention" }).waitFor();
+});
+
 test("a stopped daemon is reported instead of its last state", async () => {
+  runAdmin("unshare", "Maler", "d000");
+  await page.getByText("folder 'Maler' is not shared").waitFor();
   runFlette("cluster", "down", cluster);
   await page.getByRole("heading", { name: "Flette has stopped" }).waitFor();
+});
+
+test("a folder that is not shared at the start does not hide the others", async () => {
+  runFlette("cluster", "up", cluster);
+  await page.goto(runOnDevice("d000", "ui", "--no-browser").trim());
+  await page.getByText("Waiting to be saved (1)").waitFor();
+  await page.getByText("folder 'Maler' is not shared").waitFor();
+  assert.equal(await page.locator("main .notice.error").count(), 0);
 });

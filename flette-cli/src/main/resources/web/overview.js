@@ -1,6 +1,6 @@
 // The state of the device and of each folder.
 
-import { sendRequest } from "./api.js";
+import { SessionError, sendRequest } from "./api.js";
 import { createBadge, createButton, createElement, createFileLink, createHint } from "./dom.js";
 import { createNotice, createTable, renderChanges } from "./dom.js";
 import { formatCount, formatPath, formatTime, formatUrl } from "./format.js";
@@ -78,7 +78,7 @@ function summarizeDevice(status) {
     return ["Changes cannot be saved now", `${servers} Saving needs ${SHARE_COUNT}. ${queueing}`];
   } else if (folders.length === 0) {
     return ["This computer has no folders yet", servers];
-  } else if (folders.some((folder) => countPending(folder) > 0)) {
+  } else if (folders.some(isSyncing)) {
     return ["Syncing", servers];
   }
   return [folders.some(needsAttention) ? "Some files need attention" : "Up to date", servers];
@@ -87,6 +87,11 @@ function summarizeDevice(status) {
 /** @param {FolderStatus} folder */
 function countPending(folder) {
   return folder.queued_count + folder.download_count;
+}
+
+/** A problem, such as read-only access, can hold changes indefinitely. @param {FolderStatus} folder */
+function isSyncing(folder) {
+  return folder.problems.length === 0 ? countPending(folder) > 0 : folder.download_count > 0;
 }
 
 /** @param {FolderStatus} folder */
@@ -100,7 +105,7 @@ function createStateBadge(status, folder) {
     return createBadge("neutral", "Paused");
   } else if (status.reachable_server_count < SHARE_COUNT) {
     return createBadge("neutral", "Waiting for servers");
-  } else if (countPending(folder) > 0) {
+  } else if (isSyncing(folder)) {
     return createBadge("busy", "Syncing");
   }
   return needsAttention(folder)
@@ -126,6 +131,20 @@ function createMassDeleteNotice({ folder, directory, device, delete_count, resto
   );
 }
 
+/**
+ * A folder that is not shared with the device has no activity, and its status names the cause.
+ * @param {string} folder
+ * @returns {Promise<Activity>}
+ */
+function readActivity(folder) {
+  return sendRequest("GET", "folder/activity", { folder }).catch((error) => {
+    if (error instanceof SessionError) {
+      throw error;
+    }
+    return { queued: [], saved: [] };
+  });
+}
+
 /** @param {string} name @returns {View} */
 function createFolderCard(name) {
   const state = createElement("div");
@@ -143,13 +162,12 @@ function createFolderCard(name) {
       if (folder === undefined) {
         return;
       }
-      peakCount = countPending(folder) === 0 ? 0 : Math.max(peakCount, countPending(folder));
+      peakCount = isSyncing(folder) ? Math.max(peakCount, countPending(folder)) : 0;
       const badge = createStateBadge(status, folder);
       renderChanges(state, [folder, badge.textContent], () =>
         createFolderState(name, folder, badge, peakCount),
       );
-      /** @type {Activity} */
-      const activity = await sendRequest("GET", "folder/activity", { folder: name });
+      const activity = await readActivity(name);
       blocked.setRows(
         folder.blocked.map(({ path, reason }) => [path, reason]),
         folder.blocked_count,

@@ -27,6 +27,7 @@ const STATES = /** @type {const} */ ({
   REPAIRING: ["busy", "Repairing"],
   RECOVERING: ["busy", "Catching up"],
   DRAINING: ["neutral", "Draining"],
+  DRAINED: ["neutral", "Drained"],
   FULL: ["warning", "Full"],
   UNREACHABLE: ["error", "Offline"],
 });
@@ -44,7 +45,7 @@ export function createServersView() {
       /** @type {{min_share_count: number, servers: Server[]}} */
       const grid = await sendRequest("GET", "grid");
       renderChanges(content, grid, () => [
-        createRedundancyCard(grid.min_share_count),
+        createRedundancyCard(grid.min_share_count, grid.servers),
         createElement("ul", { className: "servers" }, ...grid.servers.map(createServerTile)),
       ]);
     } catch (error) {
@@ -68,9 +69,21 @@ export function createServersView() {
   };
 }
 
-/** @param {number} shareCount a lower bound for every saved version */
-function createRedundancyCard(shareCount) {
+/**
+ * @param {number} shareCount a lower bound for every saved version
+ * @param {Server[]} servers
+ */
+function createRedundancyCard(shareCount, servers) {
   const spareCount = shareCount - REQUIRED_SHARE_COUNT;
+  const offlineCount = servers.filter(({ state }) => state === "UNREACHABLE").length;
+  const busyCount = servers.filter(({ state }) => STATES[state][0] === "busy").length;
+  // Each busy server lowers the bound, and all of them are busy while one lost server is replaced.
+  if (spareCount < 0 && busyCount > 0 && offlineCount <= SHARE_COUNT - REQUIRED_SHARE_COUNT) {
+    return createNotice(
+      "busy",
+      `${busyCount} servers are catching up or repairing. The redundancy is known when they finish.`,
+    );
+  }
   const tone = spareCount >= REQUIRED_SHARE_COUNT ? "ok" : spareCount > 0 ? "warning" : "error";
   const cells = Array.from({ length: SHARE_COUNT }, (_, index) =>
     createElement(
