@@ -5,7 +5,8 @@ import java.util.Locale;
 import no.flette.core.PathKeys;
 
 /**
- * The subdirectories of a folder that one device keeps. Letter case and Unicode form are ignored.
+ * The subdirectories of a folder that one device keeps. Letter case and Unicode form are ignored,
+ * and a no-break space is a space.
  *
  * @param includedPaths if not empty, only these directories, and the files directly in their
  *     ancestors, are kept
@@ -35,6 +36,6 @@ public record Selection(List<String> includedPaths, List<String> excludedPaths) 
   }
 
   static String foldPath(String path) {
-    return PathKeys.normalize(path).toLowerCase(Locale.ROOT);
+    return PathKeys.normalize(path).toLowerCase(Locale.ROOT).replace('\u00a0', ' ');
   }
 }

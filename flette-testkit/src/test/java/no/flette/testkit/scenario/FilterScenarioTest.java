@@ -73,7 +73,8 @@ class FilterScenarioTest extends BaseScenarioTest {
   @ValueSource(
       strings = {
         "*.log\n!keep.log\nm\u00e5l/\n",
-        "\ufeff*.LOG\r\n# note\r\n\r\n!Keep.log \r\nMa\u030al/"
+        "\ufeff*.LOG\r\n# note\r\n\r\n!Keep.log \r\nMa\u030al/",
+        "*.log\u00a0\n!keep.log\nm\u00e5l/"
       })
   void sharedIgnoreFileAppliesOnEveryDevice(String rules) throws IOException {
     alpha.writeText(".fletteignore", rules);
