@@ -3,6 +3,7 @@ package no.flette.cli.api;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.Objects;
@@ -15,6 +16,7 @@ public final class Errors {
   public static String describe(IOException error) {
     String message = Objects.requireNonNullElse(error.getMessage(), error.toString());
     return switch (error) {
+      case FileSystemException failure when failure.getReason() != null -> message;
       case NoSuchFileException _ -> "no such file or directory: " + message;
       case AccessDeniedException _ -> "permission denied: " + message;
       case FileAlreadyExistsException _ -> "the file already exists: " + message;

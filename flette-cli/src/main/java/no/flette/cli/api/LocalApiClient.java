@@ -19,6 +19,7 @@ import no.flette.cli.home.DaemonInfo.ApiEndpoint;
 import no.flette.cli.home.Home;
 import no.flette.cli.home.HomeLock;
 import no.flette.cli.home.Json;
+import no.flette.cli.home.LastFailure;
 import no.flette.cli.home.NodeKind;
 
 /**
@@ -45,10 +46,10 @@ public final class LocalApiClient {
   public static LocalApiClient findInHome(Home home) throws IOException {
     Optional<DaemonInfo> daemon = HomeLock.findDaemon(home);
     if (daemon.isEmpty()) {
-      NodeKind kind =
-          Files.exists(home.getConfigFile(NodeKind.SERVER)) ? NodeKind.SERVER : NodeKind.DEVICE;
+      String remedy = "start it with 'flette %s run'".formatted(home.getNodeKind());
       throw new UnavailableException(
-          "no daemon is running in %s; start it with 'flette %s run'".formatted(home, kind));
+          "no daemon is running in %s; %s"
+              .formatted(home, LastFailure.findFailure(home).orElse(remedy)));
     }
     ApiEndpoint endpoint = daemon.get().api();
     if (endpoint == null) {
@@ -56,7 +57,7 @@ public final class LocalApiClient {
           Files.exists(home.getRequestFile())
               ? "the node is waiting for the administrator to approve "
                   + home.getRequestFile()
-                  + (Files.exists(home.getConfigFile(NodeKind.DEVICE))
+                  + (home.getNodeKind() == NodeKind.DEVICE
                       ? "; 'flette folder list' shows what the servers answer"
                       : "")
               : "the daemon in %s is still starting".formatted(home));

@@ -12,6 +12,7 @@ import no.flette.cli.setup.MembershipListing;
 import no.flette.cli.setup.SetupFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -52,7 +53,8 @@ final class AdminCommand {
         printLine(getHome() + " already has an administrator key, which is kept");
       } else {
         home.createGrid();
-        printLine("created a grid in %s; next, run 'flette admin backup'".formatted(getHome()));
+        printLine(
+            "created a grid in %s; next, run 'flette admin invite FILE'".formatted(getHome()));
       }
     }
   }
@@ -80,18 +82,13 @@ final class AdminCommand {
 
   @Command(name = "list", description = "List the servers, devices, folders and their access.")
   static final class ListMembers extends AdminSessionCommand {
-    @Option(names = "--json", description = "Print JSON.")
-    boolean isJson;
+    @Mixin JsonOption json = new JsonOption();
 
     @Override
     void runInSession(AdminSession session) {
       warnIfDisconnected(session);
       MembershipListing listing = MembershipListing.create(session);
-      if (isJson) {
-        printJson(listing);
-      } else {
-        listing.formatLines().forEach(this::printLine);
-      }
+      printResult(json, listing, listing.formatLines());
     }
   }
 

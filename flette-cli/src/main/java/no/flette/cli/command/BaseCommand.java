@@ -2,6 +2,7 @@ package no.flette.cli.command;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.concurrent.Callable;
 import no.flette.cli.home.Json;
 import picocli.CommandLine.ExitCode;
@@ -28,6 +29,15 @@ abstract class BaseCommand implements Callable<Integer> {
 
   final void printWarning(String line) {
     spec.commandLine().getErr().println("flette: warning: " + Terminal.escapeText(line));
+  }
+
+  /** Prints {@code value} as JSON if that is requested, and {@code textLines} otherwise. */
+  final void printResult(JsonOption json, Object value, List<String> textLines) {
+    if (json.isEnabled) {
+      printJson(value);
+    } else {
+      textLines.forEach(this::printLine);
+    }
   }
 
   final void printJson(Object value) {

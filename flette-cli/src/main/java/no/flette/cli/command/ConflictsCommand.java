@@ -1,27 +1,26 @@
 package no.flette.cli.command;
 
 import java.io.IOException;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
+import java.time.ZoneId;
 import java.util.List;
 import no.flette.cli.api.ApiMessages.ConflictList;
+import no.flette.cli.home.Times;
 import no.flette.device.DeviceApi.Conflict;
 import no.flette.device.DeviceApi.ConflictVersion;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 @Command(
     name = "conflicts",
     description =
         "List every conflict with its versions, their devices and times, and their files.")
 final class ConflictsCommand extends HomeCommand {
-  @Option(names = "--json", description = "Print JSON.")
-  boolean isJson;
+  @Mixin JsonOption json = new JsonOption();
 
   @Override
   void runCommand() throws IOException {
     List<Conflict> conflicts = createDeviceClient().listConflicts();
-    if (isJson) {
+    if (json.isEnabled) {
       printJson(new ConflictList(conflicts));
     } else if (conflicts.isEmpty()) {
       printLine("no conflicts");
@@ -37,7 +36,7 @@ final class ConflictsCommand extends HomeCommand {
           "  %s  %s  %d bytes  %s/%s"
               .formatted(
                   version.device(),
-                  Instant.ofEpochMilli(version.timeMillis()).truncatedTo(ChronoUnit.SECONDS),
+                  Times.formatTime(version.timeMillis(), ZoneId.systemDefault()),
                   version.size(),
                   conflict.folder(),
                   version.file()));

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import no.flette.cli.setup.FolderJoiner;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -22,13 +23,12 @@ final class FolderCommand {
 
   @Command(name = "list", description = "List the folders that are shared with this device.")
   static final class ListFolders extends HomeCommand {
-    @Option(names = "--json", description = "Print JSON.")
-    boolean isJson;
+    @Mixin JsonOption json = new JsonOption();
 
     @Override
     void runCommand() throws IOException {
       FolderJoiner.FolderList list = new FolderJoiner(getHome()).listFolders();
-      if (isJson) {
+      if (json.isEnabled) {
         printJson(list);
         return;
       }
@@ -51,7 +51,8 @@ final class FolderCommand {
       description = {
         "Start syncing a shared folder in a directory.",
         "Files that are already there are compared with the grid. Equal files are not transferred,"
-            + " new ones are uploaded, and different ones become conflicts."
+            + " new ones are uploaded, and different ones become conflicts.",
+        "For a joined folder, --include and --exclude replace its selection."
       })
   static final class Join extends HomeCommand {
     @Parameters(index = "0", paramLabel = "FOLDER", description = "The folder's name.")
@@ -63,13 +64,13 @@ final class FolderCommand {
     @Option(
         names = "--include",
         paramLabel = "PATH",
-        description = "Download only this subdirectory of a newly joined folder. Repeatable.")
+        description = "Keep only this subdirectory on the device. Repeatable.")
     List<String> includedPaths = List.of();
 
     @Option(
         names = "--exclude",
         paramLabel = "PATH",
-        description = "Do not download this subdirectory of a newly joined folder. Repeatable.")
+        description = "Do not keep this subdirectory on the device. Repeatable.")
     List<String> excludedPaths = List.of();
 
     @Override

@@ -9,7 +9,7 @@ import no.flette.grid.inspect.GridInspector;
 import no.flette.grid.inspect.GridStatus;
 import no.flette.grid.inspect.VerifyReport;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 @Command(
     name = "grid",
@@ -21,17 +21,12 @@ final class GridCommand {
 
   @Command(name = "status", description = "Show each server's state and space, and the redundancy.")
   static final class Status extends HomeCommand {
-    @Option(names = "--json", description = "Print JSON.")
-    boolean isJson;
+    @Mixin JsonOption json = new JsonOption();
 
     @Override
     void runCommand() throws IOException {
       GridStatus status = runInspection(getHome(), GridInspector::readStatus);
-      if (isJson) {
-        printJson(status);
-      } else {
-        GridText.formatStatus(status).forEach(this::printLine);
-      }
+      printResult(json, status, GridText.formatStatus(status));
     }
   }
 
@@ -39,8 +34,7 @@ final class GridCommand {
       name = "verify",
       description = "Read and compare every share. Fail if any segment has fewer than 10.")
   static final class Verify extends HomeCommand {
-    @Option(names = "--json", description = "Print JSON.")
-    boolean isJson;
+    @Mixin JsonOption json = new JsonOption();
 
     @Override
     void runCommand() throws IOException {
@@ -56,11 +50,7 @@ final class GridCommand {
                             progress.folderCount(),
                             GridText.formatProgress(progress))));
       }
-      if (isJson) {
-        printJson(report);
-      } else {
-        GridText.formatReport(report).forEach(this::printLine);
-      }
+      printResult(json, report, GridText.formatReport(report));
       if (!report.isClean()) {
         throw new IOException(
             "verification failed: %d segments have a problem, and %d servers are unreachable"

@@ -21,6 +21,13 @@ final class GridText {
     lines.add(
         "Redundancy: every version has at least %d of 10 shares reachable; 3 are needed."
             .formatted(status.minShareCount()));
+    long incompleteCount =
+        status.servers().stream().filter(GridStatus.Server::mayLackShares).count();
+    if (incompleteCount > 0) {
+      lines.add(
+          "This assumes the worst of %d recovering or repairing servers; 'flette grid verify' counts the shares."
+              .formatted(incompleteCount));
+    }
     for (GridStatus.Server server : status.servers()) {
       if (server.state() == GridStatus.State.DRAINED) {
         lines.add("Server %d is drained and can be removed.".formatted(server.number()));

@@ -3,14 +3,13 @@ package no.flette.cli.command;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZoneId;
-import java.util.List;
-import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.FolderPath;
 import no.flette.cli.home.Times;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.History;
 import no.flette.device.history.HistoryApi.HistoryEntry;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -31,8 +30,7 @@ final class HistoryCommand extends HomeCommand {
       description = "List at most this many changes. Default: ${DEFAULT-VALUE}.")
   int limit = 1000;
 
-  @Option(names = "--json", description = "Print JSON.")
-  boolean isJson;
+  @Mixin JsonOption json = new JsonOption();
 
   @Override
   void runCommand() throws IOException {
@@ -40,11 +38,9 @@ final class HistoryCommand extends HomeCommand {
       throw createUsageError(
           "--limit must be 1 to %d, found %d".formatted(HistoryApi.MAX_HISTORY_LIMIT, limit));
     }
-    FolderPath target =
-        FolderPath.parse(
-            DeviceSettings.read(getHome()), List.of(Path.of("").toAbsolutePath()), path);
+    FolderPath target = resolveFolderPath(path);
     History history = createDeviceClient().readHistory(target.folder(), target.path(), limit);
-    if (isJson) {
+    if (json.isEnabled) {
       printJson(history);
       return;
     }

@@ -1,7 +1,11 @@
 package no.flette.cli.command;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import no.flette.cli.api.DeviceClient;
+import no.flette.cli.home.DeviceSettings;
+import no.flette.cli.home.FolderPath;
 import no.flette.cli.home.Home;
 import picocli.CommandLine.Option;
 
@@ -18,6 +22,12 @@ abstract class HomeCommand extends BaseCommand {
 
   final Home getHome() {
     return new Home(homeDirectory);
+  }
+
+  /** Returns the path in one of the device's folders that {@code argument} names. */
+  final FolderPath resolveFolderPath(Path argument) throws IOException {
+    return FolderPath.parse(
+        DeviceSettings.read(getHome()), List.of(Path.of("").toAbsolutePath()), argument);
   }
 
   final DeviceClient createDeviceClient() {

@@ -15,6 +15,7 @@ import no.flette.grid.trust.Membership;
 import no.flette.platform.net.Address;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The commands that create the home of a server or a device. */
@@ -33,8 +34,7 @@ final class InitCommands {
         description = "The output of 'flette admin invite'.")
     Path invitationFile;
 
-    @Option(names = "--json", description = "Print the request and its code as JSON.")
-    boolean isJson;
+    @Mixin JsonOption json = new JsonOption();
 
     abstract EnrollmentRequest createNode(NodeInitializer initializer) throws IOException;
 
@@ -44,7 +44,7 @@ final class InitCommands {
       EnrollmentRequest request = createNode(new NodeInitializer(getHome(), invitation));
       String code = EnrollmentRequests.computeCode(request, invitation);
       boolean isApproved = !Files.exists(getHome().getRequestFile());
-      if (isJson) {
+      if (json.isEnabled) {
         printJson(new InitResult(EnrollmentRequests.format(request), code, isApproved));
       } else if (isApproved) {
         printLine(getHome() + " is already enrolled; its name or address is unchanged");

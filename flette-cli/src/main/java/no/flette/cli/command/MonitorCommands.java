@@ -6,7 +6,7 @@ import java.util.Map;
 import no.flette.cli.api.LocalApiClient;
 import no.flette.cli.monitor.Monitor;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 /** The commands that query the daemon of a server or a device for monitoring. */
 final class MonitorCommands {
@@ -18,15 +18,14 @@ final class MonitorCommands {
       name = "health",
       description = "Check a server or device. Exit with 1 if it is unhealthy.")
   static final class Health extends HomeCommand {
-    @Option(names = "--json", description = "Print JSON.")
-    boolean isJson;
+    @Mixin JsonOption json = new JsonOption();
 
     @Override
     void runCommand() throws IOException {
       Monitor.Health health =
           LocalApiClient.findInHome(getHome())
               .sendRequest("GET", "health", Map.of(), RESPONSE_TIMEOUT, Monitor.Health.class);
-      if (isJson) {
+      if (json.isEnabled) {
         printJson(health);
       } else if (health.isHealthy()) {
         printLine("healthy");

@@ -5,10 +5,8 @@ import java.nio.file.Path;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import no.flette.cli.api.DeviceClient;
-import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.FolderPath;
 import no.flette.cli.home.Times;
 import no.flette.device.history.HistoryApi.RestoreStatus;
@@ -55,9 +53,7 @@ final class RestoreCommand extends HomeCommand {
   void runCommand() throws IOException {
     Map<String, String> parameters = new LinkedHashMap<>();
     String source = addSource(parameters);
-    FolderPath target =
-        FolderPath.parse(
-            DeviceSettings.read(getHome()), List.of(Path.of("").toAbsolutePath()), path);
+    FolderPath target = resolveFolderPath(path);
     parameters.put("folder", target.folder());
     parameters.put("path", target.path());
     if (output != null) {

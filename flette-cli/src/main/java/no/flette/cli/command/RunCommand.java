@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.PrintWriter;
+import no.flette.cli.api.Errors;
 import no.flette.cli.daemon.Daemon;
 import no.flette.cli.daemon.Node;
+import no.flette.cli.home.LastFailure;
 import no.flette.cli.monitor.RotatingLog;
 import picocli.CommandLine.Option;
 
@@ -29,6 +31,11 @@ abstract class RunCommand extends HomeCommand {
       System.setErr(log);
       spec.commandLine().setErr(new PrintWriter(log, true, UTF_8));
     }
-    Daemon.runNode(getHome(), loadNode(), this::printLine);
+    try {
+      Daemon.runNode(getHome(), loadNode(), this::printLine);
+    } catch (IOException error) {
+      LastFailure.recordFailure(getHome(), Errors.describe(error));
+      throw error;
+    }
   }
 }

@@ -17,6 +17,7 @@ import no.flette.cli.api.LoopBridge;
 import no.flette.cli.home.DaemonInfo.ApiEndpoint;
 import no.flette.cli.home.Home;
 import no.flette.cli.home.HomeLock;
+import no.flette.cli.home.LastFailure;
 import no.flette.cli.monitor.Monitor;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
@@ -46,9 +47,9 @@ public final class Daemon implements Closeable {
     this.lock = HomeLock.acquire(home);
   }
 
-  /** Runs {@code node} until a signal or a defect ends the process. Returns only by throwing. */
+  /** Runs {@code node} until a signal or a failure ends the process. Returns only by throwing. */
   public static void runNode(Home home, Node node, Consumer<String> output) throws IOException {
-    Thread.setDefaultUncaughtExceptionHandler((_, defect) -> haltAfterDefect(defect));
+    Thread.setDefaultUncaughtExceptionHandler((_, defect) -> haltAfterFailure(home, defect));
     HeapTrimmer.startThread();
     Daemon daemon = start(home, node);
     Runtime.getRuntime().addShutdownHook(new Thread(daemon::stopProcess, "shutdown"));
@@ -67,13 +68,15 @@ public final class Daemon implements Closeable {
   @Override
   public void close() throws IOException {
     stopNode();
+    LastFailure.clearFailure(home);
     lock.close();
   }
 
   private void startNode(Node node) throws IOException {
     FileSystem homeFiles = FileSystems.open(home.directory());
     Identity identity = Identity.load(homeFiles);
-    EventLoop eventLoop = addResource(new EventLoop("flette", Daemon::haltAfterDefect));
+    EventLoop eventLoop =
+        addResource(new EventLoop("flette", failure -> haltAfterFailure(home, failure)));
     LoopBridge loop = new LoopBridge(eventLoop);
     Node.Context context =
         new Node.Context(
@@ -91,6 +94,7 @@ public final class Daemon implements Closeable {
           return running;
         }));
     summary = running.summary();
+    LastFailure.clearFailure(home);
     lock.publishReady(startApi(running));
   }
 
@@ -109,8 +113,7 @@ public final class Daemon implements Closeable {
       startNode(node);
       return node;
     } catch (IOException error) {
-      LOGGER.error("the node did not start again: {}", Errors.describe(error));
-      Runtime.getRuntime().halt(EXIT_FAILURE);
+      haltAfterFailure(home, new UncheckedIOException(error));
       throw new UncheckedIOException(error);
     }
   }
@@ -149,10 +152,23 @@ public final class Daemon implements Closeable {
     }
   }
 
-  /** Skips the orderly stop, so that state that may be wrong never reaches the disk. */
-  private static void haltAfterDefect(Throwable defect) {
+  /**
+   * Skips the orderly stop, so that state that may be wrong never reaches the disk. An I/O error is
+   * no defect, so it gets no stack trace.
+   */
+  private static void haltAfterFailure(Home home, Throwable failure) {
     try {
-      LOGGER.error("stopping after an unexpected failure", defect);
+      if (failure instanceof UncheckedIOException error) {
+        String message =
+            Errors.describe(error.getCause())
+                + "; correct that, or free space if the disk is full, and start the daemon again";
+        LOGGER.error("stopping: {}", message);
+        LOGGER.debug("the stack trace of that error", error);
+        LastFailure.recordFailure(home, message);
+      } else {
+        LOGGER.error("stopping after an unexpected failure", failure);
+        LastFailure.recordFailure(home, failure.toString());
+      }
     } finally {
       Runtime.getRuntime().halt(EXIT_FAILURE);
     }

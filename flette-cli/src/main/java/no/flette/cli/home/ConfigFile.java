@@ -85,31 +85,21 @@ final class ConfigFile {
     return values;
   }
 
-  /** Appends a line for each of {@code values} to the file. */
-  void appendValues(Map<String, String> values) throws IOException {
-    List<String> lines = new ArrayList<>(readText(file).lines().toList());
-    for (Map.Entry<String, String> entry : values.entrySet()) {
-      if (!entry.getValue().matches("[^\"\\v]*")) {
-        throw new IOException(
-            "'%s' must not contain a double quote or a line break".formatted(entry.getValue()));
-      }
-      lines.add("%s = \"%s\"".formatted(entry.getKey(), entry.getValue()));
-    }
-    writeLines(lines);
-  }
-
-  /** Removes the lines of all keys that have {@code name} after their dot from the file. */
-  void removeNamedValues(String name) throws IOException {
+  /** Atomically replaces all keys {@code PREFIX.name} with those in {@code valuesByPrefix}. */
+  void replaceNamedValues(String name, Map<String, String> valuesByPrefix) throws IOException {
     List<String> lines = new ArrayList<>(readText(file).lines().toList());
     for (Map.Entry<String, Entry> entry : List.copyOf(entries.entrySet()).reversed()) {
       if (entry.getKey().replaceFirst("^[^.]*", "").equals("." + name)) {
         lines.remove(entry.getValue().lineNumber() - 1);
       }
     }
-    writeLines(lines);
-  }
-
-  private void writeLines(List<String> lines) throws IOException {
+    for (Map.Entry<String, String> entry : valuesByPrefix.entrySet()) {
+      if (!entry.getValue().matches("[^\"\\v]*")) {
+        throw new IOException(
+            "'%s' must not contain a double quote or a line break".formatted(entry.getValue()));
+      }
+      lines.add("%s.%s = \"%s\"".formatted(entry.getKey(), name, entry.getValue()));
+    }
     DurableFiles.writeFile(
         file, (String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8));
   }

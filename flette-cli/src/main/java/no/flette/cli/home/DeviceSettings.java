@@ -44,9 +44,9 @@ public record DeviceSettings(
     ConfigFile config = ConfigFile.read(file, KEYS);
     Map<String, Path> roots = new LinkedHashMap<>();
     for (Map.Entry<String, Path> folder :
-        config.getNamedValues("folder", value -> parseRoot(home, value)).entrySet()) {
+        config.getNamedValues("folder", value -> FolderRoots.parseRoot(home, value)).entrySet()) {
       Path root = FileSystems.canonicalizePath(folder.getValue());
-      checkRoot(home, roots, folder.getKey(), root);
+      FolderRoots.checkRoot(home, roots, folder.getKey(), root);
       roots.put(folder.getKey(), root);
     }
     return new DeviceSettings(
@@ -84,25 +84,25 @@ public record DeviceSettings(
     return Names.normalizeFolderName(name);
   }
 
-  /** Appends the keys of a folder to the configuration file. */
-  public static void addFolder(
+  /** Sets the keys of a folder in the configuration file. */
+  public static void writeFolder(
       Home home, String name, Path root, List<String> includedPaths, List<String> excludedPaths)
       throws IOException {
     Map<String, String> values = new LinkedHashMap<>();
-    values.put("folder." + name, root.toString());
+    values.put("folder", root.toString());
     try {
-      values.put("include." + name, formatPaths(includedPaths));
-      values.put("exclude." + name, formatPaths(excludedPaths));
+      values.put("include", formatPaths(includedPaths));
+      values.put("exclude", formatPaths(excludedPaths));
     } catch (IllegalArgumentException error) {
       throw new IOException(error.getMessage(), error);
     }
     values.values().removeIf(String::isEmpty);
-    ConfigFile.read(home.getConfigFile(NodeKind.DEVICE), KEYS).appendValues(values);
+    ConfigFile.read(home.getConfigFile(NodeKind.DEVICE), KEYS).replaceNamedValues(name, values);
   }
 
   /** Removes the keys of a folder from the configuration file. */
   public static void removeFolder(Home home, String name) throws IOException {
-    ConfigFile.read(home.getConfigFile(NodeKind.DEVICE), KEYS).removeNamedValues(name);
+    ConfigFile.read(home.getConfigFile(NodeKind.DEVICE), KEYS).replaceNamedValues(name, Map.of());
   }
 
   /** Returns these settings with only the folders in {@code folderNames}. */
@@ -162,44 +162,5 @@ public record DeviceSettings(
     return config.hasKey(key)
         ? new BandwidthLimit(config.getValue(key, Rates::parseBytesPerSecond))
         : BandwidthLimit.NONE;
-  }
-
-  private static Path parseRoot(Home home, String value) {
-    // Resolving the links in a root takes time quadratic in its depth.
-    if (Path.of(value).getNameCount() > PathKeys.MAX_DEPTH) {
-      throw new IllegalArgumentException(
-          "the path has more than " + PathKeys.MAX_DEPTH + " components");
-    }
-    if (value.contains(" #") && !Files.isDirectory(home.directory().resolve(value))) {
-      throw new IllegalArgumentException(
-          "no directory '%s' exists; a comment needs a space after its '#'".formatted(value));
-    }
-    return value.startsWith("~/")
-        ? Path.of(System.getProperty("user.home"), value.substring(2))
-        : home.directory().resolve(value);
-  }
-
-  /** Fails if {@code root} overlaps one of {@code otherRoots} or the files of {@code home}. */
-  public static void checkRoot(Home home, Map<String, Path> otherRoots, String name, Path root)
-      throws IOException {
-    Path file = home.getConfigFile(NodeKind.DEVICE);
-    for (Map.Entry<String, Path> other : otherRoots.entrySet()) {
-      if (areNested(root, other.getValue())) {
-        throw new IOException(
-            "%s: folder roots must not be equal or nested: '%s' is at %s and '%s' is at %s"
-                .formatted(file, other.getKey(), other.getValue(), name, root));
-      }
-    }
-    for (Path directory : List.of(home.getStateDirectory(), home.getRunDirectory())) {
-      if (areNested(root, FileSystems.canonicalizePath(directory))) {
-        throw new IOException(
-            "%s: the root %s of folder '%s' overlaps the device's private directory %s"
-                .formatted(file, root, name, directory));
-      }
-    }
-  }
-
-  private static boolean areNested(Path first, Path second) {
-    return first.startsWith(second) || second.startsWith(first);
   }
 }

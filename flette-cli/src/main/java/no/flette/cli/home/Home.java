@@ -24,6 +24,17 @@ public record Home(Path directory) {
     return file;
   }
 
+  /** Returns whether this is a server's or a device's home, or fails if it is neither. */
+  public NodeKind getNodeKind() throws IOException {
+    for (NodeKind kind : NodeKind.values()) {
+      if (Files.exists(getConfigFile(kind))) {
+        return kind;
+      }
+    }
+    throw new IOException(
+        directory + " is not the home of a server or a device; choose one with --home");
+  }
+
   /** Returns the enrollment request, which exists until the node learns that it is approved. */
   public Path getRequestFile() {
     return directory.resolve("enrollment-request");

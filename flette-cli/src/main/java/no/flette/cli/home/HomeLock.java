@@ -109,8 +109,13 @@ public final class HomeLock implements Closeable {
             DaemonInfo.VERSION, process.pid(), DaemonInfo.getStartMillis(process), isReady, api);
     // A temporary file has mode 0600 from its creation, which protects the token.
     Path temporaryFile = Files.createTempFile(home.getRunDirectory(), "daemon", ".tmp");
-    Files.writeString(temporaryFile, Json.format(info));
-    Files.move(temporaryFile, getInfoFile(home), StandardCopyOption.ATOMIC_MOVE);
+    try {
+      Files.writeString(temporaryFile, Json.format(info));
+      Files.move(temporaryFile, getInfoFile(home), StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      // On a full disk, a service manager repeats this every few seconds.
+      Files.deleteIfExists(temporaryFile);
+    }
   }
 
   private static Path getLockFile(Home home) {

@@ -1,13 +1,7 @@
 package no.flette.cli.monitor;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +11,6 @@ import no.flette.cli.api.Errors;
 import no.flette.cli.api.LocalApiServer;
 import no.flette.cli.api.LoopBridge;
 import no.flette.cli.home.DaemonInfo;
-import no.flette.cli.home.Json;
 import no.flette.platform.Futures;
 import no.flette.platform.net.Address;
 import org.jspecify.annotations.Nullable;
@@ -59,57 +52,17 @@ public final class Monitor {
     return Map.of("GET health", _ -> checkHealth(), "GET metrics", _ -> new Metrics(readMetrics()));
   }
 
-  /** Serves {@code /metrics} and {@code /health} on the listen address, if there is one. */
+  /** Serves the metrics and the health without a token, if there is a listen address. */
   public Closeable startListener() throws IOException {
-    if (listenAddress == null) {
-      return () -> {};
-    }
-    HttpServer server;
-    try {
-      server =
-          HttpServer.create(new InetSocketAddress(listenAddress.host(), listenAddress.port()), 0);
-    } catch (IOException error) {
-      throw new IOException(
-          "metrics_listen: cannot listen on %s: %s"
-              .formatted(listenAddress, Errors.describe(error)),
-          error);
-    }
-    server.createContext("/", this::handleExchange);
-    server.setExecutor(Thread::startVirtualThread);
-    server.start();
-    return () -> server.stop(0);
+    return listenAddress == null ? () -> {} : MonitorListener.startListener(this, listenAddress);
   }
 
-  private void handleExchange(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      switch (exchange.getRequestURI().getPath()) {
-        case "/metrics" ->
-            sendResponse(
-                exchange, HttpURLConnection.HTTP_OK, "text/plain; version=0.0.4", readMetrics());
-        case "/health" -> {
-          Health health = checkHealth();
-          sendResponse(
-              exchange,
-              health.isHealthy() ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
-              "application/json",
-              Json.format(health) + "\n");
-        }
-        default ->
-            sendResponse(
-                exchange,
-                HttpURLConnection.HTTP_NOT_FOUND,
-                "text/plain",
-                "use /metrics or /health\n");
-      }
-    }
-  }
-
-  private Health checkHealth() {
+  Health checkHealth() {
     List<String> problems = readReport().getProblems();
     return new Health(problems.isEmpty(), problems);
   }
 
-  private String readMetrics() {
+  String readMetrics() {
     long startNanos = System.nanoTime();
     Report node = readReport();
     Report process = new Report();
@@ -162,12 +115,5 @@ public final class Monitor {
     Report report = new Report();
     report.addProblem(problem);
     return report;
-  }
-
-  private static void sendResponse(
-      HttpExchange exchange, int statusCode, String contentType, String body) throws IOException {
-    exchange.getResponseHeaders().set("Content-Type", contentType + "; charset=utf-8");
-    exchange.sendResponseHeaders(statusCode, 0);
-    exchange.getResponseBody().write(body.getBytes(UTF_8));
   }
 }

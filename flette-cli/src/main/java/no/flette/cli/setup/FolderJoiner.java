@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import no.flette.cli.api.DeviceClient;
 import no.flette.cli.api.WaitCondition;
 import no.flette.cli.home.DeviceSettings;
+import no.flette.cli.home.FolderRoots;
 import no.flette.cli.home.Home;
 import no.flette.cli.home.HomeLock;
 import no.flette.device.Device;
@@ -65,7 +66,10 @@ public record FolderJoiner(Home home) {
     return new FolderList(List.copyOf(folders.values()), shared.failure().orElse(null));
   }
 
-  /** Starts syncing a folder at {@code directory}, which may hold a copy of its files. */
+  /**
+   * Starts syncing a folder at {@code directory}, which may hold a copy of its files. For a folder
+   * that is joined there, any paths replace its selection.
+   */
   public void joinFolder(
       String folderName, Path directory, List<String> includedPaths, List<String> excludedPaths)
       throws IOException {
@@ -75,15 +79,17 @@ public record FolderJoiner(Home home) {
     Path joinedRoot = settings.rootsByFolderName().get(name);
     if (joinedRoot == null) {
       FolderId folderId = getSharedFolder(name).id();
-      DeviceSettings.checkRoot(home, settings.rootsByFolderName(), name, root);
+      FolderRoots.checkRoot(home, settings.rootsByFolderName(), name, root);
       checkDirectory(root, folderId);
       // The daemon may still have the folder open after a manual edit of the configuration.
       new DeviceClient(home).reloadSettings();
       deleteIndex(folderId);
-      DeviceSettings.addFolder(home, name, root, includedPaths, excludedPaths);
+      DeviceSettings.writeFolder(home, name, root, includedPaths, excludedPaths);
     } else if (!joinedRoot.equals(root)) {
       throw new IOException(
           "folder '%s' is already joined at %s; leave it first".formatted(name, joinedRoot));
+    } else if (!includedPaths.isEmpty() || !excludedPaths.isEmpty()) {
+      DeviceSettings.writeFolder(home, name, root, includedPaths, excludedPaths);
     }
     new DeviceClient(home).reloadSettings();
   }

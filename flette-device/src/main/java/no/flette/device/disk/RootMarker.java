@@ -72,6 +72,6 @@ public final class RootMarker {
     return new IOException(
         "the root marker in "
             + PathKeys.METADATA_DIRECTORY
-            + " is missing; mount or restore the directory, or remove the device's state directory to join with the files that are there now");
+            + " is missing; mount or restore the directory, or run 'flette folder leave --force' and join again with the files that are there now");
   }
 }

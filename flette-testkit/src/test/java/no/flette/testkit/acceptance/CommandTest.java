@@ -84,6 +84,7 @@ class CommandTest extends SharedClusterTest {
 
       assertThat(result.exitCode()).isEqualTo(1);
       assertThat(result.errorOutput()).contains("127.0.0.1:" + port, "in use").hasLineCount(1);
+      assertThat(server.runFlette("health").errorOutput()).contains("last failed with", "in use");
     }
   }
 

@@ -105,7 +105,7 @@ class AccessControlTest extends SharedGridTest {
     Path root = Files.createDirectories(grid.getRoot(GUEST, folder));
     assertThat(grid.tryRun(GUEST, "folder", "join", folder, root.toString()).errorOutput())
         .contains("is not shared with this device");
-    DeviceSettings.addFolder(grid.getHome(GUEST), folder, root, List.of(), List.of());
+    DeviceSettings.writeFolder(grid.getHome(GUEST), folder, root, List.of(), List.of());
     grid.run(GUEST, "reload");
     assertThat(grid.run(GUEST, "status")).contains("is not shared with device");
     assertThat(sendRequest(GUEST, READ_REQUEST)).contains("may not send GET_SHARES");

@@ -53,7 +53,7 @@ class FolderJoinTest extends SharedGridTest {
   }
 
   @Test
-  void joinsOnlyTheIncludedDirectory() throws IOException {
+  void joinsOnlyTheSelectionAndChangesIt() throws IOException {
     Files.writeString(Files.createDirectory(ownerRoot.resolve("site")).resolve("a.txt"), "a");
     Files.writeString(Files.createDirectory(ownerRoot.resolve("archive")).resolve("b.txt"), "b");
     grid.runAdmin("share", folder, GUEST);
@@ -64,6 +64,13 @@ class FolderJoinTest extends SharedGridTest {
 
     assertThat(root.resolve("site/a.txt")).hasContent("a");
     assertThat(root.resolve("archive/b.txt")).doesNotExist();
+
+    grid.run(GUEST, "folder", "join", folder, root.toString(), "--exclude", "site");
+    grid.syncDevices(GUEST, OWNER);
+    assertThat(root.resolve("archive/b.txt")).hasContent("b");
+    assertThat(root.resolve("site/a.txt")).doesNotExist();
+    assertThat(ownerRoot.resolve("site/a.txt")).hasContent("a");
+
     grid.run(GUEST, "folder", "leave", folder);
     assertThat(grid.getHome(GUEST).getConfigFile(NodeKind.DEVICE)).content().doesNotContain(folder);
   }
