@@ -43,12 +43,16 @@ public final class ReferenceIndex {
   private final Index index;
   private final Clock clock;
   private final ExtentIndex extents;
+  private final PackQueue orphans;
+  private final PackQueue releasedPacks;
   private Consumer<FolderId> listener = _ -> {};
 
   ReferenceIndex(Index index, Clock clock, ExtentIndex extents) {
     this.index = index;
     this.clock = clock;
     this.extents = extents;
+    this.orphans = new PackQueue(index, Table.ORPHAN);
+    this.releasedPacks = new PackQueue(index, Table.RELEASED);
   }
 
   /** Sets the callback that runs, inside the transaction, when a pack is queued. */
@@ -58,7 +62,7 @@ public final class ReferenceIndex {
 
   /** Returns the folder's oldest queued orphan. */
   public @Nullable Orphan findFirstOrphan(FolderId folderId) {
-    byte[] key = findFirstKey(Table.ORPHAN, folderId);
+    byte[] key = orphans.findFirstKey(folderId);
     return key == null ? null : new Orphan(decodePackId(key, 2), Table.readWord(key, 1));
   }
 
@@ -70,7 +74,7 @@ public final class ReferenceIndex {
 
   /** Frees the unreferenced bytes of one released pack, and returns false if none was queued. */
   public boolean collectReleasedPack(FolderId folderId) {
-    byte[] key = findFirstKey(Table.RELEASED, folderId);
+    byte[] key = releasedPacks.findFirstKey(folderId);
     if (key != null) {
       index.deleteKey(key);
       freeUnreferencedRanges(folderId, decodePackId(key, 1));
@@ -79,7 +83,9 @@ public final class ReferenceIndex {
   }
 
   void addOrphan(FolderId folderId, PackId packId) {
-    index.putKey(encodeOrphanKey(folderId, new Orphan(packId, Math.max(0, clock.getWallMillis()))));
+    orphans.addKey(
+        folderId,
+        encodeOrphanKey(folderId, new Orphan(packId, Math.max(0, clock.getWallMillis()))));
     listener.accept(folderId);
   }
 
@@ -97,7 +103,9 @@ public final class ReferenceIndex {
   void releaseRanges(Owner owner, List<PackRange> ranges) {
     for (PackId packId : listPacks(ranges)) {
       index.deleteKey(owner.encodeKey(packId));
-      index.putKey(Table.RELEASED.encodeKey(owner.folderId().value(), packId.high(), packId.low()));
+      releasedPacks.addKey(
+          owner.folderId(),
+          Table.RELEASED.encodeKey(owner.folderId().value(), packId.high(), packId.low()));
     }
     listener.accept(owner.folderId());
   }
@@ -141,12 +149,6 @@ public final class ReferenceIndex {
       }
     }
     return ranges;
-  }
-
-  private byte @Nullable [] findFirstKey(Table table, FolderId folderId) {
-    byte[] prefix = table.encodeKey(folderId.value());
-    List<Row> rows = index.scanPrefix(prefix, prefix, 1);
-    return rows.isEmpty() ? null : rows.getFirst().key();
   }
 
   private static List<PackId> listPacks(List<PackRange> ranges) {
