@@ -44,9 +44,11 @@ public final class AotTraining {
       for (NodeProcess node : layout.listNodes()) {
         Home home = node.home();
         daemons.add(
-            Daemon.start(
+            Daemon.startDaemon(
                 home,
-                node.kind() == NodeKind.SERVER ? ServerNode.load(home) : DeviceNode.load(home)));
+                node.kind() == NodeKind.SERVER
+                    ? ServerNode.loadNode(home)
+                    : DeviceNode.loadNode(home)));
       }
       syncFiles(layout.getDevice(0).home(), layout.getDevice(1).home());
     } finally {
@@ -90,7 +92,8 @@ public final class AotTraining {
 
   private static void runCommand(String... arguments) throws IOException {
     PrintWriter errorOutput = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
-    if (FletteCommand.execute(new PrintWriter(Writer.nullWriter()), errorOutput, arguments) != 0) {
+    if (FletteCommand.executeCommand(new PrintWriter(Writer.nullWriter()), errorOutput, arguments)
+        != 0) {
       throw new IOException("the command failed: " + List.of(arguments));
     }
   }

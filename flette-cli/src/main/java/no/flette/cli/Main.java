@@ -10,7 +10,7 @@ public final class Main {
 
   public static void main(String[] arguments) {
     System.exit(
-        FletteCommand.execute(
+        FletteCommand.executeCommand(
             new PrintWriter(System.out, true, StandardCharsets.UTF_8),
             new PrintWriter(System.err, true, StandardCharsets.UTF_8),
             arguments));

@@ -39,7 +39,6 @@ public final class Device implements DeviceApi, Closeable {
   private final GridClient grid;
   private final KeyValueStore settings;
   private final FolderTable folders;
-  private final Map<String, Folder> foldersByName;
 
   private Device(
       Scheduler scheduler,
@@ -52,7 +51,6 @@ public final class Device implements DeviceApi, Closeable {
     this.grid = grid;
     this.settings = settings;
     this.folders = folders;
-    this.foldersByName = folders.getOpenFolders();
   }
 
   /**
@@ -60,7 +58,7 @@ public final class Device implements DeviceApi, Closeable {
    *
    * @throws IOException if the device is not enrolled, or its state cannot be opened
    */
-  public static Device start(
+  public static Device startDevice(
       Environment environment,
       Network network,
       Identity identity,
@@ -127,6 +125,12 @@ public final class Device implements DeviceApi, Closeable {
   }
 
   @Override
+  public CompletableFuture<Void> awaitAcknowledged(String folderName) throws IOException {
+    return Futures.composeCancellable(
+        folders.getOpenFolder(folderName).awaitStart().copy(), FolderSync::awaitAcknowledged);
+  }
+
+  @Override
   public CompletableFuture<Void> awaitSynced() {
     // A blocked path that recovers while another folder is awaited is neither complete nor
     // reported.
@@ -160,20 +164,20 @@ public final class Device implements DeviceApi, Closeable {
 
   @Override
   public List<Conflict> listConflicts() {
-    return foldersByName.values().stream()
+    return folders.listOpenFolders().stream()
         .flatMap(folder -> folder.listConflicts().stream())
         .toList();
   }
 
   @Override
   public FolderView getView(String folderName) throws IOException {
-    return getFolder(folderName).getView();
+    return folders.getOpenFolder(folderName).getView();
   }
 
   @Override
   public CompletableFuture<Void> resolveConflict(String folderName, String path, String keepFile) {
     try {
-      Folder folder = getFolder(folderName);
+      Folder folder = folders.getOpenFolder(folderName);
       Optional<String> problem = folders.findWriteProblem(folderName);
       if (problem.isPresent()) {
         throw new IOException(problem.get());
@@ -186,12 +190,12 @@ public final class Device implements DeviceApi, Closeable {
 
   @Override
   public HistoryApi getHistory(String folderName) throws IOException {
-    return getFolder(folderName).getHistory();
+    return folders.getOpenFolder(folderName).getHistory();
   }
 
   @Override
   public List<HistoryApi.MassDelete> listMassDeletes() {
-    return foldersByName.values().stream()
+    return folders.listOpenFolders().stream()
         .flatMap(folder -> folder.listMassDeletes().stream())
         .toList();
   }
@@ -200,18 +204,10 @@ public final class Device implements DeviceApi, Closeable {
   @Override
   public void close() throws IOException {
     grid.close();
-    for (Folder folder : foldersByName.values()) {
+    for (Folder folder : folders.listOpenFolders()) {
       folder.close();
     }
     settings.close();
-  }
-
-  private Folder getFolder(String name) throws IOException {
-    Folder folder = foldersByName.get(name);
-    if (folder == null) {
-      throw new IOException("this device has no folder " + name);
-    }
-    return folder;
   }
 
   private boolean isPaused() {

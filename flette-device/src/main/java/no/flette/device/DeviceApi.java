@@ -77,6 +77,9 @@ public interface DeviceApi {
    */
   CompletableFuture<Void> awaitAcknowledged();
 
+  /** Like {@link #awaitAcknowledged()}, for one folder. Throws if that is not open. */
+  CompletableFuture<Void> awaitAcknowledged(String folder) throws IOException;
+
   /**
    * Completes when, in addition, everything acknowledged anywhere before the call is in the working
    * copy. Open files and blocked downloads are reported, not awaited. The caller may cancel it.
@@ -86,6 +89,7 @@ public interface DeviceApi {
   /** Cuts or restores network traffic. Completes when the setting is durable. */
   CompletableFuture<Void> setPaused(boolean isPaused);
 
+  /** Returns all conflicts in one loop task; {@link #getView} lists them in pages. */
   List<Conflict> listConflicts();
 
   /** Returns the history of a running folder, or throws with the reason why there is none. */

@@ -2,7 +2,7 @@ package no.flette.device;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -49,9 +49,21 @@ final class FolderTable {
     membership.addListener(this::applyMembership);
   }
 
-  /** Returns a live view, by name, of the folders whose index is open. */
-  Map<String, Folder> getOpenFolders() {
-    return Collections.unmodifiableMap(openFolders);
+  /** Returns the folders whose index is open. */
+  List<Folder> listOpenFolders() {
+    return List.copyOf(openFolders.values());
+  }
+
+  /** Throws with the reason if the folder's index is not open. */
+  Folder getOpenFolder(String name) throws IOException {
+    Folder folder = openFolders.get(name);
+    if (folder == null) {
+      throw new IOException(
+          findAccessProblem(name)
+              .filter(_ -> pendingFolders.containsKey(name))
+              .orElse("this device has no folder " + name));
+    }
+    return folder;
   }
 
   void addFolder(String name, FileSystem root, Selection selection) throws IOException {

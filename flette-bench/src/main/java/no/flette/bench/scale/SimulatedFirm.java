@@ -70,7 +70,7 @@ final class SimulatedFirm {
           .map(Plan::getFolderName)
           .forEach(name -> roots.put(name, node.getFileSystem(name)));
       var _ =
-          Device.start(
+          Device.startDevice(
               node.getEnvironment(),
               getNetwork(node),
               getIdentity(node),

@@ -6,11 +6,17 @@ import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URLDecoder;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import no.flette.cli.home.Json;
 
 /** One authorized request to the local API. Its arguments are query parameters. */
 public final class ApiRequest {
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+
   private final HttpExchange exchange;
 
   ApiRequest(HttpExchange exchange) {
@@ -53,12 +59,24 @@ public final class ApiRequest {
   }
 
   /**
-   * Sends whitespace ahead of the JSON response, which commits it to status 200.
-   *
-   * @throws IOException if the client has disconnected
+   * Returns the value of {@code future}, or cancels it once {@code timeout} has passed or the
+   * client has disconnected. It finds the latter by sending whitespace ahead of the JSON response,
+   * which commits that to status 200.
    */
-  public void sendHeartbeat() throws IOException {
-    writeResponse(HttpURLConnection.HTTP_OK, " ");
+  <T> Optional<T> awaitResult(CompletableFuture<T> future, Duration timeout) throws IOException {
+    Deadline deadline = new Deadline(timeout);
+    try {
+      while (!LoopBridge.awaitFuture(
+          future, Collections.min(List.of(deadline.getRemaining(), HEARTBEAT_INTERVAL)))) {
+        if (deadline.getRemaining().isZero()) {
+          return Optional.empty();
+        }
+        writeResponse(HttpURLConnection.HTTP_OK, " ");
+      }
+      return Optional.of(future.resultNow());
+    } finally {
+      future.cancel(false);
+    }
   }
 
   void sendResponse(int statusCode, Object body) throws IOException {

@@ -4,6 +4,7 @@ import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -97,11 +98,23 @@ public final class DeviceClient {
   /** Like {@link #waitUntil}, and returns the status at the moment when the wait ended. */
   public Optional<Status> waitForStatus(WaitCondition condition, Duration timeout)
       throws IOException {
+    return repeatWaitRequest(condition, Map.of(), timeout);
+  }
+
+  /** Like {@link #waitUntil}, for the local changes in one folder. */
+  public boolean waitUntilAcknowledged(String folder, Duration timeout) throws IOException {
+    return repeatWaitRequest(WaitCondition.ACKNOWLEDGED, Map.of("folder", folder), timeout)
+        .isPresent();
+  }
+
+  private Optional<Status> repeatWaitRequest(
+      WaitCondition condition, Map<String, String> parameters, Duration timeout)
+      throws IOException {
     Deadline deadline = new Deadline(timeout);
     List<Status> reached = new ArrayList<>();
     deadline.pollUntil(() -> {
       try {
-        sendWaitRequest(condition, deadline).ifPresent(reached::add);
+        sendWaitRequest(condition, parameters, deadline).ifPresent(reached::add);
         return !reached.isEmpty();
       } catch (UnavailableException _) {
         return false;
@@ -129,19 +142,16 @@ public final class DeviceClient {
     }
   }
 
-  private Optional<Status> sendWaitRequest(WaitCondition condition, Deadline deadline)
+  private Optional<Status> sendWaitRequest(
+      WaitCondition condition, Map<String, String> parameters, Deadline deadline)
       throws IOException {
     long timeoutMillis = Math.max(deadline.getRemaining().toMillis(), MIN_WAIT_TIMEOUT.toMillis());
     Duration readTimeout =
         WAIT_RESPONSE_MARGIN.plusMillis(Math.min(timeoutMillis, RESPONSE_TIMEOUT.toMillis()));
+    Map<String, String> query = new HashMap<>(parameters);
+    query.put("timeout_millis", Long.toString(timeoutMillis + 1));
     WaitResult result =
-        findApi()
-            .sendRequest(
-                "GET",
-                "wait/" + condition,
-                Map.of("timeout_millis", Long.toString(timeoutMillis + 1)),
-                readTimeout,
-                WaitResult.class);
+        findApi().sendRequest("GET", "wait/" + condition, query, readTimeout, WaitResult.class);
     if (result.error() != null) {
       throw new IOException(result.error());
     }

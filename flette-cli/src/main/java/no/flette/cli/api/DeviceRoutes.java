@@ -7,11 +7,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
 import no.flette.cli.api.ApiMessages.ConflictList;
 import no.flette.cli.api.ApiMessages.Empty;
 import no.flette.cli.api.ApiMessages.WaitResult;
@@ -23,9 +20,6 @@ import no.flette.platform.Futures;
 
 /** Exposes {@link DeviceApi} as routes of the local API. */
 public final class DeviceRoutes {
-  /** A pending wait writes to its client this often, so that an abandoned one is cancelled. */
-  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
-
   private final DeviceApi device;
   private final LoopBridge loop;
 
@@ -34,7 +28,8 @@ public final class DeviceRoutes {
     this.loop = loop;
   }
 
-  public static Map<String, LocalApiServer.Handler> create(DeviceApi device, LoopBridge loop) {
+  public static Map<String, LocalApiServer.Handler> createRoutes(
+      DeviceApi device, LoopBridge loop) {
     DeviceRoutes routes = new DeviceRoutes(device, loop);
     Map<String, LocalApiServer.Handler> handlers =
         new HashMap<>(HistoryRoutes.createRoutes(device, loop));
@@ -42,8 +37,7 @@ public final class DeviceRoutes {
         Map.of(
             "GET status", _ -> loop.runOperation(device::getStatus),
             "GET conflicts", _ -> routes.listConflicts(),
-            "GET wait/acknowledged",
-                request -> routes.waitUntil(request, device::awaitAcknowledged),
+            "GET wait/acknowledged", routes::waitUntilAcknowledged,
             "GET wait/synced", request -> routes.waitUntil(request, device::awaitSynced),
             "POST pause", _ -> routes.setPaused(true),
             "POST resume", _ -> routes.setPaused(false),
@@ -81,35 +75,32 @@ public final class DeviceRoutes {
     return new Empty();
   }
 
-  private WaitResult waitUntil(ApiRequest request, Supplier<CompletableFuture<Void>> condition)
+  private WaitResult waitUntilAcknowledged(ApiRequest request) throws IOException {
+    Optional<String> folder = request.findParameter("folder");
+    return waitUntil(
+        request,
+        () ->
+            folder.isPresent()
+                ? device.awaitAcknowledged(folder.get())
+                : device.awaitAcknowledged());
+  }
+
+  private WaitResult waitUntil(
+      ApiRequest request, LoopBridge.Operation<CompletableFuture<Void>> condition)
       throws IOException {
-    long timeoutMillis = request.getNumber("timeout_millis");
+    Duration timeout = Duration.ofMillis(request.getNumber("timeout_millis"));
     // The status is read in the task that ends the wait, before any blocked path can recover.
     CompletableFuture<DeviceApi.Status> future =
         loop.startOperation(() ->
             Futures.composeCancellable(
-                condition.get(), _ -> CompletableFuture.completedFuture(device.getStatus())));
+                condition.run(), _ -> CompletableFuture.completedFuture(device.getStatus())));
     try {
-      for (long remainingMillis = timeoutMillis;
-          remainingMillis > 0;
-          remainingMillis -= HEARTBEAT_INTERVAL.toMillis()) {
-        try {
-          DeviceApi.Status status =
-              future.get(
-                  Math.min(remainingMillis, HEARTBEAT_INTERVAL.toMillis()), TimeUnit.MILLISECONDS);
-          return new WaitResult(true, status, null);
-        } catch (TimeoutException _) {
-          request.sendHeartbeat();
-        }
-      }
-      return new WaitResult(false, null, null);
-    } catch (ExecutionException error) {
-      Throwable cause = error.getCause() == null ? error : error.getCause();
-      return new WaitResult(false, null, Errors.describe(Futures.requireIoException(cause)));
-    } catch (InterruptedException _) {
-      throw new InterruptedIOException("the daemon is stopping");
-    } finally {
-      future.cancel(false);
+      Optional<DeviceApi.Status> status = request.awaitResult(future, timeout);
+      return new WaitResult(status.isPresent(), status.orElse(null), null);
+    } catch (InterruptedIOException error) {
+      throw error;
+    } catch (IOException error) {
+      return new WaitResult(false, null, Errors.describeError(error));
     }
   }
 }

@@ -13,7 +13,7 @@ public final class Errors {
   private Errors() {}
 
   /** Returns the message, with the cause added where the JDK puts only a path in it. */
-  public static String describe(IOException error) {
+  public static String describeError(IOException error) {
     String message = Objects.requireNonNullElse(error.getMessage(), error.toString());
     return switch (error) {
       case FileSystemException failure when failure.getReason() != null -> message;

@@ -1,30 +1,26 @@
 package no.flette.cli.api;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import no.flette.cli.api.ApiMessages.MassDeleteList;
 import no.flette.device.DeviceApi;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.RestoreStatus;
-import no.flette.platform.Futures;
 import no.flette.platform.fs.FileSystems;
 
 /** Exposes {@link HistoryApi} as routes of the local API. */
 final class HistoryRoutes {
-  private static final long HEARTBEAT_INTERVAL_MILLIS = 1000;
 
   /** How long a request for a restore's status waits for its end. */
-  private static final long STATUS_WAIT_MILLIS = 200;
+  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(200);
 
   private final DeviceApi device;
   private final LoopBridge loop;
@@ -50,14 +46,7 @@ final class HistoryRoutes {
     int limit = Math.clamp(request.getNumber("limit"), 0, Integer.MAX_VALUE);
     CompletableFuture<HistoryApi.History> future =
         loop.startOperation(() -> device.getHistory(folder).readHistory(path, limit));
-    try {
-      while (!awaitFuture(future, HEARTBEAT_INTERVAL_MILLIS)) {
-        request.sendHeartbeat();
-      }
-      return future.resultNow();
-    } finally {
-      future.cancel(false);
-    }
+    return request.awaitResult(future, ChronoUnit.FOREVER.getDuration()).orElseThrow();
   }
 
   private RestoreStatus startRestore(ApiRequest request) throws IOException {
@@ -85,7 +74,7 @@ final class HistoryRoutes {
     String id = request.getParameter("id");
     HistoryApi.Restore restore = loop.runOperation(() -> device.getHistory(folder).getRestore(id));
     CompletableFuture<RestoreStatus> completion = loop.startOperation(restore::awaitCompletion);
-    return awaitFuture(completion, STATUS_WAIT_MILLIS)
+    return LoopBridge.awaitFuture(completion, STATUS_TIMEOUT)
         ? completion.resultNow()
         : loop.runOperation(restore::getStatus);
   }
@@ -105,19 +94,5 @@ final class HistoryRoutes {
       throw new IOException("output '%s' exists and is not overwritten".formatted(text));
     }
     return new HistoryApi.Output(FileSystems.open(parent), path.getFileName().toString());
-  }
-
-  private static boolean awaitFuture(CompletableFuture<?> future, long timeoutMillis)
-      throws IOException {
-    try {
-      future.get(timeoutMillis, TimeUnit.MILLISECONDS);
-      return true;
-    } catch (TimeoutException _) {
-      return false;
-    } catch (ExecutionException _) {
-      throw Futures.requireIoException(future.exceptionNow());
-    } catch (InterruptedException _) {
-      throw new InterruptedIOException("the daemon is stopping");
-    }
   }
 }

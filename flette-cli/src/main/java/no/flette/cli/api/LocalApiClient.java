@@ -94,7 +94,7 @@ public final class LocalApiClient {
     } catch (IOException error) {
       throw new UnavailableException(
           "the daemon on port %d did not answer: %s"
-              .formatted(endpoint.port(), Errors.describe(error)));
+              .formatted(endpoint.port(), Errors.describeError(error)));
     } finally {
       connection.disconnect();
     }

@@ -27,7 +27,7 @@ public final class LocalApiServer implements Closeable {
 
   /** Answers a request on its own thread. An IOException is a refusal that the client sees. */
   public interface Handler {
-    Object handle(ApiRequest request) throws IOException;
+    Object handleRequest(ApiRequest request) throws IOException;
   }
 
   private final HttpServer server;
@@ -44,7 +44,8 @@ public final class LocalApiServer implements Closeable {
   }
 
   /** Starts serving. A route is a method and a path below the API prefix: {@code GET status}. */
-  public static LocalApiServer start(Map<String, Handler> handlersByRoute) throws IOException {
+  public static LocalApiServer startServer(Map<String, Handler> handlersByRoute)
+      throws IOException {
     // Headers and body are separate writes, which Nagle's algorithm would delay by 40 ms.
     System.setProperty("sun.net.httpserver.nodelay", "true");
     HttpServer server =
@@ -115,9 +116,10 @@ public final class LocalApiServer implements Closeable {
 
   private void runHandler(String route, Handler handler, ApiRequest request) throws IOException {
     try {
-      request.sendResponse(HttpURLConnection.HTTP_OK, handler.handle(request));
+      request.sendResponse(HttpURLConnection.HTTP_OK, handler.handleRequest(request));
     } catch (IOException error) {
-      request.sendResponse(HttpURLConnection.HTTP_BAD_REQUEST, new Failure(Errors.describe(error)));
+      request.sendResponse(
+          HttpURLConnection.HTTP_BAD_REQUEST, new Failure(Errors.describeError(error)));
     } catch (RuntimeException error) {
       // The HTTP server would discard the stack trace.
       LOGGER.error("request {} failed", route, error);

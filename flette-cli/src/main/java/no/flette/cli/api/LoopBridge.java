@@ -1,9 +1,14 @@
 package no.flette.cli.api;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import no.flette.platform.Futures;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +56,20 @@ public final class LoopBridge {
       }
     });
     return result;
+  }
+
+  /** Returns whether a future from {@link #startOperation} succeeded within {@code timeout}. */
+  static boolean awaitFuture(CompletableFuture<?> future, Duration timeout) throws IOException {
+    try {
+      future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    } catch (ExecutionException _) {
+      throw Futures.requireIoException(future.exceptionNow());
+    } catch (InterruptedException _) {
+      throw new InterruptedIOException("the daemon is stopping");
+    }
   }
 
   private <T extends @Nullable Object> void linkFutures(

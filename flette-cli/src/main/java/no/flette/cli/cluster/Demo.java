@@ -127,7 +127,7 @@ public final class Demo {
         output.accept("The nodes' homes and logs remain in " + layout.directory());
       }
     } catch (IOException error) {
-      output.accept("Cannot remove the cluster: " + Errors.describe(error));
+      output.accept("Cannot remove the cluster: " + Errors.describeError(error));
     }
   }
 

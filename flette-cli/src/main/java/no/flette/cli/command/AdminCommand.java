@@ -87,7 +87,7 @@ final class AdminCommand {
     @Override
     void runInSession(AdminSession session) {
       warnIfDisconnected(session);
-      MembershipListing listing = MembershipListing.create(session);
+      MembershipListing listing = MembershipListing.createListing(session);
       printResult(json, listing, listing.formatLines());
     }
   }

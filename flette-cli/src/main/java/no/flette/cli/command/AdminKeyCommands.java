@@ -69,7 +69,7 @@ final class AdminKeyCommands {
           KeyBackup.decrypt(
               SetupFiles.readBytes(file), readPassphrase(passphraseFile, "Passphrase: "));
       AdminHome home = new AdminHome(getHome());
-      home.create(backup.administrator(), backup.membership());
+      home.writeFiles(backup.administrator(), backup.membership());
       try (AdminSession session = new AdminSession(home)) {
         printLine("recovered the administrator key in " + getHome());
         if (session.getLastExchange().reachedServers().isEmpty()) {

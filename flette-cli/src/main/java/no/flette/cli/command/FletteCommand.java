@@ -62,7 +62,8 @@ public final class FletteCommand {
   private FletteCommand() {}
 
   /** Runs one command and returns its exit code. */
-  public static int execute(PrintWriter output, PrintWriter errorOutput, String... arguments) {
+  public static int executeCommand(
+      PrintWriter output, PrintWriter errorOutput, String... arguments) {
     CommandLine commandLine = new CommandLine(new FletteCommand());
     selectSubcommands(arguments).forEach(commandLine::addSubcommand);
     return commandLine
@@ -72,8 +73,8 @@ public final class FletteCommand {
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpWidth(100)
-        .registerConverter(Duration.class, createConverter(Durations::parse))
-        .registerConverter(Address.class, createConverter(Addresses::parse))
+        .registerConverter(Duration.class, createConverter(Durations::parseDuration))
+        .registerConverter(Address.class, createConverter(Addresses::parseAddress))
         .setParameterExceptionHandler((error, _) -> reportUsageError(error))
         .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command))
         .execute(arguments);
@@ -117,7 +118,7 @@ public final class FletteCommand {
     if (!(cause instanceof IOException failure)) {
       throw error;
     }
-    command.getErr().println("flette: " + Terminal.escapeText(Errors.describe(failure)));
+    command.getErr().println("flette: " + Terminal.escapeText(Errors.describeError(failure)));
     return ExitCode.SOFTWARE;
   }
 }

@@ -26,8 +26,8 @@ abstract class HomeCommand extends BaseCommand {
 
   /** Returns the path in one of the device's folders that {@code argument} names. */
   final FolderPath resolveFolderPath(Path argument) throws IOException {
-    return FolderPath.parse(
-        DeviceSettings.read(getHome()), List.of(Path.of("").toAbsolutePath()), argument);
+    return FolderPath.resolveArgument(
+        DeviceSettings.readSettings(getHome()), List.of(Path.of("").toAbsolutePath()), argument);
   }
 
   final DeviceClient createDeviceClient() {

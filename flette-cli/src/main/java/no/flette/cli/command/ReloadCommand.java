@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
 final class ReloadCommand extends HomeCommand {
   @Override
   void runCommand() throws IOException {
-    DeviceSettings.read(getHome());
+    DeviceSettings.readSettings(getHome());
     printLine(
         createDeviceClient().reloadSettings()
             ? "the configuration is applied"

@@ -30,14 +30,15 @@ final class ResolveCommand extends HomeCommand {
 
   @Override
   void runCommand() throws IOException {
-    DeviceSettings settings = DeviceSettings.read(getHome());
+    DeviceSettings settings = DeviceSettings.readSettings(getHome());
     Path currentDirectory = Path.of("").toAbsolutePath();
-    FolderPath conflict = FolderPath.parse(settings, List.of(currentDirectory), path);
+    FolderPath conflict = FolderPath.resolveArgument(settings, List.of(currentDirectory), path);
     Path root = Objects.requireNonNull(settings.rootsByFolderName().get(conflict.folder()));
     // Copies are beside the file in conflict, so a bare name is looked up there first.
     Path conflictDirectory = root.resolve(conflict.path()).resolveSibling("");
     FolderPath kept =
-        FolderPath.parse(settings, List.of(conflictDirectory, currentDirectory, root), keepFile);
+        FolderPath.resolveArgument(
+            settings, List.of(conflictDirectory, currentDirectory, root), keepFile);
     if (!kept.folder().equals(conflict.folder())) {
       throw new IOException("--keep %s is not in the folder of %s".formatted(kept, conflict));
     }

@@ -34,7 +34,7 @@ abstract class RunCommand extends HomeCommand {
     try {
       Daemon.runNode(getHome(), loadNode(), this::printLine);
     } catch (IOException error) {
-      LastFailure.recordFailure(getHome(), Errors.describe(error));
+      LastFailure.recordFailure(getHome(), Errors.describeError(error));
       throw error;
     }
   }

@@ -36,7 +36,7 @@ final class UiCommand extends HomeCommand {
           .start();
     } catch (IOException error) {
       throw new IOException(
-          "no browser was started, so open the link above: " + Errors.describe(error), error);
+          "no browser was started, so open the link above: " + Errors.describeError(error), error);
     }
   }
 

@@ -102,7 +102,7 @@ final class WaitCommand extends HomeCommand {
             peakCount,
             "%d changes left, %s".formatted(pendingCount, connectivity));
       } catch (IOException error) {
-        bar.showProgress(0, 0, Errors.describe(error));
+        bar.showProgress(0, 0, Errors.describeError(error));
       }
     }
   }
@@ -113,7 +113,7 @@ final class WaitCommand extends HomeCommand {
           .map(String::strip)
           .collect(Collectors.joining("; "));
     } catch (IOException error) {
-      return Errors.describe(error);
+      return Errors.describeError(error);
     }
   }
 }

@@ -44,14 +44,14 @@ public final class Daemon implements Closeable {
 
   private Daemon(Home home) throws IOException {
     this.home = home;
-    this.lock = HomeLock.acquire(home);
+    this.lock = HomeLock.lockHome(home);
   }
 
   /** Runs {@code node} until a signal or a failure ends the process. Returns only by throwing. */
   public static void runNode(Home home, Node node, Consumer<String> output) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, defect) -> haltAfterFailure(home, defect));
     HeapTrimmer.startThread();
-    Daemon daemon = start(home, node);
+    Daemon daemon = startDaemon(home, node);
     Runtime.getRuntime().addShutdownHook(new Thread(daemon::stopProcess, "shutdown"));
     for (Node current = node; ; current = daemon.replaceNode(current.awaitSuccessor().join())) {
       output.accept("ready: " + daemon.summary);
@@ -59,7 +59,7 @@ public final class Daemon implements Closeable {
   }
 
   /** Starts {@code node}. After a failure the process must exit, which releases its resources. */
-  public static Daemon start(Home home, Node node) throws IOException {
+  public static Daemon startDaemon(Home home, Node node) throws IOException {
     Daemon daemon = new Daemon(home);
     daemon.startNode(node);
     return daemon;
@@ -85,7 +85,7 @@ public final class Daemon implements Closeable {
             identity,
             MembershipStore.open(eventLoop, homeFiles),
             loop);
-    Node.Running running = loop.runOperation(() -> node.start(context));
+    Node.Running running = loop.runOperation(() -> node.startNode(context));
     resources.push(() ->
         loop.runOperation(() -> {
           // No task may run on a closed service.
@@ -109,7 +109,7 @@ public final class Daemon implements Closeable {
     try {
       lock.publishStarting();
       stopNode();
-      Node node = successor.load();
+      Node node = successor.loadNode();
       startNode(node);
       return node;
     } catch (IOException error) {
@@ -126,7 +126,7 @@ public final class Daemon implements Closeable {
     Map<String, LocalApiServer.Handler> routes = new HashMap<>(running.routes());
     routes.putAll(monitor.createRoutes());
     // The local API starts first, because it sets a property that the JDK reads only once.
-    LocalApiServer api = addResource(LocalApiServer.start(routes));
+    LocalApiServer api = addResource(LocalApiServer.startServer(routes));
     resources.push(monitor.startListener());
     return api.getEndpoint();
   }
@@ -158,12 +158,13 @@ public final class Daemon implements Closeable {
    */
   private static void haltAfterFailure(Home home, Throwable failure) {
     try {
-      if (failure instanceof UncheckedIOException error) {
+      if (failure instanceof UncheckedIOException
+          && failure.getCause() instanceof IOException error) {
         String message =
-            Errors.describe(error.getCause())
+            Errors.describeError(error)
                 + "; correct that, or free space if the disk is full, and start the daemon again";
         LOGGER.error("stopping: {}", message);
-        LOGGER.debug("the stack trace of that error", error);
+        LOGGER.debug("the stack trace of that error", failure);
         LastFailure.recordFailure(home, message);
       } else {
         LOGGER.error("stopping after an unexpected failure", failure);

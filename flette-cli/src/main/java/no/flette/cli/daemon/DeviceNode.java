@@ -24,8 +24,8 @@ import no.flette.platform.store.SqliteStore;
 /** Runs a {@link Device} in a home. */
 public record DeviceNode(
     Home home, DeviceSettings settings, CompletableFuture<Node.Loader> successor) implements Node {
-  public static DeviceNode load(Home home) throws IOException {
-    return new DeviceNode(home, DeviceSettings.read(home), new CompletableFuture<>());
+  public static DeviceNode loadNode(Home home) throws IOException {
+    return new DeviceNode(home, DeviceSettings.readSettings(home), new CompletableFuture<>());
   }
 
   @Override
@@ -34,14 +34,14 @@ public record DeviceNode(
   }
 
   @Override
-  public Running start(Context context) throws IOException {
+  public Running startNode(Context context) throws IOException {
     Map<String, FileSystem> roots = new LinkedHashMap<>();
     for (Map.Entry<String, Path> folder : settings.rootsByFolderName().entrySet()) {
       roots.put(folder.getKey(), FileSystems.open(folder.getValue()));
     }
     context.network().limitBandwidth(settings.uploadLimit(), settings.downloadLimit());
     Device device =
-        Device.start(
+        Device.startDevice(
             context.environment(),
             context.network(),
             context.identity(),
@@ -51,7 +51,7 @@ public record DeviceNode(
             new DeviceConfig(settings.selectionsByFolderName()));
     Thread.ofPlatform().name("warm-up").daemon().start(CodingWarmUp::warmUp);
     Map<String, LocalApiServer.Handler> routes =
-        new HashMap<>(DeviceRoutes.create(device, context.loop()));
+        new HashMap<>(DeviceRoutes.createRoutes(device, context.loop()));
     routes.putAll(
         PageRoutes.createRoutes(
             device,
@@ -62,7 +62,11 @@ public record DeviceNode(
     routes.put(
         "POST reload",
         new SettingsReloader(
-            home, settings, device, context.loop(), () -> successor.complete(() -> load(home))));
+            home,
+            settings,
+            device,
+            context.loop(),
+            () -> successor.complete(() -> loadNode(home))));
     Monitor monitor =
         new Monitor(
             context.loop(),

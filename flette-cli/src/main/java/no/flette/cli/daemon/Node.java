@@ -39,7 +39,7 @@ public interface Node {
 
   /** Reads a node's configuration. */
   interface Loader {
-    Node load() throws IOException;
+    Node loadNode() throws IOException;
   }
 
   /** Completes if this node is to be stopped and another started in the same process. */
@@ -48,5 +48,5 @@ public interface Node {
   }
 
   /** Starts the node. Called on its event loop. */
-  Running start(Context context) throws IOException;
+  Running startNode(Context context) throws IOException;
 }

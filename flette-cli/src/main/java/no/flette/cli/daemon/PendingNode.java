@@ -39,23 +39,23 @@ public final class PendingNode implements Node {
 
   /** Returns the node to run in a server's home. */
   public static Node loadServer(Home home) throws IOException {
-    ServerNode node = ServerNode.load(home);
+    ServerNode node = ServerNode.loadNode(home);
     return Files.exists(home.getRequestFile())
         ? new PendingNode(
-            home, Optional.of(node.settings().listenAddress()), () -> ServerNode.load(home))
+            home, Optional.of(node.settings().listenAddress()), () -> ServerNode.loadNode(home))
         : node;
   }
 
   /** Returns the node to run in a device's home. */
   public static Node loadDevice(Home home) throws IOException {
-    Node node = DeviceNode.load(home);
+    Node node = DeviceNode.loadNode(home);
     return Files.exists(home.getRequestFile())
-        ? new PendingNode(home, Optional.empty(), () -> DeviceNode.load(home))
+        ? new PendingNode(home, Optional.empty(), () -> DeviceNode.loadNode(home))
         : node;
   }
 
   @Override
-  public Running start(Context context) throws IOException {
+  public Running startNode(Context context) throws IOException {
     Closeable service = () -> {};
     if (listenAddress.isPresent()) {
       service =
@@ -104,7 +104,7 @@ public final class PendingNode implements Node {
           () ->
               successor.complete(() -> {
                 NodeInitializer.completeEnrollment(home, store.get());
-                return approvedNode.load();
+                return approvedNode.loadNode();
               }));
     }
   }

@@ -21,12 +21,12 @@ import no.flette.server.StorageServer;
 
 /** Runs a {@link StorageServer} in a home. */
 public record ServerNode(Home home, ServerSettings settings) implements Node {
-  public static ServerNode load(Home home) throws IOException {
-    return new ServerNode(home, ServerSettings.read(home));
+  public static ServerNode loadNode(Home home) throws IOException {
+    return new ServerNode(home, ServerSettings.readSettings(home));
   }
 
   @Override
-  public Running start(Context context) throws IOException {
+  public Running startNode(Context context) throws IOException {
     Files.createDirectories(home.getDataDirectory());
     StorageServer server =
         StorageServer.start(

@@ -38,8 +38,9 @@ final class SettingsReloader implements LocalApiServer.Handler {
   }
 
   @Override
-  public synchronized ApiMessages.ReloadResult handle(ApiRequest request) throws IOException {
-    DeviceSettings settings = DeviceSettings.read(home);
+  public synchronized ApiMessages.ReloadResult handleRequest(ApiRequest request)
+      throws IOException {
+    DeviceSettings settings = DeviceSettings.readSettings(home);
     if (!settings.retainFolders(applied.rootsByFolderName().keySet()).equals(applied)) {
       requestRestart.run();
       return new ApiMessages.ReloadResult(false);

@@ -25,7 +25,7 @@ public final class Addresses {
   static @Nullable Address readMetricsAddress(ConfigFile config) throws IOException {
     return config.hasKey(METRICS_KEY)
         ? config.getValue(
-            METRICS_KEY, text -> parse(text.matches("[0-9]+") ? "127.0.0.1:" + text : text))
+            METRICS_KEY, text -> parseAddress(text.matches("[0-9]+") ? "127.0.0.1:" + text : text))
         : null;
   }
 
@@ -34,7 +34,7 @@ public final class Addresses {
    *
    * @throws IllegalArgumentException if {@code text} has another form
    */
-  public static Address parse(String text) {
+  public static Address parseAddress(String text) {
     Matcher matcher = ADDRESS.matcher(text);
     if (!matcher.matches() || Integer.parseInt(matcher.group(2)) > MAX_PORT) {
       throw new IllegalArgumentException(

@@ -39,7 +39,7 @@ final class ConfigFile {
    *
    * @param knownKeys the keys besides {@code version}; one that takes a name ends in {@code .NAME}
    */
-  static ConfigFile read(Path file, List<String> knownKeys) throws IOException {
+  static ConfigFile readFile(Path file, List<String> knownKeys) throws IOException {
     ConfigFile config = new ConfigFile(file);
     List<String> lines = readText(file).replaceFirst("^\\uFEFF", "").lines().toList();
     for (int index = 0; index < lines.size(); index++) {

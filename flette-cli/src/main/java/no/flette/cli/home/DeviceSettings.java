@@ -39,9 +39,9 @@ public record DeviceSettings(
           Addresses.METRICS_KEY);
 
   /** Reads the settings and rejects folder roots that overlap each other or the home's files. */
-  public static DeviceSettings read(Home home) throws IOException {
+  public static DeviceSettings readSettings(Home home) throws IOException {
     Path file = home.requireConfigFile(NodeKind.DEVICE);
-    ConfigFile config = ConfigFile.read(file, KEYS);
+    ConfigFile config = ConfigFile.readFile(file, KEYS);
     Map<String, Path> roots = new LinkedHashMap<>();
     for (Map.Entry<String, Path> folder :
         config.getNamedValues("folder", value -> FolderRoots.parseRoot(home, value)).entrySet()) {
@@ -58,7 +58,7 @@ public record DeviceSettings(
   }
 
   /** Writes a configuration file and creates an empty working copy for each folder in the home. */
-  public static void create(Home home, List<String> folderNames) throws IOException {
+  public static void createSettings(Home home, List<String> folderNames) throws IOException {
     StringBuilder text =
         new StringBuilder(
             """
@@ -97,12 +97,13 @@ public record DeviceSettings(
       throw new IOException(error.getMessage(), error);
     }
     values.values().removeIf(String::isEmpty);
-    ConfigFile.read(home.getConfigFile(NodeKind.DEVICE), KEYS).replaceNamedValues(name, values);
+    ConfigFile.readFile(home.getConfigFile(NodeKind.DEVICE), KEYS).replaceNamedValues(name, values);
   }
 
   /** Removes the keys of a folder from the configuration file. */
   public static void removeFolder(Home home, String name) throws IOException {
-    ConfigFile.read(home.getConfigFile(NodeKind.DEVICE), KEYS).replaceNamedValues(name, Map.of());
+    ConfigFile.readFile(home.getConfigFile(NodeKind.DEVICE), KEYS)
+        .replaceNamedValues(name, Map.of());
   }
 
   /** Returns these settings with only the folders in {@code folderNames}. */

@@ -19,7 +19,7 @@ public final class Durations {
    *
    * @throws IllegalArgumentException if {@code text} has another form or exceeds 100 years
    */
-  public static Duration parse(String text) {
+  public static Duration parseDuration(String text) {
     Matcher matcher = DURATION.matcher(text.toLowerCase(Locale.ROOT));
     if (matcher.matches()) {
       long unitSeconds = UNIT_SECONDS[UNITS.indexOf(matcher.group(2))];
@@ -30,11 +30,11 @@ public final class Durations {
     }
     throw new IllegalArgumentException(
         "'%s' is not a duration from 1s to %s; use a whole number and s, m, h or d"
-            .formatted(text, format(MAX_DURATION)));
+            .formatted(text, formatDuration(MAX_DURATION)));
   }
 
   /** Formats whole seconds in the largest unit that divides them. */
-  public static String format(Duration duration) {
+  public static String formatDuration(Duration duration) {
     int index = 0;
     while (duration.toSeconds() % UNIT_SECONDS[index] != 0) {
       index++;

@@ -23,8 +23,8 @@ public record FolderPath(String folder, String path) {
    * baseDirectories}, or {@code folder/relative/path}. The first interpretation that exists wins;
    * if none exists, the first that is inside a folder.
    */
-  public static FolderPath parse(DeviceSettings settings, List<Path> baseDirectories, Path argument)
-      throws IOException {
+  public static FolderPath resolveArgument(
+      DeviceSettings settings, List<Path> baseDirectories, Path argument) throws IOException {
     Map<String, Path> roots = settings.rootsByFolderName();
     List<Path> candidates = new ArrayList<>();
     baseDirectories.forEach(directory -> candidates.add(directory.resolve(argument)));

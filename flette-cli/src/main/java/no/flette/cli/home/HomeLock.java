@@ -37,7 +37,7 @@ public final class HomeLock implements Closeable {
   }
 
   /** Locks {@code home} for this process, or fails if another daemon holds it. */
-  public static HomeLock acquire(Home home) throws IOException {
+  public static HomeLock lockHome(Home home) throws IOException {
     Files.createDirectories(home.getRunDirectory());
     FileChannel channel = FileChannel.open(getLockFile(home), CREATE, READ, WRITE);
     try {

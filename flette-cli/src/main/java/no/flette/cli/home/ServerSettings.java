@@ -20,18 +20,18 @@ public record ServerSettings(
     this(listenAddress, repairAfter, null);
   }
 
-  public static ServerSettings read(Home home) throws IOException {
+  public static ServerSettings readSettings(Home home) throws IOException {
     ConfigFile file =
-        ConfigFile.read(
+        ConfigFile.readFile(
             home.requireConfigFile(NodeKind.SERVER),
             List.of("listen", "repair_after", Addresses.METRICS_KEY));
     return new ServerSettings(
-        file.getValue("listen", Addresses::parse),
-        file.getValue("repair_after", Durations::parse),
+        file.getValue("listen", Addresses::parseAddress),
+        file.getValue("repair_after", Durations::parseDuration),
         Addresses.readMetricsAddress(file));
   }
 
-  public void write(Home home) throws IOException {
+  public void writeSettings(Home home) throws IOException {
     Files.writeString(
         home.getConfigFile(NodeKind.SERVER),
         """
@@ -50,7 +50,7 @@ public record ServerSettings(
             .formatted(
                 ConfigFile.VERSION,
                 listenAddress,
-                Durations.format(repairAfter),
+                Durations.formatDuration(repairAfter),
                 metricsAddress == null
                     ? "# metrics_listen = 9740"
                     : "metrics_listen = " + metricsAddress));

@@ -75,7 +75,7 @@ public final class Times {
     Matcher relative = RELATIVE.matcher(text);
     if (relative.matches()) {
       return now.toInstant()
-          .minus(Durations.parse(relative.group(1) + relative.group(2).charAt(0)));
+          .minus(Durations.parseDuration(relative.group(1) + relative.group(2).charAt(0)));
     }
     Matcher absolute = ABSOLUTE.matcher(text);
     if (absolute.matches()) {

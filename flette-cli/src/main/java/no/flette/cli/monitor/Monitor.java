@@ -99,7 +99,7 @@ public final class Monitor {
             "the node did not answer within %d seconds".formatted(REPORT_TIMEOUT.toSeconds()));
     return requestReport()
         .exceptionally(
-            error -> createFailureReport(Errors.describe(Futures.requireIoException(error))))
+            error -> createFailureReport(Errors.describeError(Futures.requireIoException(error))))
         .completeOnTimeout(timeoutReport, REPORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .join();
   }

@@ -24,7 +24,7 @@ final class MonitorListener {
     } catch (IOException error) {
       throw new IOException(
           "metrics_listen: cannot listen on %s: %s"
-              .formatted(listenAddress, Errors.describe(error)),
+              .formatted(listenAddress, Errors.describeError(error)),
           error);
     }
     server.createContext("/", exchange -> handleExchange(monitor, exchange));

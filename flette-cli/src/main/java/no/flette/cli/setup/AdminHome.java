@@ -20,12 +20,12 @@ public record AdminHome(Home home) {
     MembershipEdit edit = administrator.startEdit(administrator.createMembership());
     edit.addAdministrator();
     Membership membership = edit.toMembership();
-    create(administrator, membership);
+    writeFiles(administrator, membership);
     return membership;
   }
 
   /** Writes the home's files. Fails if it has a key of any kind, so that none is overwritten. */
-  public void create(Administrator administrator, Membership membership) throws IOException {
+  public void writeFiles(Administrator administrator, Membership membership) throws IOException {
     if (hasKey() || Files.exists(home.directory().resolve(Identity.FILE_NAME))) {
       throw new IOException(home + " already has a key; choose a new directory with --home");
     }

@@ -10,11 +10,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import no.flette.cli.api.DeviceClient;
-import no.flette.cli.api.WaitCondition;
+import no.flette.cli.api.Errors;
 import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.FolderRoots;
 import no.flette.cli.home.Home;
-import no.flette.cli.home.HomeLock;
 import no.flette.device.Device;
 import no.flette.device.disk.RootMarker;
 import no.flette.grid.FolderId;
@@ -50,7 +49,7 @@ public record FolderJoiner(Home home) {
 
   public FolderList listFolders() throws IOException {
     Map<String, FolderState> folders = new TreeMap<>();
-    Map<String, Path> roots = DeviceSettings.read(home).rootsByFolderName();
+    Map<String, Path> roots = DeviceSettings.readSettings(home).rootsByFolderName();
     roots.forEach(
         (name, root) -> folders.put(name, new FolderState(name, "none", root.toString())));
     SharedFolders shared = fetchSharedFolders();
@@ -75,7 +74,7 @@ public record FolderJoiner(Home home) {
       throws IOException {
     String name = DeviceSettings.normalizeFolderName(folderName);
     Path root = FileSystems.canonicalizePath(directory.toAbsolutePath());
-    DeviceSettings settings = DeviceSettings.read(home);
+    DeviceSettings settings = DeviceSettings.readSettings(home);
     Path joinedRoot = settings.rootsByFolderName().get(name);
     if (joinedRoot == null) {
       FolderId folderId = getSharedFolder(name).id();
@@ -102,16 +101,12 @@ public record FolderJoiner(Home home) {
    */
   public boolean leaveFolder(String folderName, boolean isForced) throws IOException {
     String name = Names.normalizeFolderName(folderName);
-    if (!DeviceSettings.read(home).rootsByFolderName().containsKey(name)) {
+    if (!DeviceSettings.readSettings(home).rootsByFolderName().containsKey(name)) {
       new DeviceClient(home).reloadSettings();
       return false;
     }
-    if (!isForced
-        && (HomeLock.findDaemon(home).isEmpty()
-            || !new DeviceClient(home)
-                .waitUntil(WaitCondition.ACKNOWLEDGED, ACKNOWLEDGE_TIMEOUT))) {
-      throw new IOException(
-          "local changes may not be saved on the grid; check 'flette status', or add --force to leave anyway");
+    if (!isForced) {
+      requireAcknowledged(name);
     }
     DeviceSettings.removeFolder(home, name);
     new DeviceClient(home).reloadSettings();
@@ -122,6 +117,24 @@ public record FolderJoiner(Home home) {
       }
     }
     return true;
+  }
+
+  private void requireAcknowledged(String folderName) throws IOException {
+    String cause;
+    try {
+      DeviceClient client = new DeviceClient(home);
+      // Unlike the wait, this fails at once if no daemon runs.
+      client.getStatus();
+      if (client.waitUntilAcknowledged(folderName, ACKNOWLEDGE_TIMEOUT)) {
+        return;
+      }
+      cause = "'flette status' shows what they wait for";
+    } catch (IOException error) {
+      cause = Errors.describeError(error);
+    }
+    throw new IOException(
+        "local changes may not be saved on the grid (%s); add --force to leave anyway"
+            .formatted(cause));
   }
 
   private FolderAccess getSharedFolder(String name) throws IOException {

@@ -122,7 +122,7 @@ public final class GridEditor {
               .formatted(
                   name,
                   folder.isEmpty() ? "is created" : "already exists",
-                  Durations.format(folder.map(FolderAccess::retention).orElse(retention))));
+                  Durations.formatDuration(folder.map(FolderAccess::retention).orElse(retention))));
     }
     applyEdit(edit);
   }
@@ -133,7 +133,8 @@ public final class GridEditor {
     if (!folder.retention().equals(retention)) {
       edit.setRetention(folder.id(), retention);
     }
-    messages.add("folder '%s' has retention %s".formatted(folderName, Durations.format(retention)));
+    messages.add(
+        "folder '%s' has retention %s".formatted(folderName, Durations.formatDuration(retention)));
     applyEdit(edit);
   }
 

@@ -26,7 +26,7 @@ public record MembershipListing(
       List<String> readWrite,
       List<String> readOnly) {}
 
-  public static MembershipListing create(AdminSession session) {
+  public static MembershipListing createListing(AdminSession session) {
     Membership membership = session.getMembership();
     List<ServerInfo> reached = session.getLastExchange().reachedServers();
     return new MembershipListing(
@@ -67,7 +67,7 @@ public record MembershipListing(
               .formatted(
                   folder.name(),
                   folder.id(),
-                  Durations.format(Duration.ofSeconds(folder.retentionSeconds())),
+                  Durations.formatDuration(Duration.ofSeconds(folder.retentionSeconds())),
                   folder.keyEpoch()));
       lines.add("  read-write: " + String.join(", ", folder.readWrite()));
       lines.add("  read-only: " + String.join(", ", folder.readOnly()));

@@ -37,7 +37,7 @@ public record NodeInitializer(Home home, Membership invitation) {
     saveRequest(request);
     if (!Files.exists(home.getConfigFile(NodeKind.SERVER))) {
       Files.createDirectories(home.getDataDirectory());
-      settings.write(home);
+      settings.writeSettings(home);
     }
     return request;
   }
@@ -51,7 +51,7 @@ public record NodeInitializer(Home home, Membership invitation) {
     saveRequest(request);
     if (!Files.exists(home.getConfigFile(NodeKind.DEVICE))) {
       Files.createDirectories(home.getStateDirectory());
-      DeviceSettings.create(home, folderNames);
+      DeviceSettings.createSettings(home, folderNames);
     }
     return request;
   }
@@ -86,7 +86,7 @@ public record NodeInitializer(Home home, Membership invitation) {
           home + " belongs to a grid with another administrator key; choose a new --home");
     }
     if (!invitation.listStatementsExcept(known.listStatementIds()).isEmpty()) {
-      try (var _ = HomeLock.acquire(home)) {
+      try (var _ = HomeLock.lockHome(home)) {
         MembershipStore.create(
             files, MembershipStore.load(files).merge(invitation.listStatements()));
       }

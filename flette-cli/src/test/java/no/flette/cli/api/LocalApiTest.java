@@ -46,7 +46,7 @@ class LocalApiTest {
                           CompletableFuture.failedFuture(
                               new IOException("refused " + List.of(arguments)));
                     });
-    server = LocalApiServer.start(DeviceRoutes.create(device, new LoopBridge(loop)));
+    server = LocalApiServer.startServer(DeviceRoutes.createRoutes(device, new LoopBridge(loop)));
     client = new LocalApiClient(server.getEndpoint());
   }
 

@@ -221,6 +221,6 @@ class AdminCommandTest {
         Stream.of(command.split(" "))
             .map(argument -> argument.replace("@", directory + "/"))
             .toArray(String[]::new);
-    return FletteCommand.execute(writer, writer, arguments);
+    return FletteCommand.executeCommand(writer, writer, arguments);
   }
 }

@@ -40,16 +40,19 @@ class ClusterInitTest {
     Home device = new Home(directory.resolve("devices/d002"));
     FileSystem deviceFiles = FileSystems.open(device.directory());
     Membership membership = MembershipStore.load(deviceFiles);
-    assertThat(DeviceSettings.read(device).rootsByFolderName()).containsOnlyKeys("Ærø", "a");
+    assertThat(DeviceSettings.readSettings(device).rootsByFolderName())
+        .containsOnlyKeys("Ærø", "a");
     assertThat(membership.listFolders(Identity.load(deviceFiles)))
         .allMatch(folder -> folder.retention().equals(Duration.ofSeconds(10)))
         .extracting(FolderAccess::name)
         .containsExactlyInAnyOrder("Ærø", "a");
     assertThat(membership.findServer(10).orElseThrow().address())
         .isEqualTo(new Address("one.example", 7010));
-    assertThat(ServerSettings.read(new Home(directory.resolve("servers/s010"))))
+    assertThat(ServerSettings.readSettings(new Home(directory.resolve("servers/s010"))))
         .isEqualTo(new ServerSettings(new Address("0.0.0.0", 7010), Duration.ofMinutes(90)));
-    assertThat(ServerSettings.read(new Home(directory.resolve("servers/s001"))).listenAddress())
+    assertThat(
+            ServerSettings.readSettings(new Home(directory.resolve("servers/s001")))
+                .listenAddress())
         .isEqualTo(new Address("127.0.0.1", 7001));
   }
 
@@ -94,7 +97,7 @@ class ClusterInitTest {
   private int runInit(String options) {
     String[] arguments = ("cluster init DIR " + options).split(" ");
     arguments[2] = directory.toString();
-    return FletteCommand.execute(
+    return FletteCommand.executeCommand(
         new PrintWriter(new StringWriter()), new PrintWriter(errorOutput), arguments);
   }
 }

@@ -92,20 +92,20 @@ class DeviceSettingsTest {
     Files.writeString(
         home.getConfigFile(NodeKind.DEVICE), "version = 1\nfolder.å = x\n", ISO_8859_1);
     assertThatIOException()
-        .isThrownBy(() -> DeviceSettings.read(home))
+        .isThrownBy(() -> DeviceSettings.readSettings(home))
         .withMessageContaining("save it as UTF-8");
   }
 
   @Test
   void followsAMovedHome() throws IOException {
-    DeviceSettings.create(home, List.of("a # 2"));
+    DeviceSettings.createSettings(home, List.of("a # 2"));
     Home moved = new Home(Files.move(home.directory(), home.directory().resolveSibling("moved")));
-    assertThat(DeviceSettings.read(moved).rootsByFolderName())
+    assertThat(DeviceSettings.readSettings(moved).rootsByFolderName())
         .isEqualTo(Map.of("a # 2", moved.getDefaultFolderRoot("a # 2")));
   }
 
   private DeviceSettings readSettings(String text) throws IOException {
     Files.writeString(home.getConfigFile(NodeKind.DEVICE), text);
-    return DeviceSettings.read(home);
+    return DeviceSettings.readSettings(home);
   }
 }

@@ -64,7 +64,7 @@ class FolderPathTest {
   }
 
   private FolderPath parseArgument(String currentDirectory, String argument) throws IOException {
-    return FolderPath.parse(
+    return FolderPath.resolveArgument(
         settings, List.of(directory.resolve(currentDirectory)), Path.of(argument));
   }
 }

@@ -48,7 +48,7 @@ class MonitorTest {
             new LoopBridge(tasks::add),
             () -> CompletableFuture.completedFuture(new Report()),
             null);
-    try (LocalApiServer server = LocalApiServer.start(monitor.createRoutes())) {
+    try (LocalApiServer server = LocalApiServer.startServer(monitor.createRoutes())) {
       assertThat(
               new LocalApiClient(server.getEndpoint())
                   .sendRequest(

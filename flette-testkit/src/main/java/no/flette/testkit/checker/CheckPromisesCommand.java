@@ -30,7 +30,7 @@ public final class CheckPromisesCommand {
   public static void main(String[] arguments) {
     System.exit(
         new CommandLine(new CheckPromisesCommand())
-            .registerConverter(Duration.class, Durations::parse)
+            .registerConverter(Duration.class, Durations::parseDuration)
             .registerConverter(RunDirectory.class, text -> new RunDirectory(Path.of(text)))
             .setCaseInsensitiveEnumValuesAllowed(true)
             .execute(arguments));

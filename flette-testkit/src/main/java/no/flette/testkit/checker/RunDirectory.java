@@ -39,14 +39,14 @@ record RunDirectory(Path path) {
             "--folders=" + Plan.FOLDER_NAME,
             "--server-hosts=" + PartitionProxy.HOST_NAME,
             "--base-port=" + plan.basePort(),
-            "--retention=" + Durations.format(Duration.ofMillis(plan.retentionMillis())))
+            "--retention=" + Durations.formatDuration(Duration.ofMillis(plan.retentionMillis())))
         .requireSuccess();
     String listenHost =
         plan.serverHosts().equals(List.of(LOOPBACK_HOST)) ? LOOPBACK_HOST : "0.0.0.0";
     ClusterLayout layout = new ClusterLayout(getClusterDirectory());
     for (int index = 0; index < plan.serverCount(); index++) {
       new ServerSettings(new Address(listenHost, plan.getServerPort(index)), repairAfter)
-          .write(layout.getServer(index).home());
+          .writeSettings(layout.getServer(index).home());
     }
     plan.write(path);
   }

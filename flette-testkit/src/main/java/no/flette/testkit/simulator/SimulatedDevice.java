@@ -104,7 +104,7 @@ public final class SimulatedDevice extends SimulatedHost<Device> {
 
   @Override
   Device createProgram() throws IOException {
-    return Device.start(
+    return Device.startDevice(
         getEnvironment(),
         getNetwork(),
         getIdentity(),

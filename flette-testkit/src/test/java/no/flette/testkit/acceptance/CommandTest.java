@@ -75,7 +75,7 @@ class CommandTest extends SharedClusterTest {
   @Test
   void namesAPortThatIsInUse() throws IOException {
     ClusterNode server = cluster.getServers().getLast();
-    int port = ServerSettings.read(server.getHome()).listenAddress().port();
+    int port = ServerSettings.readSettings(server.getHome()).listenAddress().port();
     assertThat(server.stop()).isZero();
 
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {

@@ -25,17 +25,17 @@ class SettingsFuzzTest {
     fuzzConfiguration(
         NodeKind.DEVICE,
         "version = 1\nfolder.a = \"files/\u00d8\" # note\r\nexclude.a = x | y/z\ninclude.a = y\nupload_limit = 10 Mbit/s\n",
-        _ -> DeviceSettings.read(new Home(directory)));
+        _ -> DeviceSettings.readSettings(new Home(directory)));
   }
 
   @Test
   void fuzzServerConfiguration() throws IOException {
     Home home = new Home(directory);
-    new ServerSettings(new Address("127.0.0.1", 7000), Duration.ofMinutes(90)).write(home);
+    new ServerSettings(new Address("127.0.0.1", 7000), Duration.ofMinutes(90)).writeSettings(home);
     fuzzConfiguration(
         NodeKind.SERVER,
         Files.readString(home.getConfigFile(NodeKind.SERVER)).replaceAll("(?m)^#.*\n", ""),
-        _ -> ServerSettings.read(home));
+        _ -> ServerSettings.readSettings(home));
   }
 
   private void fuzzConfiguration(NodeKind kind, String sample, Fuzzer.Target reader)

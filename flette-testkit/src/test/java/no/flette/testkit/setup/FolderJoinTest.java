@@ -76,6 +76,20 @@ class FolderJoinTest extends SharedGridTest {
   }
 
   @Test
+  void leavesAFolderWhileAnotherHasChangesThatCannotBeSaved() throws IOException {
+    grid.runAdmin("create-folder", "templates");
+    grid.runAdmin("share", "templates", GUEST, "--read-only");
+    grid.runAdmin("share", folder, GUEST);
+    grid.joinFolder(GUEST, folder);
+    Files.writeString(grid.joinFolder(GUEST, "templates").resolve("a3.dwt"), "never saved");
+
+    grid.run(GUEST, "folder", "leave", folder);
+
+    assertThat(grid.run(GUEST, "status")).doesNotContain(folder).contains("templates");
+    grid.run(GUEST, "folder", "leave", "templates", "--force");
+  }
+
+  @Test
   void namesTheCauseOfAWrongRoot() throws IOException {
     grid.runAdmin("create-folder", "second");
     grid.runAdmin("share", "second", OWNER, GUEST);
