@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import no.flette.cli.api.DeviceClient;
-import no.flette.cli.api.WaitCondition;
 import no.flette.cli.home.Directories;
 import no.flette.cli.home.Json;
 import no.flette.device.history.HistoryApi;
@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Follows the manual outside the checkout, with each way to install Flette. Needs Chromium, Node.js
- * and {@code npm --prefix flette-cli ci}.
+ * and {@code npm --prefix flette-cli ci}. As root, it gives each node its own network namespace.
  */
 @Tag("long")
 class InstallationTest {
@@ -35,6 +35,7 @@ class InstallationTest {
   private static List<String> releaseFiles;
 
   @TempDir Path directory;
+  private Hosts hosts;
   private ManualGrid grid;
 
   @BeforeAll
@@ -72,7 +73,9 @@ class InstallationTest {
   }
 
   private void followManual(Path launcher) throws IOException {
-    try (ManualGrid newGrid = new ManualGrid(launcher, directory.resolve("firm"))) {
+    try (Hosts newHosts = createHosts();
+        ManualGrid newGrid = new ManualGrid(launcher, directory.resolve("firm"), newHosts)) {
+      hosts = newHosts;
       grid = newGrid;
       grid.createGrid(12);
       Files.writeString(grid.getDirectory().resolve("passphrase"), "fjord lykt sju blyant\n");
@@ -95,6 +98,12 @@ class InstallationTest {
     }
   }
 
+  private static Hosts createHosts() throws IOException {
+    return System.getProperty("user.name").equals("root")
+        ? new NetworkNamespaces()
+        : new Hosts.Loopback();
+  }
+
   private void resolveConflictInBrowser() throws IOException {
     grid.run("laptop-1", "pause");
     Files.writeString(getFile("laptop-1", "plan.txt"), "edited on site");
@@ -104,12 +113,15 @@ class InstallationTest {
     assertThat(grid.run("laptop-2", "conflicts")).contains("plan.txt", "desk-1", "laptop-1");
 
     // The page is that of a third device, so the choice must reach both authors.
-    runProgram(
+    List<String> command = new ArrayList<>(hosts.getCommandPrefix("laptop-2"));
+    Collections.addAll(
+        command,
         "node",
         CHECKOUT + "/flette-cli/src/test/js/resolve-conflict.js",
         grid.run("laptop-2", "ui", "--no-browser").strip(),
         FOLDER + "/plan.txt",
         "laptop-1");
+    runProgram(command.toArray(String[]::new));
     assertContentEverywhere("plan.txt", "edited on site");
     assertThat(grid.run("desk-1", "status")).contains("conflicts 0");
   }
@@ -191,10 +203,8 @@ class InstallationTest {
 
   private void saveFile(String deviceName, String name, String content) throws IOException {
     Files.writeString(getFile(deviceName, name), content);
-    assertThat(
-            new DeviceClient(grid.getHome(deviceName))
-                .waitUntil(WaitCondition.ACKNOWLEDGED, ManualGrid.TIMEOUT))
-        .isTrue();
+    grid.run(
+        deviceName, "wait", "--until=acknowledged", "--timeout=" + ManualGrid.TIMEOUT.toSeconds());
   }
 
   private void assertContentEverywhere(String name, String content) throws IOException {

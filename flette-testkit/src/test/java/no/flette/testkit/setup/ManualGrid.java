@@ -19,10 +19,7 @@ import no.flette.cli.cluster.FreePorts;
 import no.flette.cli.home.Home;
 import no.flette.testkit.process.CommandResult;
 
-/**
- * A grid that is set up only by the commands of docs/administration.md. Each server has its own
- * loopback address on Linux, where all of 127.0.0.0/8 is local.
- */
+/** A grid that is set up only by the commands of docs/administration.md. */
 final class ManualGrid implements Closeable {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -30,13 +27,15 @@ final class ManualGrid implements Closeable {
 
   private final Path launcher;
   private final Path directory;
+  private final Hosts hosts;
   private final Map<String, Process> daemons = new ConcurrentHashMap<>();
   private final Thread shutdownHook =
       new Thread(() -> daemons.values().forEach(Process::destroyForcibly));
   private final List<String> serverNames = new ArrayList<>();
   private final int basePort;
 
-  ManualGrid(Path launcher, Path directory) throws IOException {
+  ManualGrid(Path launcher, Path directory, Hosts hosts) throws IOException {
+    this.hosts = hosts;
     this.launcher = launcher;
     this.directory = Files.createDirectories(directory);
     this.basePort = FreePorts.findRange(MAX_SERVER_COUNT);
@@ -184,8 +183,7 @@ final class ManualGrid implements Closeable {
   private List<String> startServer() throws IOException {
     int index = serverNames.size();
     serverNames.add("s" + index);
-    String host =
-        System.getProperty("os.name").equals("Linux") ? "127.0.1." + (index + 1) : "localhost";
+    String host = hosts.getServerAddress(serverNames.getLast(), index);
     return startNode(serverNames.getLast(), "server", "--address", host + ":" + (basePort + index));
   }
 
@@ -205,8 +203,9 @@ final class ManualGrid implements Closeable {
     return directory.resolve(nodeName + ".log");
   }
 
-  private ProcessBuilder createProcess(String nodeName, String... arguments) {
-    List<String> command = new ArrayList<>(List.of(launcher.toString()));
+  private ProcessBuilder createProcess(String nodeName, String... arguments) throws IOException {
+    List<String> command = new ArrayList<>(hosts.getCommandPrefix(nodeName));
+    command.add(launcher.toString());
     command.addAll(List.of(arguments));
     command.addAll(List.of("--home", getHome(nodeName).toString()));
     return new ProcessBuilder(command).directory(directory.toFile());

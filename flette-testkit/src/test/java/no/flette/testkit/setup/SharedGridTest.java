@@ -27,7 +27,9 @@ abstract class SharedGridTest {
 
   @BeforeAll
   void createGrid(@TempDir Path directory) throws IOException {
-    grid = new ManualGrid(Path.of(System.getProperty("flette.launcher")), directory);
+    grid =
+        new ManualGrid(
+            Path.of(System.getProperty("flette.launcher")), directory, new Hosts.Loopback());
     grid.createGrid(10);
     grid.addDevice(OWNER);
     grid.addDevice(GUEST);
