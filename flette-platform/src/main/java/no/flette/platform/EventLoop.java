@@ -51,6 +51,7 @@ public final class EventLoop implements Scheduler, Closeable {
           Comparator.<ScheduledTask>comparingLong(timer -> timer.deadlineNanos)
               .thenComparingLong(timer -> timer.sequenceNumber));
   private long deferralStartNanos;
+  private int pauseCount;
   private volatile boolean isParking;
   private volatile boolean isClosed;
 
@@ -83,6 +84,14 @@ public final class EventLoop implements Scheduler, Closeable {
   @Override
   public void executeDeferred(Runnable task) {
     addTask(deferredTasks, task);
+  }
+
+  @Override
+  public void pauseDeferredTasks(Duration duration) {
+    if (duration.isPositive()) {
+      pauseCount++;
+      schedule(duration, () -> pauseCount--);
+    }
   }
 
   @Override
@@ -166,7 +175,7 @@ public final class EventLoop implements Scheduler, Closeable {
 
   /** Returns false if no task was queued. */
   private boolean runNextTask() {
-    boolean hasDeferredTask = !deferredTasks.isEmpty();
+    boolean hasDeferredTask = hasRunnableDeferredTask();
     boolean isDeferralOver =
         hasDeferredTask
             && (tasks.isEmpty() || getElapsedNanos() - deferralStartNanos >= MAX_DEFERRAL_NANOS);
@@ -178,6 +187,10 @@ public final class EventLoop implements Scheduler, Closeable {
       deferralStartNanos = getElapsedNanos();
     }
     return task != null;
+  }
+
+  private boolean hasRunnableDeferredTask() {
+    return pauseCount == 0 && !deferredTasks.isEmpty();
   }
 
   /** Runs the first timer if it is due, and returns the time until it was due. */
@@ -193,7 +206,7 @@ public final class EventLoop implements Scheduler, Closeable {
   /** A producer publishes before it reads {@code isParking}, so no wake-up is lost. */
   private void parkLoop() {
     isParking = true;
-    if (tasks.isEmpty() && deferredTasks.isEmpty() && !isClosed) {
+    if (tasks.isEmpty() && !hasRunnableDeferredTask() && !isClosed) {
       // A pending interrupt would make every park return at once.
       var _ = Thread.interrupted();
       LockSupport.parkNanos(this, getWaitNanos(findFirstTimer()));

@@ -29,6 +29,9 @@ public interface Scheduler extends Executor {
    */
   void executeDeferred(Runnable task);
 
+  /** Hints that no deferred task should start for {@code duration}, which throttles bulk work. */
+  default void pauseDeferredTasks(Duration duration) {}
+
   /** Runs {@code task} on the loop after {@code delay} of monotonic time. */
   Timer schedule(Duration delay, Runnable task);
 

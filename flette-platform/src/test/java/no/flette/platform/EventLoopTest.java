@@ -55,6 +55,24 @@ class EventLoopTest {
   }
 
   @Test
+  void pauseDelaysOnlyDeferredTasks() throws Exception {
+    var hasRun = new AtomicBoolean();
+    loop.execute(() -> {
+      loop.pauseDeferredTasks(Duration.ofDays(1));
+      loop.executeDeferred(() -> hasRun.set(true));
+    });
+    loop.offload(Lane.INTERACTIVE, () -> true).get();
+    waitForQueuedTasks();
+    assertThat(hasRun).isFalse();
+  }
+
+  @Test
+  void deferredTasksResumeAfterAPause() throws Exception {
+    loop.execute(() -> loop.pauseDeferredTasks(Duration.ofMillis(20)));
+    assertThat(loop.offload(Lane.BULK, () -> "result").get()).isEqualTo("result");
+  }
+
+  @Test
   void losesNoWakeUp() throws Exception {
     for (int index = 0; index < 10_000; index++) {
       int expected = index;

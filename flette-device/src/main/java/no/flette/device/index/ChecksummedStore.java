@@ -1,6 +1,7 @@
 package no.flette.device.index;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -42,6 +43,11 @@ final class ChecksummedStore implements KeyValueStore {
   @Override
   public void commit() {
     store.commit();
+  }
+
+  @Override
+  public Duration getBackpressure() {
+    return store.getBackpressure();
   }
 
   @Override

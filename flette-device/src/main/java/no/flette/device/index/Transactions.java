@@ -63,6 +63,7 @@ public final class Transactions {
         throw e;
       }
       isDirty = false;
+      scheduler.pauseDeferredTasks(store.getBackpressure());
       restartTimer(IDLE_DELAY, onIdle);
     }
   }

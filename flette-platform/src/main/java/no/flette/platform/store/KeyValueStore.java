@@ -2,6 +2,7 @@ package no.flette.platform.store;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,14 @@ public interface KeyValueStore extends Closeable {
 
   /** Ends the current transaction without waiting for the disk. */
   void commit();
+
+  /**
+   * Returns how long bulk writers should pause after the last commit, because the disk is behind.
+   * If they do not, a later commit blocks.
+   */
+  default Duration getBackpressure() {
+    return Duration.ZERO;
+  }
 
   /** Hints that the store is idle. Does not block, and changes neither content nor durability. */
   default void releaseMemory() {}

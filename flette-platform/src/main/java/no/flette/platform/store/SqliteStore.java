@@ -6,11 +6,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import no.flette.platform.fs.FileSystems;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +29,8 @@ public final class SqliteStore implements KeyValueStore {
   private static final long IDLE_FLUSH_THRESHOLD_BYTES = 64 << 10;
 
   /**
-   * Above this size a commit is delayed in proportion to its own size. A bulk writer then yields in
-   * short steps, where reaching the maximum would stall every save until the flush ends.
+   * Above this size the backpressure is proportional to the size of a commit. A bulk writer then
+   * yields in short steps, where reaching the maximum would stall every save until the flush ends.
    */
   private static final long THROTTLE_THRESHOLD_BYTES = 8 << 20;
 
@@ -57,6 +57,7 @@ public final class SqliteStore implements KeyValueStore {
   private WriteBuffer activeBuffer = new WriteBuffer();
   private @Nullable CommitRecord transaction;
   private long lastCommit;
+  private Duration backpressure = Duration.ZERO;
   private long halfFullNanos;
   private volatile WriteBuffer flushingBuffer = NO_WRITES;
   private volatile @Nullable IOException failure;
@@ -132,6 +133,7 @@ public final class SqliteStore implements KeyValueStore {
   @Override
   public void commit() {
     throwIfFailed();
+    backpressure = Duration.ZERO;
     if (transaction == null) {
       return;
     }
@@ -153,8 +155,13 @@ public final class SqliteStore implements KeyValueStore {
     } else if (bufferBytes >= FLUSH_THRESHOLD_BYTES && flushPermit.tryAcquire()) {
       startFlush(System.nanoTime() - halfFullNanos >= QUIET_NANOS);
     } else if (bufferBytes >= THROTTLE_THRESHOLD_BYTES) {
-      LockSupport.parkNanos(record.limit() * THROTTLE_NANOS_PER_BYTE);
+      backpressure = Duration.ofNanos(record.limit() * THROTTLE_NANOS_PER_BYTE);
     }
+  }
+
+  @Override
+  public Duration getBackpressure() {
+    return backpressure;
   }
 
   @Override
