@@ -291,7 +291,7 @@ final class FolderSync implements Closeable {
       if (merger.isApplying(segment.getDots())) {
         return;
       }
-      boolean isSave = segment.records().size() <= CheckpointMerger.MAX_SAVE_RECORD_COUNT;
+      boolean isSave = segment.records().size() <= FolderLog.MAX_SAVE_RECORD_COUNT;
       boolean isUrgent = isSave && (isLive || installer.hasSpareInteractiveCapacity());
       adoption.matchSegment(committed, isSave ? Lane.INTERACTIVE : Lane.BULK, isLive);
       index.merge(
@@ -393,6 +393,11 @@ final class FolderSync implements Closeable {
     @Override
     public Entry hideReplayedVersions(Entry entry) {
       return adoption.hideReplayedVersions(entry);
+    }
+
+    @Override
+    public void promoteCapture(String path) {
+      changes.promoteCapture(path);
     }
 
     @Override

@@ -36,8 +36,6 @@ import org.slf4j.LoggerFactory;
  * sealed then, and a segment may be merged only if the checkpoint does not cover it.
  */
 public final class CheckpointMerger {
-  /** A segment of at most this many records is taken for ordinary saves. */
-  public static final int MAX_SAVE_RECORD_COUNT = 32;
 
   private static final int SLICE_ENTRY_COUNT = 256;
   private static final int DECODED_PAGE_COUNT = 3;

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import no.flette.core.PathState;
 import no.flette.core.Version;
+import no.flette.grid.client.FolderLog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,7 @@ final class MergedSaves {
     List<String> paths = pathsBySegment.get(key);
     if (paths == null) {
       pathsBySegment.put(key, new ArrayList<>(List.of(path)));
-    } else if (paths.size() == CheckpointMerger.MAX_SAVE_RECORD_COUNT) {
+    } else if (paths.size() == FolderLog.MAX_SAVE_RECORD_COUNT) {
       pathsBySegment.put(key, List.of());
     } else if (!paths.isEmpty()) {
       paths.add(path);

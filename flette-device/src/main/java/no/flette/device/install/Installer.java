@@ -44,6 +44,9 @@ public final class Installer {
      */
     void nominate(String path);
 
+    /** Moves a capture of {@code path} that is queued behind an import to the interactive lane. */
+    void promoteCapture(String path);
+
     /**
      * Publishes the private file {@code displacedPath} at {@code path}, as an edit of {@code base}.
      */

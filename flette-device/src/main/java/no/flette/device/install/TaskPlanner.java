@@ -18,6 +18,7 @@ import no.flette.device.install.Outcome.Kind;
 import no.flette.device.install.Planner.Hold;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
+import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a task starts the operations that {@link Planner} lists, waits or ends. */
@@ -83,6 +84,10 @@ final class TaskPlanner {
         || context.filter().classify(entry) == PathFilter.Verdict.IGNORED) {
       finishTask(task);
       return;
+    }
+    if (task.lane == Lane.INTERACTIVE) {
+      // A stale scan of the previous install can have nominated the path.
+      localChanges.promoteCapture(task.path);
     }
     Hold hold = findHold(task, entry);
     if (hold == null) {

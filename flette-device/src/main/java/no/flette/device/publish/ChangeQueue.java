@@ -167,6 +167,15 @@ public final class ChangeQueue {
     }
   }
 
+  /** Moves the path's change to the interactive lane if it waits for a bulk capture. */
+  public void promoteCapture(String path) {
+    Change change = changesByPath.get(path);
+    if (change != null && change.state == Change.State.QUEUED && change.lane == Lane.BULK) {
+      change.lane = Lane.INTERACTIVE;
+      requeue(change);
+    }
+  }
+
   public boolean contains(String path) {
     return changesByPath.containsKey(path);
   }

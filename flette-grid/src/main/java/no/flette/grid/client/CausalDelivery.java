@@ -25,7 +25,10 @@ import no.flette.platform.Scheduler;
  */
 final class CausalDelivery {
   /** A save's context often names a large segment that is still loading, and need not wait. */
-  private static final Duration URGENT_TIMEOUT = Duration.ofMillis(5);
+  private static final Duration SAVE_TIMEOUT = Duration.ofMillis(5);
+
+  /** An early merge stores pending dots for every path and later rewrites each of them. */
+  private static final Duration URGENT_TIMEOUT = Duration.ofMillis(500);
 
   /** Most skipped dots arrive within this time, and a request for them goes to every server. */
   private static final Duration GAP_REPORT_DELAY = Duration.ofMillis(500);
@@ -48,6 +51,10 @@ final class CausalDelivery {
       this.merge = merge;
       this.missingDots = context;
     }
+
+    private boolean isSave() {
+      return isUrgent && dots.countDots() <= FolderLog.MAX_SAVE_RECORD_COUNT;
+    }
   }
 
   private final Environment environment;
@@ -59,6 +66,7 @@ final class CausalDelivery {
   private final NavigableMap<Dot, Set<Item>> itemsByAwaitedDot = new TreeMap<>();
   private final Map<Item, Long> backlogWaitStartNanos = new LinkedHashMap<>();
   private final Queue<Item> readyBacklog = new ArrayDeque<>();
+  private DotSet skippedBySaves = DotSet.EMPTY;
   private DotSet skippedByUrgent = DotSet.EMPTY;
   private DotSet skippedByAll = DotSet.EMPTY;
   private boolean isBacklogDeliveryScheduled;
@@ -78,7 +86,7 @@ final class CausalDelivery {
       return;
     }
     if (item.isUrgent) {
-      scheduler.schedule(URGENT_TIMEOUT, () -> expireUrgent(item));
+      scheduler.schedule(item.isSave() ? SAVE_TIMEOUT : URGENT_TIMEOUT, () -> expireUrgent(item));
     } else {
       backlogWaitStartNanos.put(item, environment.clock().getMonotonicNanos());
       scheduleStallCheck();
@@ -88,14 +96,17 @@ final class CausalDelivery {
   /** Returns whether {@code item}, which is not in the index, is ready. */
   private boolean enqueueOrIndex(Item item) {
     DotSet missing = item.missingDots.minus(knowledge.get()).minus(skippedByAll);
-    item.missingDots = item.isUrgent ? missing.minus(skippedByUrgent) : missing;
+    missing = item.isUrgent ? missing.minus(skippedByUrgent) : missing;
+    item.missingDots = item.isSave() ? missing.minus(skippedBySaves) : missing;
     if (!item.missingDots.isEmpty()) {
       itemsByAwaitedDot.computeIfAbsent(getAwaitedDot(item), _ -> new LinkedHashSet<>()).add(item);
       return false;
     }
     backlogWaitStartNanos.remove(item);
-    if (item.isUrgent) {
+    if (item.isSave()) {
       scheduler.execute(() -> deliverItem(item));
+    } else if (item.isUrgent) {
+      scheduler.executeDeferred(() -> deliverItem(item));
     } else {
       readyBacklog.add(item);
       scheduleDelivery();
@@ -144,7 +155,11 @@ final class CausalDelivery {
   private void expireUrgent(Item item) {
     DotSet gap = item.missingDots;
     if (!gap.isEmpty()) {
-      skippedByUrgent = skippedByUrgent.minus(knowledge.get()).union(gap);
+      if (item.isSave()) {
+        skippedBySaves = skippedBySaves.minus(knowledge.get()).union(gap);
+      } else {
+        skippedByUrgent = skippedByUrgent.minus(knowledge.get()).union(gap);
+      }
       wakeItems(gap);
       scheduler.schedule(GAP_REPORT_DELAY, () -> onGap.accept(gap.minus(knowledge.get())));
     }

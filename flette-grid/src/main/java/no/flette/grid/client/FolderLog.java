@@ -14,6 +14,9 @@ import no.flette.platform.Lane;
  * loop.
  */
 public interface FolderLog {
+  /** A segment of at most this many records is taken for ordinary saves. */
+  int MAX_SAVE_RECORD_COUNT = 32;
+
   /** The device's merged state. */
   interface Listener {
     DotSet getKnowledge();
