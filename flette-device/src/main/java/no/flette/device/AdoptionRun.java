@@ -64,6 +64,10 @@ final class AdoptionRun {
   private final LateAdoption late;
 
   private CompletableFuture<ShownVersionTable> shownVersions = new CompletableFuture<>();
+
+  /** Completes when the reachable part of the log is merged. */
+  private final CompletableFuture<Void> replayed = new CompletableFuture<>();
+
   private Phase phase;
   private boolean isSubscribed;
   private boolean hasStartedMatching;
@@ -132,6 +136,14 @@ final class AdoptionRun {
   /** Completes once every file that predates the index is matched or queued. */
   CompletableFuture<Void> awaitAdopted() {
     return adopted;
+  }
+
+  /** Completes when the hashing no longer delays the replay, on which older versions wait (P5). */
+  CompletableFuture<Void> awaitHashingTurn(CompletableFuture<Void> checkpointMerged) {
+    if (phase != Phase.HASHING) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return hasStartedMatching ? replayed : checkpointMerged;
   }
 
   /** Matches the versions of a segment that is about to be merged. */
@@ -203,7 +215,12 @@ final class AdoptionRun {
     hasUnmatchedSegments |= phase == Phase.HASHING;
     subscribe.run();
     if (phase != Phase.DONE) {
-      scheduler.observe(context.log().awaitBarrier(), _ -> recentPaths.finishReplay());
+      scheduler.observe(
+          context.log().awaitBarrier(),
+          _ -> {
+            recentPaths.finishReplay();
+            replayed.complete(null);
+          });
     }
   }
 
@@ -266,6 +283,7 @@ final class AdoptionRun {
   }
 
   private void startPartialInstall(ShownVersionTable shown) {
+    replayed.complete(null);
     recentPaths.showVersionsAfter(shown.getModifiedMillis());
     if (phase == Phase.HASHING) {
       schedulePartialInstall();

@@ -352,10 +352,9 @@ final class FolderSync implements Closeable {
       scanner.resume();
     }
 
-    /** A rebuild installs nothing old before the merge, which the hashing would prolong. */
     @Override
     public CompletableFuture<Void> awaitBulkCaptures() {
-      return index.isHashing() ? merger.awaitIdle() : CompletableFuture.completedFuture(null);
+      return adoption.awaitHashingTurn(merger.awaitIdle());
     }
 
     @Override

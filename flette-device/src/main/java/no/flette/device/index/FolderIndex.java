@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class FolderIndex implements Closeable {
   public static final long UNKNOWN_SIZE = -1;
 
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
 
   private static final List<Counter> COUNTERS = List.of(Counter.values());
 

@@ -2,7 +2,6 @@ package no.flette.device.index;
 
 import java.util.List;
 import no.flette.core.PathKeys;
-import no.flette.device.proto.IntentProto;
 import no.flette.device.proto.OutboxCommitProto;
 import no.flette.platform.store.KeyValueStore;
 
@@ -29,8 +28,7 @@ public final class Journal {
 
   public List<Intent> listIntents() {
     return Table.INTENTS.scanAll(store).stream()
-        .map(row ->
-            RowCodec.parseRow(() -> RowCodec.decodeIntent(IntentProto.parseFrom(row.value()))))
+        .map(row -> RowCodec.parseRow(() -> RowCodec.decodeIntent(row.value())))
         .toList();
   }
 

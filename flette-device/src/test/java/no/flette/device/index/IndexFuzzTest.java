@@ -10,7 +10,6 @@ import no.flette.core.DotSet;
 import no.flette.core.PathState;
 import no.flette.core.Version;
 import no.flette.device.Versions;
-import no.flette.device.proto.IntentProto;
 import no.flette.platform.store.KeyValueStore;
 import no.flette.simulation.SimulatedWorld;
 import no.flette.simulation.fuzz.Fuzzer;
@@ -65,7 +64,7 @@ class IndexFuzzTest {
     }
     Fuzzer.fuzzDecoder(
         ENTRIES.stream().map(entry -> RowCodec.encodeEntry(entry, sets)).toList(),
-        Mutator::mutateMessage,
+        Mutator::mutateBytes,
         bytes -> {
           try {
             RowCodec.decodeEntry("f", bytes, sets);
@@ -83,13 +82,12 @@ class IndexFuzzTest {
             new Intent("f", "f", "staged", null, MAIN),
             new Intent("f", "f", "staged", MAIN, null));
     for (Intent intent : intents) {
-      assertThat(RowCodec.decodeIntent(IntentProto.parseFrom(RowCodec.encodeIntent(intent))))
-          .isEqualTo(intent);
+      assertThat(RowCodec.decodeIntent(RowCodec.encodeIntent(intent))).isEqualTo(intent);
     }
     Fuzzer.fuzzDecoder(
         intents.stream().map(RowCodec::encodeIntent).toList(),
-        Mutator::mutateMessage,
-        bytes -> RowCodec.decodeIntent(IntentProto.parseFrom(bytes)));
+        Mutator::mutateBytes,
+        RowCodec::decodeIntent);
   }
 
   @Test
@@ -104,7 +102,7 @@ class IndexFuzzTest {
     }
     Fuzzer.fuzzDecoder(
         files.stream().map(RowCodec::encodeSpooled).toList(),
-        Mutator::mutateMessage,
+        Mutator::mutateBytes,
         bytes -> RowCodec.decodeSpooled(4, bytes));
   }
 
