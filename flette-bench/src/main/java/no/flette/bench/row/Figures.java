@@ -51,6 +51,12 @@ public final class Figures {
     return this;
   }
 
+  void addAll(Figures other) {
+    valuesByName.putAll(other.valuesByName);
+    seriesByName.putAll(other.seriesByName);
+    keyNames.addAll(other.keyNames);
+  }
+
   Figures addSeries(String name, List<Double> values) {
     seriesByName.put(name, values);
     return this;

@@ -21,12 +21,21 @@ final class RestartRows {
   private static final int WEEK_CHANGE_COUNT = 560_000;
   private static final int CHANGES_PER_ROUND = 2000;
 
+  /** Makes {@code changeCount} changes on the writer, and returns the versions to wait for. */
+  interface Changer {
+    List<FileStamp> changeFiles(String folder, List<FileStamp> files, int changeCount)
+        throws IOException;
+  }
+
   private RestartRows() {}
 
-  /** A change in each direction proves that the device has both scanned and caught up. */
   static Figures measureRestart(Trial trial, Options options) throws IOException {
-    List<FileStamp> files =
-        trial.populateFolder(MAIN_FOLDER, options.scaleCount(RESTART_FILE_COUNT)).files();
+    return measureRestart(
+        trial, trial.populateFolder(MAIN_FOLDER, options.scaleCount(RESTART_FILE_COUNT)).files());
+  }
+
+  /** A change in each direction proves that the device has both scanned and caught up. */
+  static Figures measureRestart(Trial trial, List<FileStamp> files) throws IOException {
     int device = stopLastReader(trial);
     String editedPath = files.get(trial.getRandom().nextInt(files.size())).path();
     List<FileStamp> changes =
@@ -49,10 +58,31 @@ final class RestartRows {
     for (String folder : folders) {
       filesByFolder.put(folder, trial.populateFolder(folder, fileCount).files());
     }
+    return measureReturn(
+        trial,
+        options,
+        filesByFolder,
+        (folder, files, changeCount) -> changeFiles(trial, folder, files, changeCount));
+  }
+
+  /**
+   * The folders have equal file counts. The last change of each is its only new file, and is last
+   * in the order of a checkpoint too, so the file count shows when a device has listed all changes.
+   */
+  static Figures measureReturn(
+      Trial trial, Options options, Map<String, List<FileStamp>> filesByFolder, Changer changer)
+      throws IOException {
+    List<String> folders = List.copyOf(filesByFolder.keySet());
+    int fileCount = filesByFolder.get(folders.getFirst()).size();
     int device = stopLastReader(trial);
     int changeCount = options.scaleCount(WEEK_CHANGE_COUNT / folders.size());
     for (Map.Entry<String, List<FileStamp>> entry : filesByFolder.entrySet()) {
-      entry.setValue(changeFiles(trial, entry.getKey(), entry.getValue(), changeCount));
+      List<FileStamp> stamps =
+          new ArrayList<>(changer.changeFiles(entry.getKey(), entry.getValue(), changeCount));
+      stamps.add(
+          trial.saveRandomFile(
+              Trial.WRITER, entry.getKey(), entry.getValue().getLast().path() + ".created"));
+      entry.setValue(stamps);
       waitForListing(trial, Trial.WRITER, entry.getKey(), fileCount + 1);
     }
     trial.waitUntilIdle(listOtherDevices(trial));
@@ -93,8 +123,7 @@ final class RestartRows {
 
   /**
    * Overwrites files in rounds and returns their last versions. A round has distinct files and is
-   * synced before the next, so no changes coalesce. The last change is the only new file, so the
-   * file count shows when a device has listed it.
+   * synced before the next, so no changes coalesce.
    */
   private static List<FileStamp> changeFiles(
       Trial trial, String folder, List<FileStamp> files, int changeCount) throws IOException {
@@ -111,9 +140,7 @@ final class RestartRows {
       }
       trial.waitUntilSynced(List.of(Trial.WRITER));
     }
-    List<FileStamp> stamps = new ArrayList<>(stampsByPath.values());
-    stamps.add(trial.saveRandomFile(Trial.WRITER, folder, "created.bin"));
-    return stamps;
+    return List.copyOf(stampsByPath.values());
   }
 
   private static int stopLastReader(Trial trial) throws IOException {

@@ -24,6 +24,7 @@ public enum Row {
   S7,
   S7L,
   M3,
+  M3F,
   C1,
   C2,
   ROOFLINE;
@@ -34,6 +35,7 @@ public enum Row {
   public List<String> listFolders() {
     return switch (this) {
       case S1, S1F, S1P, S1U, S1S, S1R, S1C -> List.of(MAIN_FOLDER, "b");
+      case M3F -> FirmRow.FOLDERS;
       case S7 -> List.of(MAIN_FOLDER, "b", "c");
       default -> List.of(MAIN_FOLDER);
     };
@@ -58,7 +60,7 @@ public enum Row {
   /** Returns whether a system without servers can run this row. */
   public boolean supportsPeer() {
     return switch (this) {
-      case S1F, S1P, S1S, S1R, S2H, C1, C2, ROOFLINE -> false;
+      case S1F, S1P, S1S, S1R, S2H, M3F, C1, C2, ROOFLINE -> false;
       default -> true;
     };
   }
@@ -91,6 +93,7 @@ public enum Row {
       case S7 -> RestartRows.measureReturn(trial, options);
       case S7L -> RestartRows.measureFirstListing(trial, options);
       case M3 -> FootprintRow.measureFootprint(trial, options);
+      case M3F -> FirmRow.measureFirm(trial, options);
       case C1 -> CommandRow.measureCommands(trial, options);
       case C2 -> AdministrationRow.measureAdministration(trial, options);
       case ROOFLINE -> throw new IllegalStateException("the roofline runs without a system");

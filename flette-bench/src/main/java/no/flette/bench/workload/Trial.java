@@ -38,6 +38,7 @@ public final class Trial {
   private final Duration timeout;
   private final Map<String, SortedMap<String, String>> descriptionsByFolder = new TreeMap<>();
   private @Nullable MachineLock machineLock;
+  private int maxFileBytes = Integer.MAX_VALUE;
 
   /** Stages data in {@code directory}, which must be on the file system of the folders. */
   public Trial(SyncSystem system, Topology topology, Path directory, long seed, Duration timeout) {
@@ -67,6 +68,11 @@ public final class Trial {
 
   public void setMachineLock(@Nullable MachineLock machineLock) {
     this.machineLock = machineLock;
+  }
+
+  /** Scales down the files of later import trees and saves. */
+  public void setMaxFileBytes(int maxFileBytes) {
+    this.maxFileBytes = maxFileBytes;
   }
 
   public SyncSystem getSystem() {
@@ -100,7 +106,7 @@ public final class Trial {
   /** Generates an import tree that {@code folder} is expected to contain from now on. */
   public StagedTree stageImportTree(String folder, String name, int fileCount) throws IOException {
     Path staging = Files.createTempDirectory(directory, "staging-");
-    TestFiles.writeImportTree(staging.resolve(name), fileCount, random.nextLong());
+    TestFiles.writeImportTree(staging.resolve(name), fileCount, random.nextLong(), maxFileBytes);
     return expectTree(folder, StagedTree.read(staging, name));
   }
 
@@ -128,7 +134,7 @@ public final class Trial {
   public FileStamp saveRandomFile(int device, String folder, String path) throws IOException {
     TestFiles.writeRandomFile(
         system.getRoot(device, folder).resolve(path),
-        TestFiles.drawFileSize(random),
+        Math.min(maxFileBytes, TestFiles.drawFileSize(random)),
         random.nextLong());
     return expectFile(device, folder, path);
   }

@@ -29,11 +29,17 @@ public final class TestFiles {
    * KiB and sigma 1.2, capped at 1 MiB. Returns the total size in bytes.
    */
   public static long writeImportTree(Path root, int fileCount, long seed) throws IOException {
+    return writeImportTree(root, fileCount, seed, MAX_FILE_BYTES);
+  }
+
+  /** The same with a lower cap on the sizes. */
+  public static long writeImportTree(Path root, int fileCount, long seed, int maxFileBytes)
+      throws IOException {
     long[] fileSeeds = new SplittableRandom(seed).longs(fileCount).toArray();
     try {
       return IntStream.range(0, fileCount)
           .parallel()
-          .mapToLong(index -> writeImportFile(root, index, fileSeeds[index]))
+          .mapToLong(index -> writeImportFile(root, index, fileSeeds[index], maxFileBytes))
           .sum();
     } catch (UncheckedIOException error) {
       throw new IOException("cannot write the import tree " + root, error);
@@ -69,11 +75,11 @@ public final class TestFiles {
     }
   }
 
-  private static long writeImportFile(Path root, int index, long seed) {
+  private static long writeImportFile(Path root, int index, long seed, int maxFileBytes) {
     SplittableRandom random = new SplittableRandom(seed);
     Path file = root.resolve(getImportPath(index));
     Path directory = file.resolveSibling("");
-    int size = drawFileSize(random);
+    int size = Math.min(maxFileBytes, drawFileSize(random));
     try {
       if (!Files.isDirectory(directory)) {
         Files.createDirectories(directory);

@@ -16,6 +16,7 @@ import no.flette.device.history.HistoryApi.MassDelete;
 import no.flette.testkit.process.CommandResult;
 import no.flette.testkit.process.TestFiles;
 import no.flette.testkit.process.TreeSnapshot;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,7 +63,17 @@ class HistoryTest extends SharedClusterTest {
 
   @Test
   void restoresADeletedDirectoryFromItsNotice() throws IOException {
-    TestFiles.writeImportTree(getPath(first, "site"), 500, 1);
+    deleteAndRestoreTree(500);
+  }
+
+  @Test
+  @Tag("long")
+  void restoresADeletedImportTreeWithOneCommand() throws IOException {
+    deleteAndRestoreTree(TestFiles.IMPORT_FILE_COUNT);
+  }
+
+  private void deleteAndRestoreTree(int fileCount) throws IOException {
+    TestFiles.writeImportTree(getPath(first, "site"), fileCount, 1);
     syncAll();
     TreeSnapshot expected = TreeSnapshot.read(getPath(first, "site"));
     // Other tests delete on the first devices, and their deletes must not join this burst.
