@@ -128,6 +128,10 @@ final class RecentPaths {
                 shownDots.contains(version.dot()) || version.timeMillis() > shownAfterMillis)
             .toList();
     hasHiddenVersions |= shown.size() < entry.getLive().size();
+    if (shown.isEmpty() && !entry.getLive().isEmpty() && entry.childCount() == 0) {
+      // A file whose successor is hidden stays until then, instead of being removed.
+      return Entry.ofEmpty(entry.path());
+    }
     return entry.withState(new PathState(shown, entry.state().pending()));
   }
 

@@ -135,6 +135,27 @@ class CatchUpScenarioTest extends BaseScenarioTest {
     waitUntil(() -> containsText(gamma, "created"));
   }
 
+  @Test
+  void rebuildWithoutABarrierKeepsAFileWhoseSuccessorIsHidden() throws IOException {
+    startCluster(1, 14, FileSystemProfile.LINUX);
+    cluster.getServers().subList(10, 14).forEach(server -> server.getNode().crash());
+    writeAndSync(alpha, "plan", "first");
+    setPaused(gamma, true);
+    writeExpected("plan", "second");
+    runFor(5);
+    gamma.getNode().wipeStores();
+    // The log of shown versions is then newer than the successor.
+    gamma.getDisk().writeFile(".flette/shown-v1", gamma.getDisk().readFile(".flette/shown-v1"));
+    cluster.getServers().subList(3, 10).forEach(server -> server.getNode().crash());
+
+    gamma.start();
+    runFor(60);
+
+    assertThat(gamma.readAllTexts()).isEqualTo(Map.of("plan", "first"));
+    cluster.startServers();
+    assertEverywhere(expected);
+  }
+
   /** Random names do not compress, so the metadata needs many seconds on the slow link. */
   private void writeBacklog() throws IOException {
     for (int index = 0; index < BACKLOG_FILE_COUNT; index++) {
