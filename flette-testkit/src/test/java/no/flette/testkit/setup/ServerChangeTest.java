@@ -38,7 +38,8 @@ class ServerChangeTest {
       throws Exception {
     try (ExecutorService executor = Executors.newSingleThreadExecutor();
         ManualGrid grid =
-            new ManualGrid(Path.of(System.getProperty("flette.launcher")), directory)) {
+            new ManualGrid(
+                Path.of(System.getProperty("flette.launcher")), directory, new Hosts.Loopback())) {
       grid.createGrid(10);
       grid.runAdmin("create-folder", FOLDER, "--retention", "20s");
       for (String name : List.of("writer", "reader", "late")) {
