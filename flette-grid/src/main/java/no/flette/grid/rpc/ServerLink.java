@@ -11,6 +11,7 @@ import no.flette.grid.proto.Response;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.grid.trust.ServerInfo;
 import no.flette.platform.Environment;
+import no.flette.platform.RetryTimer;
 import no.flette.platform.Scheduler;
 import no.flette.platform.net.Connection;
 import no.flette.platform.net.Fingerprint;
@@ -23,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  * loop. A new link is disabled.
  */
 public final class ServerLink {
-  private static final long MIN_BACKOFF_MILLIS = 50;
-  private static final long MAX_BACKOFF_MILLIS = 3000;
-  private static final long MAX_REFUSED_BACKOFF_MILLIS = 60_000;
+  private static final RetryTimer.Delays FAILURE_DELAYS =
+      new RetryTimer.Delays(Duration.ofMillis(50), Duration.ofSeconds(3));
+  private static final RetryTimer.Delays REFUSAL_DELAYS =
+      new RetryTimer.Delays(FAILURE_DELAYS.min(), Duration.ofMinutes(1));
 
   /** Receives a link's events on the event loop. Up and down events alternate. */
   public interface Listener {
@@ -51,7 +53,8 @@ public final class ServerLink {
   private boolean isEnabled;
   private @Nullable Attempt attempt;
   private Scheduler.@Nullable Timer retryTimer;
-  private long backoffMillis = MIN_BACKOFF_MILLIS;
+  private int failureCount;
+  private int refusalCount;
   private IOException lastFailure = new IOException("not connected yet");
 
   /** Creates a link of the node whose key is {@code self}. */
@@ -137,8 +140,13 @@ public final class ServerLink {
   }
 
   private void reconnectNow() {
-    backoffMillis = MIN_BACKOFF_MILLIS;
+    resetBackoff();
     connect();
+  }
+
+  private void resetBackoff() {
+    failureCount = 0;
+    refusalCount = 0;
   }
 
   private void connect() {
@@ -162,13 +170,12 @@ public final class ServerLink {
   }
 
   private void scheduleRetry() {
-    long limit =
+    long backoffMillis =
         RemoteException.hasCode(lastFailure, Failure.Code.FORBIDDEN)
-            ? MAX_REFUSED_BACKOFF_MILLIS
-            : MAX_BACKOFF_MILLIS;
-    backoffMillis = Math.min(backoffMillis, limit);
+            ? REFUSAL_DELAYS.getDelay(refusalCount++).toMillis()
+            : FAILURE_DELAYS.getDelay(failureCount++).toMillis();
     long delayMillis = environment.random().nextLong(backoffMillis / 2, backoffMillis + 1);
-    backoffMillis *= 2;
+
     retryTimer = environment.scheduler().schedule(Duration.ofMillis(delayMillis), this::connect);
   }
 
@@ -271,9 +278,10 @@ public final class ServerLink {
       lastFailure = cause;
       // A server that fails right after each handshake must not cause a tight reconnect loop.
       if (isUp
-          && Duration.ofNanos(environment.clock().getMonotonicNanos() - upSinceNanos).toMillis()
-              >= MAX_BACKOFF_MILLIS) {
-        backoffMillis = MIN_BACKOFF_MILLIS;
+          && Duration.ofNanos(environment.clock().getMonotonicNanos() - upSinceNanos)
+                  .compareTo(FAILURE_DELAYS.max())
+              >= 0) {
+        resetBackoff();
       }
       if (isEnabled) {
         scheduleRetry();
