@@ -40,6 +40,7 @@ final class CheckpointWriter {
   private final Supplier<CompletableFuture<Void>> barrier;
   private final Uploader uploader;
   private Scheduler.@Nullable Timer ageTimer;
+  private Scheduler.@Nullable Timer turnTimer;
   private boolean isBusy;
   private int failureCount;
 
@@ -59,7 +60,7 @@ final class CheckpointWriter {
     this.uploader = uploader;
   }
 
-  /** Reports that the knowledge, the catalog or the membership has changed. Takes constant time. */
+  /** Reports that the knowledge or the membership has changed. Takes constant time. */
   void notifyChange() {
     if (!isBusy && permissions.findWriteProblem().isEmpty()) {
       isBusy = true;
@@ -67,6 +68,19 @@ final class CheckpointWriter {
       scheduler.schedule(
           turn.multipliedBy(1L << Math.min(failureCount, MAX_BACKOFF_EXPONENT)), this::awaitTurn);
     }
+  }
+
+  /**
+   * Reports a new checkpoint, which ends the wait for a turn. The device may be the first in the
+   * next order, and devices that started that order at different times would write duplicates.
+   */
+  void notifyCheckpoint() {
+    if (turnTimer != null) {
+      turnTimer.cancel();
+      turnTimer = null;
+      isBusy = false;
+    }
+    notifyChange();
   }
 
   private void awaitTurn() {
@@ -81,9 +95,13 @@ final class CheckpointWriter {
       ageTimer = scheduler.schedule(plan.timeUntilDue(), this::notifyChange);
     } else {
       // The barrier reveals a checkpoint of an earlier turn, and makes this one cover every base.
-      scheduler.schedule(
-          getPolicy().getTurnDelay(computeRank(plan.predecessor()), plan.entryCount()),
-          () -> scheduler.observe(barrier.get(), _ -> takeTurn(plan), this::retryLater));
+      turnTimer =
+          scheduler.schedule(
+              getPolicy().getTurnDelay(computeRank(plan.predecessor()), plan.entryCount()),
+              () -> {
+                turnTimer = null;
+                scheduler.observe(barrier.get(), _ -> takeTurn(plan), this::retryLater);
+              });
     }
   }
 

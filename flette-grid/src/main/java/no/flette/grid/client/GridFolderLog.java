@@ -48,7 +48,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
     }
     this.identity = identity;
     this.catalog =
-        new CheckpointCatalog(pool.getEnvironment(), permissions, this::notifyCheckpointWriter);
+        new CheckpointCatalog(pool.getEnvironment(), permissions, this::reportNewCheckpoint);
     this.publisher = new CommitPublisher(pool, transfer);
   }
 
@@ -193,6 +193,12 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   private void notifyCheckpointWriter() {
     if (checkpointWriter != null) {
       checkpointWriter.notifyChange();
+    }
+  }
+
+  private void reportNewCheckpoint() {
+    if (checkpointWriter != null) {
+      checkpointWriter.notifyCheckpoint();
     }
   }
 
