@@ -20,7 +20,7 @@ enum Table {
   MERGE('r'),
   BASE_VECTOR('b'),
   CONFLICTS('c'),
-  UNEXPLAINED_COPIES('u'),
+  UNEXPLAINED_COPIES('x'),
   INTENTS('i'),
   OUTBOX('o'),
   SPOOL('s'),

@@ -50,6 +50,11 @@ class FolderIndexTest {
   }
 
   @Test
+  void tablesHaveDistinctPrefixes() {
+    assertThat(Table.values()).extracting(table -> table.getStartKey()[0]).doesNotHaveDuplicates();
+  }
+
+  @Test
   void viewShowsOneInstantWhileSegmentsAreMergedOutOfOrder() throws IOException {
     List<CommittedSegment> segments = createHistory(120);
     Collections.shuffle(segments, random);
