@@ -74,7 +74,7 @@ index only if the retention covers the run. A further 3,000 seeds passed.
 
 ## Limits
 
-- A far-behind device subscribes only after the merge, so on a slow link new saves wait for the download.
+- A far-behind device subscribed only after the merge. [catching-up.md](catching-up.md) changed that.
 - A merged checkpoint raises no mass-delete notice, and files that it shows as renamed are downloaded again.
 - An adoption with an unexplained file reads the whole retained log once.
 - Writing needs a barrier, so no checkpoint is written while more than 9 servers are unreachable.

@@ -1,0 +1,38 @@
+# Recognizing files after the loss of an index
+
+## Problem
+
+A checked run with a retention of 1 minute showed a version again 149 s after its rename. The records were lost, and two
+causes were possible: the documented limit, a delete that is older than the retention, or a base checkpoint that advanced
+during the rebuild. Both are the same defect. The adoption compared files only with versions that the grid retained at the
+*end* of the hashing, so a rebuild of 100 s lost the evidence for a rename that was seconds old at its start.
+`CollectedVersionScenarioTest` has both cases. A third cause of returning files was found later by the checker, and is in
+[catching-up.md](catching-up.md). Which of the three the first run met can no longer be told.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Read the history before the hashing | Covers only the second case, and holds every dead version in memory. |
+| Keep delete records for longer | Moves the limit, and gives up bounded metadata. |
+| Store only the knowledge and a time: an older file that is not live is dead | Loses data. A file keeps its change time when its directory is moved in from outside. |
+| An append-only set of fingerprints | Loses data. A directory that was moved out, deleted on the grid and moved back would match. |
+| An extended attribute per file | Missing on FAT and in many backups, and copied along with the file. |
+| A second index in `.flette` | Twice the size and the writes. |
+| A log of the last shown version per path | Chosen: 28 bytes per file, and no save waits for it. |
+
+A record names a dot, so it needs no ordering with the acknowledgement. If the commit never reached the grid, the dot is not
+in the knowledge after the barrier, and the file is published. If it is in the knowledge and not live, it is dead by the same
+rule as with an intact index. The first design hashed the inode and the change time too. They are not needed once a record is
+withdrawn when its file leaves, and without them the log also works in a restored backup. The modification time stays, so
+that saving the same bytes again counts as an edit.
+
+A log that lacks a withdrawal is the dangerous state. It is therefore deleted after a write error, ignored after any damage,
+and rewritten if its size differs from the one that the index recorded after the last sync.
+
+## What remains
+
+- A file that arrived just before the loss has no record, and depends on the retention as before.
+- A wrong removal needs all of these: a power loss within 2 s of a published delete, the loss of the index before the next
+  start, the same file put back with its old modification time, and a delete older than the retention. Syncing the log before
+  each commit would close that, for one more fsync per save. With a retained version the adoption makes the same decision.
