@@ -77,13 +77,18 @@ final class Checker {
     }
     report.addChecks(Promise.STABILITY, 1);
     for (Event.NodeCrashed crash : node.listEvents(Event.NodeCrashed.class)) {
-      report.addViolation(
-          Promise.STABILITY,
-          "at "
-              + Report.formatTime(crash.timeMillis())
-              + ", "
-              + crash.message().lines().findFirst().orElse("")
-              + " see its daemon.log");
+      if (plan.listDevices().contains(node.name) && node.isDiskFull(crash.timeMillis())) {
+        // A device that cannot write its index exits by design: docs/recovery.md.
+        report.countFault("device exit on a full disk");
+      } else {
+        report.addViolation(
+            Promise.STABILITY,
+            "at "
+                + Report.formatTime(crash.timeMillis())
+                + ", "
+                + crash.message().lines().findFirst().orElse("")
+                + " see its daemon.log");
+      }
     }
     for (Event.BurstDamaged damage : node.listEvents(Event.BurstDamaged.class)) {
       report.addViolation(Promise.INTEGRITY, node.name + ": " + damage);

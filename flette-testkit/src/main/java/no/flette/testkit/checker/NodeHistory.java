@@ -52,6 +52,13 @@ final class NodeHistory {
         .anyMatch(loss -> startMillis <= loss.endMillis() && endMillis >= loss.startMillis());
   }
 
+  /** Returns whether {@code timeMillis} is in an outage that began with a full disk. */
+  boolean isDiskFull(long timeMillis) {
+    return listEvents(Event.NodeDown.class).stream()
+        .filter(down -> down.kind() == Fault.Kind.FULL_DISK && down.timeMillis() <= timeMillis)
+        .anyMatch(down -> timeMillis <= findOutage(down).endMillis());
+  }
+
   /** Returns the first index at which the monotonic {@code predicate} holds, or the size. */
   static <T> int findFirst(List<T> items, Predicate<T> predicate) {
     int low = 0;
@@ -128,11 +135,14 @@ final class NodeHistory {
     List<Interval> losses = new ArrayList<>();
     for (Event.NodeDown down : listEvents(Event.NodeDown.class)) {
       if (down.kind().isDataLoss()) {
-        Interval outage =
-            outages.get(findFirst(outages, item -> item.endMillis() > down.timeMillis()));
-        losses.add(new Interval(down.timeMillis(), findAcknowledgedMillis(outage.endMillis())));
+        long upMillis = findOutage(down).endMillis();
+        losses.add(new Interval(down.timeMillis(), findAcknowledgedMillis(upMillis)));
       }
     }
     return losses;
+  }
+
+  private Interval findOutage(Event.NodeDown down) {
+    return outages.get(findFirst(outages, item -> item.endMillis() > down.timeMillis()));
   }
 }

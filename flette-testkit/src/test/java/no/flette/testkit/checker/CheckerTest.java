@@ -252,6 +252,22 @@ class CheckerTest {
   }
 
   @Test
+  void acceptsAnExitOnlyOfADeviceWhileItsDiskIsFull() {
+    crashOnFullDisk(SECOND);
+    assertThat(finishWith(Map.of(PATH, "v1"))).isEmpty();
+
+    addEvent(SECOND, new Event.NodeCrashed(advanceTime(), "exited with code 1"));
+    assertThat(listViolations()).containsExactly(Promise.STABILITY);
+  }
+
+  @Test
+  void rejectsAnExitOfAServerWithAFullDisk() {
+    crashOnFullDisk(SERVERS.getFirst());
+
+    assertThat(finishWith(Map.of(PATH, "v1"))).containsExactly(Promise.STABILITY);
+  }
+
+  @Test
   void rejectsAnUnfinishedRepair() {
     addEvent(READER, new Event.GridVerified(advanceTime(), false, "9 of 10 shares"));
 
@@ -266,6 +282,12 @@ class CheckerTest {
     assertThat(String.join("\n", PathTrace.formatTrace(createPlan(), eventsByNode, PATH)))
         .containsSubsequence("d000 SAVE_BY_SWAP v1", "d001 shows " + PATH, "PAUSE", COPY)
         .doesNotContain("other.dwg");
+  }
+
+  private void crashOnFullDisk(String node) {
+    addEvent(node, new Event.NodeDown(advanceTime(), Fault.Kind.FULL_DISK));
+    addEvent(node, new Event.NodeCrashed(advanceTime(), "exited with code 1"));
+    addEvent(node, new Event.NodeUp(advanceTime()));
   }
 
   private void listHistory(long timeMillis, String... ids) {
