@@ -27,6 +27,7 @@ final class WorkerPool {
   private int threadCount;
   private boolean isShutDown;
 
+  @SuppressWarnings("ThreadPriorityCheck") // The priority affects only latency.
   WorkerPool(String threadNamePrefix, int threadPriority, int maxThreadCount) {
     this.threadFactory =
         Thread.ofPlatform().name(threadNamePrefix, 0).priority(threadPriority).daemon().factory();
