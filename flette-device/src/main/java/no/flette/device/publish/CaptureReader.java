@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class CaptureReader {
 
   private static final Duration RACE_RETRY_DELAY = Duration.ofMillis(50);
-  private static final long SETTLE_MILLIS = Long.getLong("flette.settleMillis", 0);
-  private static final boolean SKIPS_OPEN_CHECK = Boolean.getBoolean("flette.skipOpenCheck");
 
   /**
    * One path to read.
@@ -140,12 +138,7 @@ final class CaptureReader {
     if (isRacy && (isLarge || stat.size() == 0) && !request.ignoresWriters()) {
       return new Capture.Unsettled(WorkingCopy.getTimestampTick(stat));
     }
-    long ageMillis = System.currentTimeMillis() - stat.changeNanos() / 1_000_000;
-    if (!request.ignoresWriters() && SETTLE_MILLIS > 0 && ageMillis < SETTLE_MILLIS) {
-      return new Capture.Unsettled(Duration.ofMillis(SETTLE_MILLIS - ageMillis));
-    }
     if (!request.ignoresWriters()
-        && !SKIPS_OPEN_CHECK
         && !stat.equals(request.quietStat())
         && fileSystem.isOpenForWriting(request.diskPath())) {
       return new Capture.OpenForWriting(stat);

@@ -17,13 +17,10 @@ public final class ContentChunker {
   /** The most that one call to {@link #readBlock} reads. */
   public static final int BLOCK_BYTES = 4 << 20;
 
-  // The base-2 logarithm of the minimum length, from 14 to 19.
-  private static final int MIN_CHUNK_BITS = Integer.getInteger("flette.minChunkBits", 17);
-
-  static final int MIN_CHUNK_BYTES = 1 << MIN_CHUNK_BITS;
+  static final int MIN_CHUNK_BYTES = 128 << 10;
 
   // Past the minimum, one position in 128 Ki is a boundary, so the mean length is 256 KiB.
-  private static final long BOUNDARY_MASK = -1L << (Long.SIZE - MIN_CHUNK_BITS);
+  private static final long BOUNDARY_MASK = -1L << (Long.SIZE - 17);
   private static final long[] GEAR = buildGearTable();
 
   /** One chunk's plaintext, inside the buffer of its block. */

@@ -15,9 +15,6 @@ final class MatrixKernel {
   // Long enough to amortize the set-up of a SIMD loop; 12 blocks fit in the level 2 cache.
   private static final int BLOCK_BYTES = 8192;
 
-  // Needs --add-modules=jdk.incubator.vector.
-  private static final boolean USES_VECTOR_API = Boolean.getBoolean("flette.vectorApi");
-
   private static final long[] ZEROS = new long[BLOCK_BYTES / Long.BYTES];
   private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
   private static final long REDUCTION = (GaloisField.POLYNOMIAL & 0xff) * 0x0101_0101_0101_0101L;
@@ -30,13 +27,12 @@ final class MatrixKernel {
 
   /** Sets each {@code outputs[j]} to the sum over i of {@code factors[i][j] * inputs[i]}. */
   static void multiply(int[][] factors, Row[] inputs, Row[] outputs, int length) {
-    int firstByte = USES_VECTOR_API ? VectorKernel.multiply(factors, inputs, outputs, length) : 0;
-    int wordCount = Math.ceilDiv(Math.min(length - firstByte, BLOCK_BYTES), Long.BYTES);
+    int wordCount = Math.ceilDiv(Math.min(length, BLOCK_BYTES), Long.BYTES);
     byte[] buffer = new byte[wordCount * Long.BYTES];
     LongBuffer bufferWords = ByteBuffer.wrap(buffer).order(ByteOrder.nativeOrder()).asLongBuffer();
     long[] input = new long[wordCount];
     long[][] sums = new long[outputs.length][wordCount];
-    for (int start = firstByte; start < length; start += BLOCK_BYTES) {
+    for (int start = 0; start < length; start += BLOCK_BYTES) {
       int byteCount = Math.min(BLOCK_BYTES, length - start);
       for (int i = 0; i < inputs.length; i++) {
         System.arraycopy(inputs[i].bytes(), inputs[i].offset() + start, buffer, 0, byteCount);

@@ -22,8 +22,8 @@ import no.flette.platform.Scheduler;
 
 /** Reads small files and chunk lists into memory. Confined to the event loop. */
 final class ChunkReader {
-  // A manifest entry takes at most 78 bytes and describes at least 16 KiB.
-  private static final int MIN_FILE_BYTES_PER_MANIFEST_BYTE = 128;
+  // A manifest entry takes at most 78 bytes and describes at least 128 KiB.
+  private static final int MIN_FILE_BYTES_PER_MANIFEST_BYTE = 1024;
 
   private record PendingRead(ChunkRead read, CompletableFuture<byte[]> result) {}
 
