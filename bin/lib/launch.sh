@@ -98,7 +98,7 @@ exec_flette() {
   local profile=light
   case "${1:-} ${2:-}" in
     "device run") profile=device ;;
-    "grid verify" | "admin backup" | "admin recover") profile=command ;;
+    "grid verify" | "admin backup" | "admin recover") profile='command' ;;
   esac
   JAVA_OPTIONS+=("@$ROOT_DIRECTORY/bin/lib/$profile.options")
   # The JVM rejects two collectors, so the user's choice must turn the default off.
