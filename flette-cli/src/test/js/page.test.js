@@ -398,8 +398,8 @@ test("the grid's picture shows a stopped server", async () => {
 test("an edit in a read-only folder needs attention and is not shown as syncing", async () => {
   runAdmin("share", FOLDER, "d000", "--read-only");
   await openTab("Overview");
-  await page.getByText("has read-only access").waitFor();
   writeFile("d000", "skisse.txt", "sketch");
+  await page.getByText("has read-only access").waitFor();
   await page.getByText("Waiting to be saved (1)").waitFor();
   await page.getByRole("heading", { name: "Some files need attention" }).waitFor();
 });

@@ -38,15 +38,21 @@ public interface DeviceApi {
         new FolderStatus(0, 0, 0, 0, 0, List.of(), List.of(), List.of());
 
     FolderStatus withProblem(String problem) {
-      List<String> allProblems =
-          Stream.concat(Stream.of(problem), problems.stream()).distinct().toList();
+      return withProblems(Stream.concat(Stream.of(problem), problems.stream()).distinct().toList());
+    }
+
+    FolderStatus withoutProblem(String problem) {
+      return withProblems(problems.stream().filter(other -> !other.equals(problem)).toList());
+    }
+
+    private FolderStatus withProblems(List<String> newProblems) {
       return new FolderStatus(
           queuedCount,
           downloadCount,
           conflictCount,
           blockedCount,
           fileCount,
-          allProblems,
+          newProblems,
           blocked,
           openElsewhere);
     }

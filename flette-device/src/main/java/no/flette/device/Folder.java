@@ -87,7 +87,7 @@ final class Folder implements Closeable {
 
   DeviceApi.FolderStatus getStatus() {
     return sync != null
-        ? sync.getStatus()
+        ? omitIdleWriteProblem(sync.getStatus())
         : new DeviceApi.FolderStatus(
             0,
             index.getCount(Counter.UNSETTLED),
@@ -140,6 +140,18 @@ final class Folder implements Closeable {
         sync.close();
       }
     }
+  }
+
+  /** Read-only access is a problem only while the device has a change to save. */
+  private DeviceApi.FolderStatus omitIdleWriteProblem(DeviceApi.FolderStatus status) {
+    return status.queuedCount() > 0 || findWriteProblem.get().isEmpty()
+        ? status
+        : shared
+            .grid()
+            .openLog(access.id())
+            .findWriteProblem()
+            .map(status::withoutProblem)
+            .orElse(status);
   }
 
   private void retryOpen(IOException error) {

@@ -87,6 +87,7 @@ class AccessControlTest extends SharedGridTest {
     Path root = grid.joinFolder(GUEST, folder);
     grid.syncDevices(GUEST);
     assertThat(root.resolve("plan.txt")).hasContent("first");
+    assertThat(grid.run(GUEST, "status")).doesNotContain("read-only access");
 
     Files.writeString(root.resolve("plan.txt"), "edited");
     grid.waitForOutput("read-only access", GUEST, "status");
