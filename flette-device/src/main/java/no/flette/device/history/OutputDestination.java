@@ -2,7 +2,9 @@ package no.flette.device.history;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,8 +14,11 @@ import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
+import no.flette.device.work.BatchQueue;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.Permits;
 import no.flette.device.work.Workers;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileOperations;
@@ -24,7 +29,12 @@ final class OutputDestination implements Destination {
   /** Each file in progress is open, and a small one is in memory. */
   private static final int WINDOW_SIZE = 64;
 
+  private static final int CONCURRENT_BATCH_COUNT = 2;
+
+  private record Download(Version version, Lane lane, CompletableFuture<byte[]> result) {}
+
   private final FolderContext context;
+  private final BatchQueue<Download> downloads;
   private final String root;
   private final String outputName;
   private final FileSystem fileSystem;
@@ -36,6 +46,12 @@ final class OutputDestination implements Destination {
     this.root = root;
     this.outputName = output.name();
     this.fileSystem = output.directory();
+    this.downloads =
+        new BatchQueue<>(
+            context.getScheduler(),
+            new Permits(context.getScheduler(), CONCURRENT_BATCH_COUNT),
+            WINDOW_SIZE,
+            batch -> downloadBatch(context, batch));
   }
 
   /** Fails early if the output exists. The writes would fail too. */
@@ -101,10 +117,7 @@ final class OutputDestination implements Destination {
     CompletableFuture<Void> written =
         item.content().size() > Content.MAX_CHUNK_BYTES
             ? context.content().downloadFile(version, file, null)
-            : context
-                .content()
-                .downloadBatch(lane, List.of(version))
-                .getFirst()
+            : downloadSmallVersion(version, item.content().size(), lane)
                 .thenCompose(
                     bytes -> runOnWorker(lane, () -> file.write(0, ByteBuffer.wrap(bytes))));
     return written.thenCompose(_ ->
@@ -114,6 +127,30 @@ final class OutputDestination implements Destination {
               file.setAttributes(item.modifiedNanos(), item.isExecutable());
               file.sync();
             }));
+  }
+
+  /** Neighbours in a directory are usually adjacent in a pack, so a batch needs few requests. */
+  private CompletableFuture<byte[]> downloadSmallVersion(Version version, long size, Lane lane) {
+    Download download = new Download(version, lane, new CompletableFuture<>());
+    downloads.add(download, size);
+    return download.result();
+  }
+
+  private static CompletableFuture<Void> downloadBatch(
+      FolderContext context, List<Download> batch) {
+    Iterator<CompletableFuture<byte[]>> contents =
+        context
+            .content()
+            .downloadBatch(batch.getLast().lane(), batch.stream().map(Download::version).toList())
+            .iterator();
+    List<CompletableFuture<Void>> completions = new ArrayList<>();
+    for (Download download : batch) {
+      completions.add(
+          FolderContext.recover(
+              contents.next().thenAccept(download.result()::complete),
+              download.result()::completeExceptionally));
+    }
+    return Futures.awaitAll(completions);
   }
 
   private CompletableFuture<Void> runOnWorker(Lane lane, Workers.Action action) {
