@@ -60,7 +60,7 @@ final class NetworkNamespaces implements Hosts {
   }
 
   private String getAddress(String nodeName) {
-    return "10.77.0." + (nodeNames.indexOf(nodeName) + 1);
+    return "198.51.100." + (nodeNames.indexOf(nodeName) + 1);
   }
 
   @FormatMethod
