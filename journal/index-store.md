@@ -50,6 +50,8 @@ three runs. The columns ran one after another on a shared 32-core AMD EPYC virtu
 The first version blocked only when the buffer was full. Its p99 looked excellent, but a saturating writer then stopped
 the loop for up to 1.7 s, far worse than plain SQLite. The throttle delays a commit by 400 ns per logged byte once 8 MiB
 are buffered. It costs about a quarter of the random put rate, and a small commit is delayed by well under a millisecond.
+The throttle at first parked the loop, which stalled saves as well ([save-latency.md](save-latency.md)). It now pauses
+only the loop's bulk tasks, and servers, whose writes are paced by their fsyncs, ignore it.
 A flush that outlasts the throttle, about 2 s with these rows, still blocks the loop.
 
 The median commit takes 0.01-0.06 ms. Reads reach 357-537k ordered gets, 129-195k random gets, or 1.6-2.0 million scanned

@@ -14,7 +14,7 @@ with nothing else running. They chose what to try next; `docs/performance.md` ha
 ## JVM options
 
 Every stage had a p99 of 0.3 to 4 s, also stages that do no I/O, while no event loop used more than a third of a core.
-That points to pauses and to a lack of CPU, not to a queue. The first guess, priorities in the event loop, was not built.
+That points to pauses and to a lack of CPU, not to a queue. Priorities in the event loop came later.
 
 | Devices | Servers | Save p99 | p50 | Import |
 |---|---|---|---|---|
@@ -59,13 +59,42 @@ These came from reading the code and the worst cases, and were not measured one 
 | C2 only for cipher, hash and coding classes, by compiler directives | S1 p99 440 against 879 ms, but S3 15.4 against 11.8 s. Worth repeating now that sealing is linear. |
 | Always `syncfs` for large batches | S3 8.5 s in one run. The comparison run was disturbed by other tenants of the host, and `sync-method.md` shows the cost to saves. |
 
-## What is left
+## Messages cost more than work
 
-At full scale the p99 is 1.2 to 1.6 s, above the 0.9 s of the single run at `--scale 0.6`, and it is as high in the folder
-without the import. That suggests a pause of a whole device or disk. Checkpoint writing is one candidate; no stage trace
-was taken at full scale.
+A profile of the servers was flat, with no method above 5%. Parsing a commit took about 100 µs and sending a small frame
+about 250 µs, many times their cost in a hot loop, while a signature check ran near full speed. Thirty processes that each
+wake a few hundred times a second run with cold caches. The remedy is fewer messages and fewer threads, not faster code.
 
-The JIT compilers still take about half of a device's CPU time during a cold import. A save passes five fsyncs in
-sequence (source file, Prepare, commit, staged file, intent), each 5 to 10 ms while the import saturates the one disk that
-all 34 nodes share. The source file's sync could overlap Prepare. In an idle folder a save takes 30 ms at the median, of
-which Prepare is 9 ms, and the 30 servers together use 160 ms of CPU for it, which has not been profiled.
+The table is for `bin/bench s2e --rate 70 --scale 2`, one run each on a loaded machine.
+
+| Variant | Servers' CPU | Devices' CPU |
+|---|---|---|
+| Four I/O threads | 98 s | 81 s |
+| Transparent huge pages | 97 s | 82 s |
+| The same with one I/O thread (chosen, without huge pages) | 77 s | 70 s |
+
+The guess that TLB misses were the cost was wrong. Anti-entropy sent 3 messages per second for each of 870 pairs of
+servers, although it only matters after a writer has failed. It now runs every 10 s under load.
+[subscriptions.md](subscriptions.md) has the reduction of announcements.
+
+## Queues in front of a save
+
+Each of these was found in the stage traces of the slowest saves.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Every stage took tens of milliseconds | A save passes the loop about 30 times, behind all queued bulk tasks of up to 1,024 files each | Results of bulk work wait in a second queue, and long loops run in slices of 64 |
+| Sealing had a p99 of 5.3 s | Small saves were grouped by a placement that changed whenever a server was briefly slow, and each segment took one group | Their content travels with Prepare, so they fit in any segment |
+| Saves on the importing device waited for a bulk segment | One segment in flight per folder | One per lane, on separate replicas. The cost is a second replica in a run that imports. |
+| Merging waited up to 100 ms | A save's context names the import's latest segment | A save waits 5 ms, and is then merged out of order |
+| An install waited 0.5-3 s on the importing device | A check of the same path was queued behind the import's uploads | The check after a save keeps its lane, and a waiting install promotes any other |
+| One reader stalled for 0.4-1 s | Large segments that were merged out of order, at 30-150 ms each | They wait up to 500 ms for their predecessors |
+
+The last row was caused by the fourth, which at first applied to all new segments. The index store's throttle was the first
+suspect for it. No trace confirmed that, but it could park the loop, so it now pauses only bulk tasks.
+
+Inheriting priorities from task to task was rejected: it reorders tasks that the protocol code expects in order. Delaying
+a worker's result is always legal, so the second queue needed no change to any caller.
+
+The first four rows and the anti-entropy interval together took S1 from a p99 of 2.0 s to 0.73 s, in one run each on a
+loaded machine. **They were not timed one by one.**

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 
 /**
@@ -56,6 +57,7 @@ final class StoreBenchmark {
       }
       long commitStartNanos = System.nanoTime();
       store.commit();
+      LockSupport.parkNanos(store.getBackpressure().toNanos());
       commitNanos[commit] = System.nanoTime() - commitStartNanos;
     }
     Arrays.sort(commitNanos);
