@@ -103,4 +103,6 @@ The tests of servers and checkpoints were read, and not mutated.
 A seed takes about 0.16 CPU-seconds (40,000 seeds, 12 threads, on a shared 32-core machine), against a goal of 0.1. The
 profile is flat: no method has more than 5% of the samples, and most of the top ones serialize, parse or look up
 messages and index rows. Caching identities and memberships across runs, and verifying each signature once per run, were
-there from the start and were not measured separately.
+there from the start and were not measured separately. A later profile, at about 0.4 CPU-seconds per seed on a machine
+with a load of 40-100, was as flat: the in-memory store's scan had 5% of the samples, and garbage collection took 3 CPU-seconds
+in a 196 s recording. Nothing was changed.
