@@ -25,12 +25,13 @@ final class LocalRun {
     try (Machine machine = new Machine(directory, directory.getRecordDirectory(), clock)) {
       machine.runNodes(nodes);
       for (String device : plan.listDevices()) {
-        machine.getNode(device).kill();
+        // The kill is recorded, because it can fail a restore that is still in progress.
+        machine.getSupervisor(device).killNode();
       }
       for (int round = 0; round < wipeRoundCount; round++) {
         // The reader will lack the first 7 servers, so it depends on the repaired ones.
         Collections.rotate(servers, -Plan.TOLERATED_SERVER_COUNT);
-        machine.verifyGrid(servers.getLast());
+        machine.getSupervisor(servers.getLast()).verifyGrid();
         List<String> wipedServers = servers.subList(0, Plan.TOLERATED_SERVER_COUNT);
         for (String server : wipedServers) {
           machine.getNode(server).wipeStorage();

@@ -71,9 +71,8 @@ final class Machine implements Closeable {
     }
   }
 
-  /** Returns after {@code flette grid verify} has succeeded on {@code server}, or timed out. */
-  void verifyGrid(String server) throws IOException {
-    Objects.requireNonNull(supervisorsByNode.get(server), server).verifyGrid();
+  NodeSupervisor getSupervisor(String startedNode) {
+    return Objects.requireNonNull(supervisorsByNode.get(startedNode), startedNode);
   }
 
   /** A full disk must affect neither another node nor the records. */

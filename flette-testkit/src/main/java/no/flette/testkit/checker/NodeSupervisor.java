@@ -43,6 +43,11 @@ final class NodeSupervisor {
     record.append(new Event.NodeUp(clock.getMillis()));
   }
 
+  void killNode() throws IOException {
+    record.append(new Event.NodeDown(clock.getMillis(), Fault.Kind.KILL));
+    node.kill();
+  }
+
   /** Repeats {@code flette grid verify} in the node's home until it succeeds, or a timeout. */
   void verifyGrid() throws IOException {
     Deadline deadline = new Deadline(REPAIR_TIMEOUT);
@@ -144,8 +149,7 @@ final class NodeSupervisor {
   private void rollBackStorage(long restoreMillis) throws IOException, InterruptedException {
     Path storage = node.getStorageDirectory();
     Path backup = storage.resolveSibling("backup");
-    record.append(new Event.NodeDown(clock.getMillis(), Fault.Kind.KILL));
-    node.kill();
+    killNode();
     Directories.deleteRecursively(backup);
     try (Stream<Path> entries = Files.walk(storage)) {
       for (Path entry : entries.toList()) {
