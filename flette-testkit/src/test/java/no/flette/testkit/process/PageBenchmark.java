@@ -32,9 +32,10 @@ import no.flette.platform.fs.FileSystems;
 import no.flette.platform.store.SqliteStore;
 
 /**
- * Times the web page's requests on a paused device with a generated index of 2 million files and
- * 10,000 conflicts. No file is downloaded, so the install queue is full, and 100,000 local files
- * wait in the upload queue. The argument is a new directory; journal/web-page.md has the results.
+ * Times the web page, in Chromium, and its requests on a paused device with a generated index of 2
+ * million files and 10,000 conflicts. No file is downloaded, so the install queue is full, and
+ * 100,000 local files wait in the upload queue. The argument is a new directory;
+ * journal/web-page.md has the results.
  */
 public final class PageBenchmark {
   private static final int FILE_COUNT = 2_000_000;
@@ -77,7 +78,18 @@ public final class PageBenchmark {
           "folder/directory",
           Map.of("folder", "a", "path", "project-18", "after", lateConflict));
       timeRequest(device, "conflicts", Map.of());
+      timePage(device);
     }
+  }
+
+  private static void timePage(ClusterDevice device) throws IOException {
+    Path script =
+        Path.of(System.getProperty("flette.launcher"), "../../flette-cli/src/test/js/time-page.js");
+    String link = device.runFlette("ui", "--no-browser").requireSuccess().strip();
+    System.out.print(
+        CommandResult.runCommand(
+                new ProcessBuilder("node", script.normalize().toString(), link, "a", "project-18"))
+            .requireSuccess());
   }
 
   private static void generateIndex(ClusterDevice device) throws IOException {
