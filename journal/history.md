@@ -57,3 +57,15 @@ the rescan now uses the lane of the install.
 
 The directory of a notice is the common ancestor of a burst, so one unrelated delete can widen it to the root. Restoring
 the root to that time would also revert other people's edits. That is the reason for `--missing-only`.
+
+## Restoring a tree to an output
+
+Each small file was downloaded by its own requests. They now pass through a `BatchQueue`, so neighbours in a pack share them.
+20,000 files with the import tree's sizes, 12 servers, tmpfs, a new daemon for each run, alternating, load average 39 to 49:
+
+| | Seconds | CPU seconds of the device |
+|---|---|---|
+| One download per file | 17.1, 16.7, 29.4 | 31.0, 27.8, 30.4 |
+| Batched | 11.7, 12.3, 15.5 | 20.4, 18.2, 19.9 |
+
+Each file still has its own sync and four worker tasks, which a restore into the working copy shares among a batch.

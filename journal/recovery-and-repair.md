@@ -68,4 +68,30 @@ read all those commits every two minutes for ever. It now repeats only while a s
 | 14 processes on one loaded machine, 98 segments, 35.3 MiB per holder: wipe 7 holders, then 7 servers including the other 3 holders | The first `grid verify` after each restart was clean, 2.6 s and 3.3 s after the servers were ready. One run. |
 | The same cluster with `repair_after` 10 s: kill 3 holders | `verify` reported 7 shares at once, and 10 after a further 10 s. |
 
+## Many small segments
+
+`bin/bench c2` rebuilt 149 MB in 19.8 s, of which the rate limit explains 8.9 s. A working day writes mostly segments of one
+save, and each cost 9 probes, 4 reads and a sync, 16 at a time in lock step. A large segment went one transfer at a time.
+`RepairBatch` now joins the ranges of up to 256 segments with the same holders, and keeps 16 transfers in flight.
+
+One wiped server of 12 with 4,240 such segments (12 MB of shares), on tmpfs, at a load average of 51 to 60, two runs each:
+
+| | Until recovered (s) | From there until repaired (s) | CPU (s) |
+|---|---|---|---|
+| One task per segment | 10.0, 10.8 | 20.6, 23.9 | 21.8, 24.0 |
+| Joined | 9.2, 9.6 | 8.2, 10.2 | 16.1, 18.0 |
+
+A profile of the second form had 24% of its samples in verifying the copied commits, and 20% in the orphan collector, which
+nobody had suspected. It looked for its first key from the start of the table, past every key that it had removed and that
+the store still buffered. `PackQueue` resumes at the last key found.
+
+## What the status shows during repair
+
+After `remove-server --force`, the removed server is in no list, and its substitutes have no task until their rescan reaches
+its segments. The status then claimed 10 shares. A rescan now counts as a pending repair.
+
+The bound falls by one for each repairing server, so it is 0 while 29 servers replace one. That is true and alarming. A tight
+bound would need each server to tell its own lost shares from those that it takes over. The command and the page explain the
+figure instead.
+
 Repair at the scale of millions of segments has not been measured.

@@ -55,5 +55,23 @@ clients, the total was no lower.
 ## Decision
 
 One cache for daemons and commands, C1 only for commands that just send a request, and only the named command's model.
-The next gain would come from an argument parser with current class files. Programs that call a daemon often should use
+Programs that call a daemon often should use
 the local API, as `ProcessCluster` does.
+
+## Newer class files for picocli
+
+The build now rewrites picocli's classes as Java 8 class files with stack maps (`bin/lib/UpgradeClassFiles.java`), so the cache
+takes them. A `status` then loads 62 classes from outside the cache instead of 242. Medians of 9 alternating runs from an
+unpacked release, at a load average of about 45:
+
+| Command | Change | Wall (ms) | CPU (ms) |
+|---|---|---|---|
+| `status` | None | 620 | 923 |
+| `status` | Rewritten classes | 535 | 722 |
+| `status` | Also without picocli's SQL and time converters and closures; not kept | 512 | 716 |
+| `grid status` | Rewritten classes | 1,315 | 2,338 |
+| `grid status` | Also C1 only | 1,100 | 1,645 |
+| `conflicts` | Rewritten classes | 526 | 832 |
+| `conflicts` | Also C1 only | 502 | 681 |
+
+C1 only is now the default. Devices, `grid verify` and the commands that run scrypt keep C2.
