@@ -60,15 +60,20 @@ final class FileDownload {
   /** Writes the extents that {@code local} has, and returns the others. Blocks. */
   private List<Extent> copyExtents(List<Extent> extents, LocalChunks local) throws IOException {
     List<Extent> missing = new ArrayList<>();
-    byte[] buffer = new byte[extents.stream().mapToInt(Extent::getSize).max().orElseThrow()];
+    List<Extent> found = new ArrayList<>();
+    List<byte[]> plaintexts = new ArrayList<>();
     for (Extent extent : extents) {
+      byte[] buffer = new byte[extent.getSize()];
       if (local.tryRead(extent.chunk(), buffer)) {
-        writeExtent(extent, buffer);
+        found.add(extent);
+        plaintexts.add(buffer);
       } else {
         missing.add(extent);
       }
     }
-    startWriteback(extents);
+    if (!found.isEmpty()) {
+      writeExtents(found, plaintexts);
+    }
     return missing;
   }
 
@@ -82,19 +87,13 @@ final class FileDownload {
   }
 
   private void writeExtents(List<Extent> extents, List<byte[]> plaintexts) throws IOException {
-    for (int i = 0; i < extents.size(); i++) {
-      writeExtent(extents.get(i), plaintexts.get(i));
+    // Linux serializes buffered writes to one file, and its waiters spin where these sleep.
+    synchronized (this) {
+      for (int i = 0; i < extents.size(); i++) {
+        target.write(extents.get(i).position(), ByteBuffer.wrap(plaintexts.get(i)));
+      }
     }
-    startWriteback(extents);
-  }
-
-  /** Linux serializes buffered writes to one file, and its waiters spin where these sleep. */
-  private synchronized void writeExtent(Extent extent, byte[] plaintext) throws IOException {
-    target.write(extent.position(), ByteBuffer.wrap(plaintext, 0, extent.getSize()));
-  }
-
-  /** Keeps the disk busy during the transfer, so that the caller's final sync is short. */
-  private void startWriteback(List<Extent> extents) throws IOException {
+    // Keeps the disk busy during the transfer, so that the caller's final sync is short.
     long start = extents.getFirst().position();
     target.startWriteback(
         start, extents.getLast().position() + extents.getLast().getSize() - start);
