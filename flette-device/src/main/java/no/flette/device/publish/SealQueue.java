@@ -14,6 +14,9 @@ import no.flette.platform.Lane;
 
 /** Changes that wait to be sealed, grouped by the servers that hold their content (I4). */
 final class SealQueue {
+  /** Larger segments do not speed up an import: journal/bulk-throughput.md. */
+  static final int MAX_CHANGE_COUNT = 512;
+
   /** With the ranges of one more file, this keeps a segment's header below its size limit. */
   static final int MAX_RANGE_COUNT = 1 << 16;
 
@@ -43,10 +46,9 @@ final class SealQueue {
     unitsByHolders.computeIfAbsent(holders, _ -> new ArrayDeque<>()).add(unit);
   }
 
-  /** Returns whether the next segment would have the usual size. */
+  /** Returns whether the next segment would have the maximum size. */
   boolean isFull() {
-    return unitsByHolders.values().stream().mapToInt(Deque::size).sum()
-        >= SegmentSizer.SMALL_CHANGE_COUNT;
+    return unitsByHolders.values().stream().mapToInt(Deque::size).sum() >= MAX_CHANGE_COUNT;
   }
 
   boolean isEmpty() {
@@ -54,14 +56,14 @@ final class SealQueue {
   }
 
   /** Removes the changes of one segment: those that fit in any, and those of the oldest group. */
-  List<Change> takeSegment(int maxChangeCount) {
+  List<Change> takeSegment() {
     List<Change> changes = new ArrayList<>();
-    drainGroup(ServerSet.EMPTY, changes, maxChangeCount / 2);
+    drainGroup(ServerSet.EMPTY, changes, MAX_CHANGE_COUNT / 2);
     unitsByHolders.keySet().stream()
         .filter(holders -> !holders.equals(ServerSet.EMPTY))
         .findFirst()
-        .ifPresent(holders -> drainGroup(holders, changes, maxChangeCount));
-    drainGroup(ServerSet.EMPTY, changes, maxChangeCount);
+        .ifPresent(holders -> drainGroup(holders, changes, MAX_CHANGE_COUNT));
+    drainGroup(ServerSet.EMPTY, changes, MAX_CHANGE_COUNT);
     return changes;
   }
 

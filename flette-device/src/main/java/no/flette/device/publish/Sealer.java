@@ -55,7 +55,6 @@ final class Sealer {
   private final ChangeQueue.Listener listener;
   private final LaneSealer interactive = new LaneSealer(Lane.INTERACTIVE, Duration.ZERO);
   private final LaneSealer bulk = new LaneSealer(Lane.BULK, BULK_LINGER);
-  private final SegmentSizer sizer;
   private final WorkTracker commits;
 
   /** Unlike in {@link #commits}, the ticket of a lost segment closes before its replacement. */
@@ -72,7 +71,6 @@ final class Sealer {
     this.spool = spool;
     this.listener = listener;
     this.transmissions = new WorkTracker(context.getScheduler());
-    this.sizer = new SegmentSizer(context.getMonotonicNanos());
     this.commits = new WorkTracker(context.getScheduler());
   }
 
@@ -137,9 +135,6 @@ final class Sealer {
             context.log().prepare(lane, knowledge, records, uploads),
             prepared -> {
               persistCommit(prepared, changes, edits);
-              if (lane == Lane.BULK) {
-                sizer.addOwnDots(prepared.segment().segment().getDots());
-              }
               onDone.run();
             },
             error -> {
@@ -322,10 +317,7 @@ final class Sealer {
       }
       sealSegment(
           lane,
-          units.takeSegment(
-              lane == Lane.BULK
-                  ? sizer.chooseChangeCount(index.getKnowledge(), context.getMonotonicNanos())
-                  : SegmentSizer.SMALL_CHANGE_COUNT),
+          units.takeSegment(),
           () -> {
             isBusy = false;
             scheduleSealing();

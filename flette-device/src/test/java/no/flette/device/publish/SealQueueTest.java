@@ -16,16 +16,16 @@ class SealQueueTest {
 
   @Test
   void segmentEndsAtTheChangeCount() {
-    addFiles(30, 1);
-    assertThat(queue.takeSegment(20)).hasSize(20);
-    assertThat(queue.takeSegment(20)).hasSize(10);
+    addFiles(SealQueue.MAX_CHANGE_COUNT + 10, 1);
+    assertThat(queue.takeSegment()).hasSize(SealQueue.MAX_CHANGE_COUNT);
+    assertThat(queue.takeSegment()).hasSize(10);
   }
 
   /** The header of a segment lists each range, and its size is limited. */
   @Test
   void renameOfManyLargeFilesIsSplitByRangeCount() {
     addFiles(10, SealQueue.MAX_RANGE_COUNT / 4);
-    assertThat(queue.takeSegment(20)).hasSize(4);
+    assertThat(queue.takeSegment()).hasSize(4);
   }
 
   private void addFiles(int fileCount, int rangeCount) {
