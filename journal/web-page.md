@@ -37,6 +37,10 @@ home, with 30,102 blocked downloads, `curl` got the status in 3.2 to 5.6 ms.
 | Conflicts | 202 | 296 |
 | A directory of 100,000 files | 203 | 272 |
 
+A later run had single requests of 4.8 and 5.5 s during the scan after the start, at a load average of 75. The scanner compared 8
+listings in one loop task, each with 100,000 indexed entries. A large directory now gets a task of its own, and the slowest
+single-page request took 611 ms (one run, load average 35). A single listing is still not split.
+
 History is not in these figures. It reads from the servers and its cost grows with the log ([history.md](history.md)), so
 the page loads a directory's history only on request.
 

@@ -24,6 +24,8 @@ public final class Scanner {
   private static final int MAX_BATCH_PATH_COUNT = 512;
   private static final int MAX_BATCH_DIRECTORY_COUNT = 32;
   private static final int LISTINGS_PER_SLICE = 8;
+
+  private static final int LARGE_DIRECTORY_CHILD_COUNT = 1000;
   private static final int MAX_BULK_BATCH_COUNT = 3;
   private static final int MAX_INTERACTIVE_SCAN_COUNT = 256;
 
@@ -191,11 +193,21 @@ public final class Scanner {
   }
 
   /** Listings come first in a batch. */
-  private static int chooseSliceSize(Lane lane, List<Request> batch) {
+  private int chooseSliceSize(Lane lane, List<Request> batch) {
     if (lane == Lane.INTERACTIVE) {
       return batch.size();
     }
-    return batch.getFirst().scope() == Scope.PATH ? Slices.ELEMENT_COUNT : LISTINGS_PER_SLICE;
+    if (batch.getFirst().scope() == Scope.PATH) {
+      return Slices.ELEMENT_COUNT;
+    }
+    return batch.stream().anyMatch(this::listsLargeDirectory) ? 1 : LISTINGS_PER_SLICE;
+  }
+
+  /** A listing decodes every indexed child in one loop task. */
+  private boolean listsLargeDirectory(Request request) {
+    return request.scope() != Scope.PATH
+        && !request.path().isEmpty()
+        && context.index().getEntry(request.path()).childCount() > LARGE_DIRECTORY_CHILD_COUNT;
   }
 
   private List<Observation> readBatch(List<Request> batch, List<String> diskPaths)
