@@ -241,7 +241,7 @@ public final class EventLoop implements Scheduler, Closeable {
 
   private static WorkerPool createPool(String name, Lane lane, int maxThreadCount) {
     String prefix = name + "-" + lane.name().toLowerCase(Locale.ROOT) + "-";
-    return new WorkerPool(prefix, lane.getThreadPriority(), maxThreadCount);
+    return new WorkerPool(prefix, maxThreadCount);
   }
 
   private final class ScheduledTask implements Timer {

@@ -27,10 +27,8 @@ final class WorkerPool {
   private int threadCount;
   private boolean isShutDown;
 
-  @SuppressWarnings("ThreadPriorityCheck") // The priority affects only latency.
-  WorkerPool(String threadNamePrefix, int threadPriority, int maxThreadCount) {
-    this.threadFactory =
-        Thread.ofPlatform().name(threadNamePrefix, 0).priority(threadPriority).daemon().factory();
+  WorkerPool(String threadNamePrefix, int maxThreadCount) {
+    this.threadFactory = Thread.ofPlatform().name(threadNamePrefix, 0).daemon().factory();
     this.maxThreadCount = maxThreadCount;
   }
 

@@ -75,8 +75,8 @@ public final class NettyNetwork implements Network, Closeable {
     this.scheduler = scheduler;
     tlsContexts = new TlsContexts(credentials);
     clientContext = tlsContexts.createClientContext();
-    interactiveThread = createThreads(Lane.INTERACTIVE, 1);
-    bulkThreads = createThreads(Lane.BULK, BULK_THREAD_COUNT);
+    interactiveThread = createThreads(1);
+    bulkThreads = createThreads(BULK_THREAD_COUNT);
   }
 
   /** Limits the total rates of the connections that are opened from now on. */
@@ -186,10 +186,10 @@ public final class NettyNetwork implements Network, Closeable {
     }
   }
 
-  private static EventLoopGroup createThreads(Lane lane, int threadCount) {
+  private static EventLoopGroup createThreads(int threadCount) {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
-        new DefaultThreadFactory("network", /* daemon= */ true, lane.getThreadPriority()),
+        new DefaultThreadFactory("network", /* daemon= */ true),
         NioIoHandler.newFactory());
   }
 
