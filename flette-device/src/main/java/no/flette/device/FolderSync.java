@@ -55,6 +55,7 @@ final class FolderSync implements Closeable {
   private final Scanner scanner;
   private final AdoptionRun adoption;
   private final CheckpointMerger merger;
+  private final PostponedInstalls postponed;
   private final OrphanRescuer orphans;
 
   /** Completes once every file that predates the index is matched, queued or reported. */
@@ -84,6 +85,7 @@ final class FolderSync implements Closeable {
             context, changes, installer, scanner, search, this::followLog, this::reloadIgnoreFile);
     this.orphans = new OrphanRescuer(context, spool, changes);
     this.adopted = adoption.awaitAdopted().thenCompose(_ -> orphans.rescueSaves());
+    this.postponed = new PostponedInstalls(context, installer);
     this.merger = new CheckpointMerger(context, adoption::matchEntry, this::installCheckpoint);
   }
 
@@ -232,7 +234,8 @@ final class FolderSync implements Closeable {
       installer.request(path, lane);
       adoption.addMergedSave(path);
     }
-    installer.requestAll();
+    Ticket ticket = context.remoteWork().openTicket();
+    context.budgets().merges().finishMerge(() -> installer.requestAll(ticket));
   }
 
   private void followLog() {
@@ -294,6 +297,10 @@ final class FolderSync implements Closeable {
       boolean isSave = segment.records().size() <= FolderLog.MAX_SAVE_RECORD_COUNT;
       boolean isUrgent = isSave && (isLive || installer.hasSpareInteractiveCapacity());
       adoption.matchSegment(committed, isSave ? Lane.INTERACTIVE : Lane.BULK, isLive);
+      if (!isSave && !isLive && postponed.tryPostpone(segment)) {
+        index.merge(committed, _ -> {});
+        return;
+      }
       index.merge(
           committed, path -> installer.request(path, isUrgent ? Lane.INTERACTIVE : Lane.BULK));
       installer.linkRenames(segment);

@@ -58,9 +58,9 @@ public final class CheckpointMerger {
    * Creates an idle merger.
    *
    * @param onEntry receives each entry of a checkpoint before it is merged
-   * @param onMerged receives the paths of the {@link MergedSaves} after each merge. Installing
-   *     during the application would compete with it for the event loop, and so prolong the time in
-   *     which nothing is sealed.
+   * @param onMerged receives the paths of the {@link MergedSaves} after each merge, and must finish
+   *     it in the {@code MergeGate}. Installing during the application would compete with it for
+   *     the event loop, and so prolong the time in which nothing is sealed.
    */
   public CheckpointMerger(
       FolderContext context, Consumer<CheckpointEntry> onEntry, Consumer<List<String>> onMerged) {
@@ -145,6 +145,7 @@ public final class CheckpointMerger {
     private final Queue<CompletableFuture<List<CheckpointEntry>>> decodedPages = new ArrayDeque<>();
 
     CompletableFuture<Void> start() {
+      context.budgets().merges().startMerge();
       scheduler.execute(this::loadPage);
       return result;
     }

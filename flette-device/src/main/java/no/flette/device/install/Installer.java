@@ -99,6 +99,11 @@ public final class Installer {
     tasks.requestSweep();
   }
 
+  /** The same for those who wait for {@code ticket}, whose ownership passes. */
+  public void requestAll(Ticket ticket) {
+    tasks.requestSweep(ticket);
+  }
+
   /** Reconciles {@code path} with the index. */
   public void request(String path, Lane lane) {
     tasks.request(path, lane);

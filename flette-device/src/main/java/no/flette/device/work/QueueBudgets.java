@@ -11,14 +11,20 @@ import no.flette.core.SharedBudget;
  *     finds the others later
  * @param bulkJobs planned installations, which are much larger than tasks
  * @param cachedEntries decoded index rows
+ * @param merges the long merges that bulk installs wait for
  */
 public record QueueBudgets(
-    SharedBudget changes, SharedBudget tasks, SharedBudget bulkJobs, SharedBudget cachedEntries) {
+    SharedBudget changes,
+    SharedBudget tasks,
+    SharedBudget bulkJobs,
+    SharedBudget cachedEntries,
+    MergeGate merges) {
   public static QueueBudgets createDefault() {
     return new QueueBudgets(
         new SharedBudget(120_000, 4096),
         new SharedBudget(120_000, 4096),
         new SharedBudget(8192, 1024),
-        new SharedBudget(8192, 2048));
+        new SharedBudget(8192, 2048),
+        new MergeGate());
   }
 }

@@ -156,6 +156,22 @@ class CatchUpScenarioTest extends BaseScenarioTest {
     assertEverywhere(expected);
   }
 
+  @Test
+  void waitForSyncCoversTheInstallsThatALongReplayPostpones() throws IOException {
+    beta.getNode().crash();
+    gamma.getNode().crash();
+    int fileCount = 18_000;
+    for (int index = 0; index < fileCount; index++) {
+      alpha.writeText(index / 100 + "/" + index, "");
+    }
+    alpha.awaitAcknowledged();
+
+    gamma.start();
+    gamma.awaitSynced();
+
+    assertThat(gamma.readAllTexts()).hasSize(fileCount);
+  }
+
   /** Random names do not compress, so the metadata needs many seconds on the slow link. */
   private void writeBacklog() throws IOException {
     for (int index = 0; index < BACKLOG_FILE_COUNT; index++) {
