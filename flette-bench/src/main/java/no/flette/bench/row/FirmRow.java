@@ -23,7 +23,7 @@ final class FirmRow {
   private static final int FILE_COUNT = 2_000_000;
   private static final int FILE_BYTES = 64;
   private static final int SMALL_FILE_COUNT = 2000;
-  private static final int WARM_UP_SAVE_COUNT = 3000;
+  private static final int WARM_UP_SAVE_COUNT = 1500;
   private static final int SAVE_COUNT = 500;
   private static final int CHANGED_FOLDER_COUNT = 3;
   private static final Duration IDLE_TIME = Duration.ofSeconds(20);
