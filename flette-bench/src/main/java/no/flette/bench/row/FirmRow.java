@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import no.flette.bench.workload.FileStamp;
@@ -51,8 +52,10 @@ final class FirmRow {
     row.populateFolders();
     row.figures.addAll(FootprintRow.measureIdleDevices(trial, row.fileCount));
     row.measureIdleReads();
-    row.measureSaves("large", row.filesByFolder.get(MAIN_FOLDER));
-    row.figures.addAll(RestartRows.measureRestart(trial, row.filesByFolder.get(MAIN_FOLDER)));
+    row.measureSaves("large", Objects.requireNonNull(row.filesByFolder.get(MAIN_FOLDER)));
+    row.figures.addAll(
+        RestartRows.measureRestart(
+            trial, Objects.requireNonNull(row.filesByFolder.get(MAIN_FOLDER))));
     row.measureReturn();
     return row.figures;
   }
@@ -132,7 +135,7 @@ final class FirmRow {
     figures.addKeyFigure(
         "changed_index_bytes_per_file",
         FootprintRow.measureLargestIndex(trial, reader)
-            / filesByFolder.get(FOLDERS.getLast()).size());
+            / Objects.requireNonNull(filesByFolder.get(FOLDERS.getLast())).size());
   }
 
   private List<FileStamp> changeAllFiles(String folder, List<FileStamp> files, int changeCount)

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import no.flette.bench.system.SyncSystem;
 import no.flette.bench.workload.FileStamp;
@@ -73,7 +74,7 @@ final class RestartRows {
       Trial trial, Options options, Map<String, List<FileStamp>> filesByFolder, Changer changer)
       throws IOException {
     List<String> folders = List.copyOf(filesByFolder.keySet());
-    int fileCount = filesByFolder.get(folders.getFirst()).size();
+    int fileCount = Objects.requireNonNull(filesByFolder.get(folders.getFirst())).size();
     int device = stopLastReader(trial);
     int changeCount = options.scaleCount(WEEK_CHANGE_COUNT / folders.size());
     for (Map.Entry<String, List<FileStamp>> entry : filesByFolder.entrySet()) {
