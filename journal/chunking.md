@@ -27,6 +27,24 @@ The 2 MB bound is statistical: 1 of the 2,000 inserts changed more than 1.7 MB o
 insert sends less than one maximum chunk, and failed with 1,261,686 bytes. Its insert was inside a chunk of maximum length,
 whose end is not content-defined, so the next chunk changed too. The test keeps that input and checks 2 MB.
 
+## End to end
+
+In commit `6fc1175`, `-Dflette.minChunkBits=N` sets both the minimum length and the mask; the maximum stays 1 MiB. The
+sizes ran alternately with 10 servers on tmpfs, at load averages of 31 to 117. S4 is three runs with 256 MiB. S5 has the
+1 GiB file, and lists each run's bytes before coding, with the manifest and TLS.
+
+| N | Mean chunk | Chunks per GiB | Manifest at 78 bytes each | S4 time | S4 writer CPU | S5 overwrite | S5 insert |
+|---|---|---|---|---|---|---|---|
+| 15 | 64 KiB | 16,329 | 1,273 KB | 6.1-12.0 s | 7.2-9.1 s | 0.86, 0.83, 0.83 MB | 0.86, 0.85, 0.93 MB |
+| **17** | 257 KiB | 4,075 | 317 KB | 6.6-11.3 s | 7.3-7.7 s | 0.45, 0.38 MB | 0.71, 0.50 MB |
+| 19 | 828 KiB | 1,265 | 98 KB | 5.7-10.1 s | 6.7-7.9 s | 1.16, 1.16 MB | 0.84, 1.78 MB |
+
+The size makes no difference to S4 that exceeds the noise, and 17 sends the fewest bytes in every run. The estimate above
+overstates the manifest: with N = 15, a whole edit sends less than the 78-byte bound.
+
+The first runs with N = 15 never finished. `ChunkReader` rejects a manifest above 1/1,024 of the file's size, so the minimum
+chunk length is part of that check too.
+
 ## Known costs
 
 - Each version has a whole new manifest. Above about 5 GiB, the manifest alone exceeds the budget for a small edit. A tree

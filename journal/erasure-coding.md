@@ -40,6 +40,25 @@ the first pack in a new JVM.
 Allocating the 10 zeroed shares alone ran at 2,500-4,300 MB/s. Buffer pooling would therefore gain about a fifth; it
 was not tried.
 
+## Scalar against Vector API, end to end
+
+Commit `6fc1175` has both kernels; `FLETTE_JAVA_OPTS="--add-modules=jdk.incubator.vector -Dflette.vectorApi=true"` selects
+the vector one. They ran alternately, three times each, at load averages of 37 to 111, so the table has CPU time only.
+S4 is `bin/bench s4 --scale 0.25 --servers 10` on tmpfs. Both kernels produced the same shares.
+
+| | Scalar | Vector API |
+|---|---|---|
+| First 4 MiB pack in a JVM | 86-102 ms | 426-453 ms |
+| Warm encoding, per CPU second | 478-509 MB | 724-844 MB |
+| S4, writer | 7.3-7.7 s | 7.2-7.6 s |
+| S4, reader | 4.2-5.2 s | 4.2-5.4 s |
+| S4, 10 servers | 12.5-13.0 s | 14.9-16.3 s |
+| `flette --version` | 1.25-1.38 s | 1.42-1.47 s, and a warning about the module |
+
+The scalar kernel stays. On 256 MiB the warm gain, 0.2 s, is less than the cold cost, so the vector kernel pays only after
+about 0.5 GB per process. Servers do no coding in S4, so their extra time comes with the module; its cause was not examined.
+A first vector kernel made one pass per input and reached 522-676 MB/s. The committed one sums the three inputs in registers.
+
 ## AES-GCM in a cold JVM
 
 The JDK uses the AES instructions only from code that C2 has compiled, which takes thousands of calls. Decryption cannot

@@ -37,6 +37,30 @@ unnecessary to order scans against installs: a stale scan costs one `stat`.
 - **Half a backup.** A root restored without its index looks like mass reverts and deletes. The root marker gets a new
   name at each start, and a mismatch is treated as a lost index.
 
+## Settle delay against half-finished saves
+
+A save can be captured at its close event, or after the file has been unchanged for a delay. Commit `6fc1175` has both:
+`-Dflette.settleMillis=N` adds the delay, and `-Dflette.skipOpenCheck=true` drops the test for an open writer, which macOS lacks.
+
+`bin/bench s2h` makes 100 saves per method, each in 4 writes with a log-uniform pause of 1 to 500 ms, and counts the saves
+that a reader showed half-finished. The pauses are an assumption, not a recording of real applications. Each line is one run
+with the same seed and 10 servers, at load averages of 45 to 126. A slow reader can skip a version, so the counts are lower bounds.
+
+| Delay | Open-writer test | In place, kept open | Temporary file and rename | Reopened for each write |
+|---|---|---|---|---|
+| **None** | **Yes** | 0 | 0 | 80 |
+| None | No | 15 | 0 | 86 |
+| 20 ms | Yes | 0 | 0 | 52 |
+| 100 ms | Yes | 0 | 0 | 19 |
+| 100 ms | No | 15 | 0 | 16 |
+| 1 s | Yes | 0 | 0 | 0 |
+
+Flette has no delay. The close event and the open-writer test stop every half-finished save of the first two methods, at no
+cost. A delay helps only applications that close the file between writes, and only if it exceeds their pause, while every
+save pays it in full. A half-finished version is replaced by the next write and creates no conflict by itself.
+
+Without the open-writer test, a file that stays open is read 1 s after its first write, so long saves get through.
+
 ## Installing during a rebuild
 
 A device with a new index hashed every file, then merged the log, then installed. New versions were up to 325 s late with
