@@ -98,3 +98,29 @@ a worker's result is always legal, so the second queue needed no change to any c
 
 The first four rows and the anti-entropy interval together took S1 from a p99 of 2.0 s to 0.73 s, in one run each on a
 loaded machine. **They were not timed one by one.**
+
+## Collector and thread priorities
+
+`bin/bench s1` without its final verification, at ec21025, alternating on an idle 32-core virtual machine whose host was
+busier in the early runs. Each cell lists three runs in order.
+
+| Options | Save p99 | p50 | Collector pauses per device and run |
+|---|---|---|---|
+| **G1** | 707, 433, 361 ms | 233, 141, 115 ms | 1.0-2.1 s, the longest 30-51 ms |
+| G1; bulk and compiler threads at nice 7 | 462, 459, 270 ms | 167, 135, 103 ms | 1.1-1.8 s |
+| Shenandoah; the same priorities | 434, 363, 379 ms | 147, 101, 90 ms | 0.03-0.12 s |
+
+The drift between runs exceeds the differences, so the options stay. Shenandoah removes the pauses and lowers the median,
+but the p99 is set elsewhere, and its idle footprint was not measured. Commit 08c31d3 has the thread priorities; on Linux
+they also need `-XX:ThreadPriorityPolicy=1`. A larger initial heap and larger regions halved G1's pauses in one run.
+
+## What is left
+
+- In 8 of those 9 runs, most of the 7 slowest saves were in the first 1.7 s, when every JVM first runs the save and import
+  code together. S1 has no warm-up.
+- A save passes seven fsyncs in sequence: the source file and its directory, Prepare, the commit, the staged file and its
+  directory, and the intent. One takes about 8 ms while the import saturates the disk that all 34 nodes share. The source's
+  could overlap Prepare.
+- Prepare waits for the slowest of 10 servers, 30-40 ms on average during the import and 10 ms without it.
+- On a 20 Mbit/s link, saves stall for up to 2.5 s at the start of an import. The suspect is the import's first 48 files,
+  which count as saves whatever their size.
