@@ -55,6 +55,7 @@ still fork. Servers then refuse the second commit with `DOTS_TAKEN`, and its wri
 
 A device subscribes to every reachable server, so it receives each commit up to 10 times and verifies it once.
 A server attaches its share of a small body, and the third such share makes a read unnecessary.
+[subscriptions.md](subscriptions.md) later reduced the prompt announcements to 4.
 
 Segments are delivered in causal order when possible. A new segment waits at most 100 ms for a predecessor, and a
 backlog waits until nothing has been delivered for 500 ms, or 5 s in all. Dots that timed out once are not awaited
