@@ -37,7 +37,8 @@ final class SharedClock implements AutoCloseable {
   }
 
   private final long originNanos = System.nanoTime();
-  private final long originMicros;
+  private final long originMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  private final long startMicros;
   private final DatagramSocket socket;
   private volatile @Nullable Estimate estimate;
   private volatile double maxErrorMicros;
@@ -45,7 +46,7 @@ final class SharedClock implements AutoCloseable {
   /** Serves the time on {@code reference} if {@code isReference}, and otherwise follows it. */
   SharedClock(Instant startTime, InetSocketAddress reference, boolean isReference)
       throws IOException {
-    originMicros = ChronoUnit.MICROS.between(startTime, Instant.now());
+    startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, startTime);
     socket = isReference ? new DatagramSocket(reference) : new DatagramSocket();
     if (isReference) {
       estimate = new Estimate(0, 0, 0);
@@ -71,7 +72,7 @@ final class SharedClock implements AutoCloseable {
   }
 
   long getMicros() {
-    return getLocalMicros() + getOffsetMicros();
+    return getLocalMicros() + getOffsetMicros() - startMicros;
   }
 
   /** Returns how far this host's wall clock is behind the reference. */
@@ -102,6 +103,7 @@ final class SharedClock implements AutoCloseable {
     socket.close();
   }
 
+  /** Counts from the epoch, because the reference may still be verifying the previous round. */
   private long getLocalMicros() {
     return originMicros + (System.nanoTime() - originNanos) / 1000;
   }
