@@ -86,6 +86,7 @@ public final class StorageServer implements Closeable {
     this.context =
         new ServerContext(
             self.number(),
+            peers,
             scheduler,
             environment.clock(),
             membership,

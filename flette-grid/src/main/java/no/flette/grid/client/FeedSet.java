@@ -1,6 +1,7 @@
 package no.flette.grid.client;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -34,6 +35,8 @@ final class FeedSet {
   /** Above this a feed gets no credit. The backlog that is in flight at a pause stays below it. */
   private static final int MAX_UNSETTLED_COUNT = 3072;
 
+  private static final int RELAY_COUNT = Integer.getInteger("flette.relays", 0);
+
   private static final Duration HEADER_RETRY_DELAY = Duration.ofSeconds(2);
 
   /** The subscription on one connection. */
@@ -47,6 +50,8 @@ final class FeedSet {
     private CompletableFuture<Void> announcements = CompletableFuture.completedFuture(null);
 
     private long announcementCount;
+    private final long relayRank = pool.getEnvironment().random().nextLong();
+    private boolean isRelay;
     private boolean isSubscribed;
     private boolean isBacklogPaused;
     private int usedCreditUnits;
@@ -89,6 +94,7 @@ final class FeedSet {
               .thenCompose(this::subscribe),
           _ -> {
             isSubscribed = true;
+            selectRelays();
             returnCredit();
             follower.requestMissingDots();
             onSubscribed.run();
@@ -179,7 +185,10 @@ final class FeedSet {
             Notification.newBuilder()
                 .setFolderId(folderId)
                 .setFeedCredit(
-                    FeedCredit.newBuilder().setCredit(credit).setIsBacklogPaused(shouldPause))
+                    FeedCredit.newBuilder()
+                        .setCredit(credit)
+                        .setIsBacklogPaused(shouldPause)
+                        .setIsRelay(isRelay))
                 .build());
         usedCreditUnits -= credit * FeedBatches.UNITS_PER_CREDIT;
       }
@@ -225,6 +234,28 @@ final class FeedSet {
         Feed feed = new Feed(server, server.findChannel(Lane.INTERACTIVE).orElseThrow());
         feeds.put(server.getNumber(), feed);
         feed.open();
+      }
+    }
+    selectRelays();
+  }
+
+  private void selectRelays() {
+    List<Feed> ranked =
+        listSubscribedFeeds().stream()
+            .sorted(Comparator.comparingLong(feed -> feed.relayRank))
+            .toList();
+    for (int index = 0; index < ranked.size(); index++) {
+      Feed feed = ranked.get(index);
+      if (feed.isRelay != (index < RELAY_COUNT)) {
+        feed.isRelay = !feed.isRelay;
+        feed.channel.sendNotification(
+            Notification.newBuilder()
+                .setFolderId(folderId)
+                .setFeedCredit(
+                    FeedCredit.newBuilder()
+                        .setIsBacklogPaused(feed.isBacklogPaused)
+                        .setIsRelay(feed.isRelay))
+                .build());
       }
     }
   }

@@ -185,11 +185,10 @@ final class SegmentInbox implements SegmentLoader.Listener {
         added.add(entry.segment());
       }
       entry.settleCallbacks().add(onSettled);
-      announcement
-          .getContentSharesList()
-          .forEach(share -> announcedShares.addShare(serverNumber, share));
+      int source = announcement.hasSourceServer() ? announcement.getSourceServer() : serverNumber;
+      announcement.getContentSharesList().forEach(share -> announcedShares.addShare(source, share));
       if (announcement.hasBodyShare()
-          && entry.segment().addInlineShare(serverNumber, announcement.getBodyShare())) {
+          && entry.segment().addInlineShare(source, announcement.getBodyShare())) {
         loader.notifySharesComplete(entry.segment());
       }
     }

@@ -11,7 +11,7 @@ import no.flette.platform.net.Fingerprint;
  */
 public record AnnouncerRule(int serverNumber, Fingerprint subscriber) {
   /** Three announcements carry enough shares to decode, so one of the four may be late. */
-  static final int PROMPT_COUNT = 4;
+  static final int PROMPT_COUNT = Integer.getInteger("flette.announcers", 4);
 
   /** A server that the commit does not list stands in for a failed holder, and never defers. */
   boolean isPrompt(Dot firstDot, ServerSet holders) {

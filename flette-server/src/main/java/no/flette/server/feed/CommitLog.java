@@ -15,6 +15,7 @@ import no.flette.grid.FolderId;
 import no.flette.grid.format.ParsedHeader;
 import no.flette.grid.proto.Announcement;
 import no.flette.grid.proto.Failure;
+import no.flette.grid.proto.FeedBatch;
 import no.flette.grid.rpc.RpcChannel;
 import no.flette.grid.trust.SignedCommit;
 import no.flette.platform.Scheduler;
@@ -127,6 +128,11 @@ public final class CommitLog {
         _ -> finishWrite(write, null),
         failure -> finishWrite(write, failure));
     return write.result();
+  }
+
+  public void relayGossip(FolderId folderId, Announcement announcement) {
+    FeedBatch batch = FeedBatch.newBuilder().addAnnouncements(announcement).build();
+    listSubscriptions(folderId).forEach(subscription -> subscription.relayGossip(batch));
   }
 
   List<Subscription> listSubscriptions(FolderId folderId) {

@@ -36,7 +36,8 @@ public final class Subscription {
   private static final long MAX_UNSENT_BYTES = 1 << 20;
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(20);
 
-  private static final Duration MAX_DEFERRAL = Duration.ofSeconds(2);
+  private static final Duration MAX_DEFERRAL =
+      Duration.ofSeconds(Integer.getInteger("flette.deferralSeconds", 2));
 
   private record Barrier(long sequence, CompletableFuture<Void> result) {}
 
@@ -56,6 +57,7 @@ public final class Subscription {
   private long creditUnits;
   private Scheduler.@Nullable Timer deferralTimer;
   private boolean isLive;
+  private boolean isRelay;
   private boolean isBacklogPaused;
   private boolean isSendScheduled;
   private boolean isClosed;
@@ -104,6 +106,19 @@ public final class Subscription {
     barriers.forEach(barrier -> barrier.result().completeExceptionally(cause));
   }
 
+  public void setRelay(boolean isRelay) {
+    this.isRelay = isRelay;
+  }
+
+  /** Best effort: the holders' own feeds announce the commit later. */
+  void relayGossip(FeedBatch batch) {
+    if (isRelay && hasCredit()) {
+      creditUnits -= FeedBatches.computeCreditUnits(batch);
+      channel.sendNotification(
+          Notification.newBuilder().setFolderId(folderId.value()).setFeedBatch(batch).build());
+    }
+  }
+
   void sendCheckpoint(CheckpointStatus status) {
     channel.sendNotification(
         Notification.newBuilder().setFolderId(folderId.value()).setCheckpoint(status).build());
@@ -124,7 +139,8 @@ public final class Subscription {
     if (known.containsAll(commit.getDots())) {
       return;
     }
-    if (!admission.announcement().getIsLive()
+    if (isRelay
+        || !admission.announcement().getIsLive()
         || announcerRule.isPrompt(commit.firstDot(), commit.holders())) {
       queue.add(admission);
       scheduleSend();

@@ -123,6 +123,23 @@ public final class Peers {
     return result;
   }
 
+  /** Sends {@code notification} to this holder's part of the servers that are no holders. */
+  public void sendGossip(ServerSet holders, Notification notification) {
+    List<Integer> others =
+        getMembership().listServers().stream()
+            .map(ServerInfo::number)
+            .filter(number -> !holders.numbers().contains(number))
+            .toList();
+    for (int index = holders.numbers().indexOf(self.number());
+        index >= 0 && index < others.size();
+        index += holders.numbers().size()) {
+      Peer peer = peers.get(others.get(index));
+      if (peer != null) {
+        peer.link.sendNotification(notification);
+      }
+    }
+  }
+
   private void applyMembership() {
     for (int number : listNumbers()) {
       if (membership.get().findServer(number).isEmpty()) {

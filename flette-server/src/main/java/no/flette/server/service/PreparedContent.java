@@ -18,7 +18,7 @@ import no.flette.server.store.ShareData;
  */
 final class PreparedContent {
   /** Corresponds to saves of 48 KiB. A reader receives these bytes even if it needs none. */
-  static final int MAX_SHARE_BYTES = 16 << 10;
+  static final int MAX_SHARE_BYTES = Integer.getInteger("flette.inlineBytes", 16 << 10);
 
   private static final int MAX_SHARE_COUNT = 32;
 

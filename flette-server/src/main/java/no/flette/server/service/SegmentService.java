@@ -22,6 +22,7 @@ import no.flette.grid.proto.Abort;
 import no.flette.grid.proto.Announcement;
 import no.flette.grid.proto.Failure;
 import no.flette.grid.proto.GetCommits;
+import no.flette.grid.proto.Notification;
 import no.flette.grid.proto.Prepare;
 import no.flette.grid.proto.PreparedList;
 import no.flette.grid.proto.PutCommit;
@@ -259,7 +260,7 @@ final class SegmentService {
         Announcement.newBuilder().addAllContentShares(preparedContent.removeShares(commit));
     PackRange body = commit.body().getFirst().range();
     if (commit.body().size() > 1 || body.length() > MAX_BODY_SHARE_BYTES) {
-      return context.commitLog().admitLiveCommit(commit, header, announcement);
+      return admitAndGossip(commit, header, announcement);
     }
     return store
         .readShares(Lane.INTERACTIVE, commit.folder(), List.of(body))
@@ -267,12 +268,29 @@ final class SegmentService {
             data.getFirst().isEmpty()
                 ? RpcChannel.refuseRequest(
                     Failure.Code.NOT_PREPARED, "the share of the body " + body + " is damaged")
-                : context
-                    .commitLog()
-                    .admitLiveCommit(
-                        commit,
-                        header,
-                        announcement.setBodyShare(
-                            ShareMessages.createShare(body, data.getFirst()))));
+                : admitAndGossip(
+                    commit,
+                    header,
+                    announcement.setBodyShare(ShareMessages.createShare(body, data.getFirst()))));
+  }
+
+  private CompletableFuture<Void> admitAndGossip(
+      SignedCommit commit, ParsedHeader header, Announcement.Builder shares) {
+    if (Integer.getInteger("flette.relays", 0) > 0) {
+      context
+          .peers()
+          .sendGossip(
+              commit.holders(),
+              Notification.newBuilder()
+                  .setFolderId(commit.folder().value())
+                  .setGossip(
+                      shares
+                          .clone()
+                          .setCommit(commit.signed())
+                          .setIsLive(true)
+                          .setSourceServer(context.serverNumber()))
+                  .build());
+    }
+    return context.commitLog().admitLiveCommit(commit, header, shares);
   }
 }

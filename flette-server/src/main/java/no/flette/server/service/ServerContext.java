@@ -9,6 +9,7 @@ import no.flette.platform.Scheduler;
 import no.flette.server.ServerConfig;
 import no.flette.server.feed.CheckpointLog;
 import no.flette.server.feed.CommitLog;
+import no.flette.server.repair.Peers;
 import no.flette.server.repair.SelfHealing;
 import no.flette.server.retention.GarbageCollector;
 import no.flette.server.store.ShareStore;
@@ -16,6 +17,7 @@ import no.flette.server.store.ShareStore;
 /** The components of one server that its sessions share. */
 public record ServerContext(
     int serverNumber,
+    Peers peers,
     Scheduler scheduler,
     Clock clock,
     MembershipStore membership,

@@ -87,8 +87,12 @@ public final class Session implements RpcChannel.Handler {
         && context.membership().get().canWrite(device.name(), folderId)) {
       context.notices().forward(channel, device.name(), folderId, notification.getNotice());
     }
+    if (notification.hasGossip() && peer instanceof ServerInfo) {
+      context.commitLog().relayGossip(folderId, notification.getGossip());
+    }
     Subscription subscription = subscriptions.get(folderId);
     if (subscription != null && notification.hasFeedCredit()) {
+      subscription.setRelay(notification.getFeedCredit().getIsRelay());
       FeedCredit credit = notification.getFeedCredit();
       subscription.addCredit(credit.getCredit(), credit.getIsBacklogPaused());
     }
