@@ -77,13 +77,14 @@ when idle. At 400,000 files the index had 229-234 bytes per file before any chan
 
 After a catch-up in which every file of a folder had changed, the reader's index of that folder had 364-417 bytes per file and
 the writer's 216, with the same 187 bytes of rows. Free pages explain 49-70 of them. The likely cause of the rest is that a
-row holds two versions until its file is installed, which splits pages that SQLite never joins. Nothing compacts the index yet.
+row holds two versions until its file is installed, which splits pages that SQLite never joins. A `VACUUM` now
+follows such a burst ([catching-up.md](catching-up.md)).
 
 ## Catching up
 
 A device returned to 560,000 changes that covered all 400,000 files of 3 folders. It listed them after 85 s and had them on disk
 after 104 s, at a load average of 64-88. One checkpoint took 55 s to apply, while the profile of the event loop was mostly
-installation. Holding bulk installs back until the merge ends is the next thing to try.
+installation. [catching-up.md](catching-up.md) has the changes that followed.
 
 ## Large files
 
