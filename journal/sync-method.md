@@ -46,8 +46,8 @@ With a backlog, `syncfs` loses most of its advantage and delays saves about tenf
 ## Decision
 
 - Up to 64 paths: writeback, then an fsync of each.
-- More: writeback, then `syncfs` if `Dirty` in `/proc/meminfo` is at most 128 MiB, and otherwise an fsync of each. The
-  batch's own pages are under writeback by then, so `Dirty` counts only other data.
+- More: `syncfs` if `Dirty` in `/proc/meminfo` is at most 128 MiB. Otherwise writeback, after which `Dirty` counts only
+  other data, and then `syncfs` or an fsync of each by the same test.
 - `syncfs` only on local Linux file systems, because FUSE drivers need not implement it.
 
 Both thresholds are estimates and were not tuned. `Dirty` covers all disks, which errs towards fsync. No laptop disk was
@@ -55,3 +55,16 @@ measured. A cache flush costs more there, which favours `syncfs`.
 
 One weakness remains. `syncfs` reports a write error to descriptors opened before the error, and otherwise only to its
 first observer. An error in background writeback before the batch's sync can therefore go to another caller.
+
+## In a whole cluster
+
+`bin/bench s1 --scale 0.5` on an idle 32-core virtual machine, at `23bf53b`, alternately with `MAX_SYNCFS_DIRTY_KIB` at -1
+and at its default. In the third pair, the host withheld about 50 CPU seconds from each run.
+
+| Large batches | Import of 25,000 files | Save p99 | Save p50 |
+|---|---|---|---|
+| Writeback, fsync of each | 12.6, 9.8, 15.0 s | 223, 164, 197 ms | 81, 61, 88 ms |
+| **Chosen** | 7.1, 6.4, 8.0 s | 195, 201, 423 ms | 81, 84, 174 ms |
+
+Batching makes the import 1.5 to 1.9 times as fast. The medians of the save p99 are equal, at 197 and 201 ms, but the worst
+run is a batched one, so a cost to saves on a machine that lacks CPU time is not ruled out.
