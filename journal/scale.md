@@ -51,4 +51,4 @@ The simulator runs 1,000 devices and 100 servers with production code. It counts
 further message comes from two points: 107 ms per save at 482 messages, and 70 ms at 194.
 
 Its save p99 is 184 ms, against 9 ms with 130 devices, although nothing fails and computation is free. The busiest file is then
-saved about 50 times a second, which is the likely cause; it was not examined.
+saved about 40 times a second, which is the likely cause; it was not examined.
