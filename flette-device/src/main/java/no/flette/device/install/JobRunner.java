@@ -71,11 +71,16 @@ final class JobRunner {
   /** Finds out whether an open file is still open, or a directory still occupied, and continues. */
   void recheckHold(Task task, Runnable continuation) {
     tasks.setState(task, Task.State.RUNNING);
+    task.hasProgress = false;
     String diskPath = index.getDiskPath(task.path);
     boolean isDirectory = task.hasUnsyncedChildren;
     FileSystem fileSystem = context.getFileSystem();
     Consumer<Boolean> update =
         isHeld -> {
+          if (isHeld && task.hasProgress) {
+            tasks.enqueue(task); // The answer may predate the change that requested the task again.
+            return;
+          }
           task.isOpen &= isHeld && !isDirectory;
           task.hasUnsyncedChildren &= isHeld;
           continuation.run();

@@ -308,6 +308,7 @@ final class TaskPlanner {
     if (task.hasSkippedChildren && index.isLocalDirectory(task.path)) {
       tasks.requestSweep(Objects.requireNonNull(task.ticket).fork());
     }
+    treeOrder.retryParentRemoval(task);
     runner.discardStagedFile(task);
     tasks.remove(task);
   }

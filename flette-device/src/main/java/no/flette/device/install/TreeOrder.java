@@ -52,6 +52,20 @@ final class TreeOrder {
     return true;
   }
 
+  /**
+   * Retries the removal of a directory that was not empty, now that {@code child} has left it.
+   * Whoever waits for the child then also waits for the directory.
+   */
+  void retryParentRemoval(Task child) {
+    Task parent = tasks.find(PathKeys.getParent(child.path));
+    if (parent != null
+        && parent.hasUnsyncedChildren
+        && child.ticket != null
+        && index.getEntry(child.path).local() == null) {
+      tasks.require(parent.path, parent.lane, child.ticket.fork());
+    }
+  }
+
   /** Makes the task wait if children of its directory are still being removed. */
   Children awaitChildren(Task task) {
     Task pendingChild = null;

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.LongStream;
+import no.flette.simulation.FileSystemProfile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class DirectoryScenarioTest extends BaseScenarioTest {
   @Test
@@ -43,8 +47,11 @@ class DirectoryScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("p/child", "child"));
   }
 
-  @Test
-  void newChildSurvivesTheDeleteOfItsDirectory() throws IOException {
+  /** The order in which the two directories are examined depends on the seed. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void newChildSurvivesTheDeleteOfItsDirectory(long seed) throws IOException {
+    startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
     writeAndSync(alpha, "d/e/old", "old");
     setPaused(beta, true);
     beta.writeText("d/e/new", "new");
@@ -89,5 +96,9 @@ class DirectoryScenarioTest extends BaseScenarioTest {
     assertThat(alpha.listEntries()).isEmpty();
     beta.getDisk().deleteFile("d/rescue.sv$");
     waitUntil(() -> beta.listEntries().isEmpty());
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, 60);
   }
 }
