@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,7 @@ import no.flette.cli.api.Deadline;
 import no.flette.cli.api.DeviceClient;
 import no.flette.cli.api.WaitCondition;
 import no.flette.device.DeviceApi.Conflict;
+import no.flette.device.DeviceApi.Status;
 import no.flette.testkit.checker.Event.OperationEnded;
 import no.flette.testkit.checker.Event.OperationStarted;
 import no.flette.testkit.checker.Plan.Burst;
@@ -262,7 +264,9 @@ final class DeviceRecorder {
   private boolean recordWait(WaitCondition condition, Duration timeout) throws IOException {
     long startMillis = clock.getMillis();
     try {
-      if (!client.waitUntil(condition, timeout)) {
+      Optional<Status> status = client.waitForStatus(condition, timeout);
+      if (status.isEmpty()
+          || (condition == WaitCondition.SYNCED && reportsFullDisk(status.get()))) {
         return false;
       }
     } catch (IOException _) {
@@ -321,6 +325,13 @@ final class DeviceRecorder {
 
   private <T> Stream<T> streamPrevious(Class<T> type) {
     return record.getPreviousEvents().stream().filter(type::isInstance).map(type::cast);
+  }
+
+  /** A wait does not cover the downloads that it reports as blocked. */
+  private static boolean reportsFullDisk(Status status) {
+    return status.folders().values().stream()
+        .flatMap(folder -> folder.blocked().stream())
+        .anyMatch(path -> path.reason().contains("No space left on device"));
   }
 
   private static boolean isArchived(String file) {
