@@ -32,3 +32,6 @@ The set-up, the units, the archive, a reboot and each recovery procedure worked.
 Leaving a folder restarts the node inside its process. Closing one folder would have to return its transfer permits and queue
 budgets, and wait for its workers, in every component of the device. A restart does that by construction, and costs one rescan
 for a rare command.
+
+lintian still reports the placeholder maintainer address, and the lack of a copyright file, a Debian changelog and a manual page. The
+first two need a decision on ownership and licence.
