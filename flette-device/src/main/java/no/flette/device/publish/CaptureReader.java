@@ -5,8 +5,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import no.flette.core.Content;
 import no.flette.core.Hash;
 import no.flette.core.IgnoreRules;
@@ -32,7 +36,7 @@ final class CaptureReader {
    *
    * @param local what the index has for the path
    * @param renamed the file under its previous name, if the grid has that content
-   * @param needsHash whether a large file must be hashed even if it has certainly changed
+   * @param needsHash whether the path is being adopted, so that even a large file must be hashed
    * @param ignoresWriters whether to read a file that is still being written
    * @param quietStat a state in which the file may be read although it is open for writing
    */
@@ -68,8 +72,38 @@ final class CaptureReader {
         captures.add(new Capture.Unreadable(WorkingCopy.describe(e), true));
       }
     }
+    reader.syncAdoptedFiles(requests, captures);
     workingCopy.verifyRoot();
     return captures;
+  }
+
+  /**
+   * An adopted file gets a base without being uploaded or installed, which would have synced it. If
+   * a power loss then undid its content or its name, that would be published as an edit or a
+   * delete.
+   */
+  private void syncAdoptedFiles(List<Request> requests, List<Capture> captures) {
+    List<Integer> positions =
+        IntStream.range(0, requests.size())
+            .filter(position ->
+                requests.get(position).needsHash()
+                    && captures.get(position) instanceof Capture.Present)
+            .boxed()
+            .toList();
+    if (positions.isEmpty()) {
+      return;
+    }
+    Set<String> paths = new LinkedHashSet<>();
+    for (int position : positions) {
+      String path = requests.get(position).diskPath();
+      Collections.addAll(paths, path, PathKeys.getParent(path));
+    }
+    try {
+      fileSystem.sync(paths);
+    } catch (IOException e) {
+      positions.forEach(position ->
+          captures.set(position, new Capture.Unreadable(WorkingCopy.describe(e), true)));
+    }
   }
 
   private Capture read(Request request) throws IOException {

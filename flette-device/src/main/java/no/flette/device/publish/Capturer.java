@@ -266,7 +266,7 @@ final class Capturer {
       change.renamedFrom = null;
       queue.splitRename(change);
     }
-    if (local == null) {
+    if (local == null || queue.forgetUnmatchedFile(change.path)) {
       finishUnlessSpooled(change);
       return false;
     }
@@ -284,9 +284,7 @@ final class Capturer {
     } else if (parkForChildren(change, local)) {
       return false;
     } else if (context.filter().classify(index.getEntry(change.path)) != PathFilter.Verdict.SYNCED
-        || (local.base().isEmpty()
-            && (local.isDirectory()
-                || listener.getAdoptionPhase(change.path) != Adoption.Phase.MATCHING))) {
+        || local.base().isEmpty()) {
       index.setLocal(change.path, null);
       finishUnlessSpooled(change);
     } else {
