@@ -14,12 +14,16 @@ import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.proto.CheckpointStatus;
+import no.flette.grid.proto.Failure;
+import no.flette.grid.rpc.RemoteException;
 import no.flette.grid.trust.Checkpoints;
 import no.flette.grid.trust.SignedCheckpoint;
 import no.flette.platform.Futures;
 
 /** Finds the checkpoints at which the servers' retained logs start. */
 final class BaseCheckpoints {
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
   private record Report(SignedCheckpoint checkpoint, CheckpointStatus status, Feed feed) {}
 
   private BaseCheckpoints() {}
@@ -30,7 +34,20 @@ final class BaseCheckpoints {
    */
   static CompletableFuture<List<ParsedCheckpoint>> listBases(
       List<Feed> feeds, CheckpointCatalog catalog) {
-    return collectReports(feeds).thenCompose(reports -> fetchBases(reports, catalog));
+    return listBases(feeds, catalog, MAX_ATTEMPT_COUNT);
+  }
+
+  /** A server can drop a base for a newer one between listing it and sending its header. */
+  private static CompletableFuture<List<ParsedCheckpoint>> listBases(
+      List<Feed> feeds, CheckpointCatalog catalog, int remainingAttemptCount) {
+    return collectReports(feeds)
+        .thenCompose(reports -> fetchBases(reports, catalog))
+        .exceptionallyCompose(error ->
+            remainingAttemptCount > 1
+                    && RemoteException.hasCode(
+                        Futures.requireIoException(error), Failure.Code.UNKNOWN_CHECKPOINT)
+                ? listBases(feeds, catalog, remainingAttemptCount - 1)
+                : CompletableFuture.failedFuture(error));
   }
 
   /**

@@ -11,6 +11,7 @@ import no.flette.device.DeviceConfig;
 import no.flette.device.filter.Selection;
 import no.flette.grid.FolderId;
 import no.flette.grid.proto.Frame;
+import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNetwork;
 import no.flette.testkit.simulator.SimulatedCluster;
@@ -32,6 +33,20 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
   void startDefaultCluster() throws IOException {
     startCluster(new SimulatedCluster(1, 10, 3, RETENTION), FileSystemProfile.LINUX);
     gamma.getNode().wipe();
+  }
+
+  /** Some servers drop a base between listing it and the request for its header. */
+  @Test
+  void historyIsReadableWhileTheBaseAdvances() throws IOException {
+    writeAndSync(alpha, "kept", "kept");
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setLatency(DelayRange.of(Duration.ofMillis(1), Duration.ofMillis(30)));
+    for (int round = 0; round < 200; round++) {
+      beta.writeText("churn", "version " + round);
+      assertThat(listVersions(alpha, "kept")).hasSize(1);
+    }
   }
 
   @Test
