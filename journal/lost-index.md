@@ -36,3 +36,15 @@ and rewritten if its size differs from the one that the index recorded after the
 - A wrong removal needs all of these: a power loss within 2 s of a published delete, the loss of the index before the next
   start, the same file put back with its old modification time, and a delete older than the retention. Syncing the log before
   each commit would close that, for one more fsync per save. With a retained version the adoption makes the same decision.
+
+## Matches that outlived their file
+
+The checker then found two older defects of the adoption, in 100,000 simulator seeds and once on real processes. Both turned a
+match into a wrong delete or edit.
+
+- A matched file was never synced, because it is neither uploaded nor installed. A power loss undid its name or content, and the
+  next scan published that. The hashing now syncs each file and its directory. The cost was not measured.
+- A hashed file that the user deleted kept its row, so that the delete could be published once the file was matched. The match
+  could be a later version with the same bytes. Without clocks the two cases look alike, so the row is now dropped and the file
+  is downloaded again. A delete that is still undetected at the match keeps the defect; closing that needs a check of the file
+  after each match.
