@@ -57,6 +57,30 @@ class LostIndexScenarioTest extends BaseScenarioTest {
     assertNoOrphans();
   }
 
+  /** Each seed undoes another subset of the directory operations that are not durable. */
+  @ParameterizedTest
+  @EnumSource(names = {"REPLACE", "RENAME"})
+  void powerLossAfterAdoptingAnInterruptedInstallPublishesNothing(Operation swap)
+      throws IOException {
+    for (int seed = 1; seed <= 8; seed++) {
+      startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
+      writeAndSync(alpha, "d/f", "original");
+      crashAfterSwap(swap, false);
+      if (swap == Operation.REPLACE) {
+        alpha.writeText("d/f", "remote");
+      } else {
+        alpha.getDisk().deleteFile("d/f");
+      }
+      restartAfterIndexLoss();
+      beta.awaitSynced();
+
+      beta.getNode().losePower();
+      beta.start();
+
+      assertEverywhere(swap == Operation.REPLACE ? Map.of("d/f", "remote") : Map.of());
+    }
+  }
+
   @Test
   void displacedSaveOfADeletedPathIsReportedUntilItIsRemoved() throws IOException {
     writeAndSync(alpha, "d/f", "original");
