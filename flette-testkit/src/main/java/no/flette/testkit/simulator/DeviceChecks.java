@@ -95,11 +95,11 @@ final class DeviceChecks {
     context.oracle.checkConverged(station.name, WorkingCopyReader.collectKeys(shown));
     checkOrphans(status, WorkingCopyReader.collectKeys(shown));
     Set<String> summary = new TreeSet<>();
-    shown.stream().filter(this::isRepublishedCopy).forEach(copy -> summary.add(copy.toString()));
-    shown.removeIf(this::isRepublishedCopy);
+    shown.replaceAll(file -> isRepublishedCopy(file) ? file.toOrdinaryFile() : file);
     checkConflictFlags(shown);
     for (ShownVersion version : shown) {
-      if (!summary.add(version.key().toString()) || version.role() == Role.INCOMING_COPY) {
+      VersionKey published = new VersionKey(version.publishedPath(), version.key().contentId());
+      if (!summary.add(published.toString()) || version.role() == Role.INCOMING_COPY) {
         throw new Violation(Invariant.P2_REPLACED, station.name + " has surplus " + version);
       }
     }
@@ -154,6 +154,7 @@ final class DeviceChecks {
     return !file.diskPath().equals(file.key().path())
         && context.expiredDiskPaths.contains(file.diskPath())
         && station.device.getProgram().listConflicts().stream()
+            .filter(conflict -> conflict.path().equals(file.publishedPath()))
             .flatMap(conflict -> conflict.versions().stream())
             .noneMatch(version -> version.file().equals(file.diskPath()));
   }
@@ -190,8 +191,8 @@ final class DeviceChecks {
     Set<String> expected = new TreeSet<>();
     for (ShownVersion version : shown) {
       if (version.role() == Role.CONFLICT_COPY) {
-        expected.add(version.key().path());
-        if (station.disk.stat(version.key().path()) == null) {
+        expected.add(version.publishedPath());
+        if (station.disk.stat(version.publishedPath()) == null) {
           throw new Violation(
               Invariant.P3_CONCURRENT_KEPT, station.name + " has only a copy: " + version);
         }

@@ -32,17 +32,33 @@ final class WorkingCopyReader {
     EMPTY_DIRECTORY
   }
 
-  /** A version and the entry that shows it. */
-  record ShownVersion(String diskPath, VersionKey key, Role role, FileStat.Type type) {}
+  /**
+   * A version and the entry that shows it.
+   *
+   * @param publishedPath the path of {@code key}, or the name of a copy that a device without an
+   *     index published as an ordinary file
+   */
+  record ShownVersion(
+      String diskPath, VersionKey key, String publishedPath, Role role, FileStat.Type type) {
+    ShownVersion toOrdinaryFile() {
+      return new ShownVersion(diskPath, key, diskPath, Role.MAIN, type);
+    }
+  }
 
   private final SimulatedDevice device;
   private final History history;
   private final ContentRegistry contents;
+  private final Set<String> expiredDiskPaths;
 
-  WorkingCopyReader(SimulatedDevice device, History history, ContentRegistry contents) {
+  WorkingCopyReader(
+      SimulatedDevice device,
+      History history,
+      ContentRegistry contents,
+      Set<String> expiredDiskPaths) {
     this.device = device;
     this.history = history;
     this.contents = contents;
+    this.expiredDiskPaths = expiredDiskPaths;
   }
 
   static Set<VersionKey> collectKeys(List<ShownVersion> shown) {
@@ -96,17 +112,12 @@ final class WorkingCopyReader {
       return null;
     }
     if (!history.findVersions(key).isEmpty()) {
-      return new ShownVersion(diskPath, key, isDirectory ? Role.EMPTY_DIRECTORY : Role.MAIN, type);
+      return new ShownVersion(
+          diskPath, key, diskPath, isDirectory ? Role.EMPTY_DIRECTORY : Role.MAIN, type);
     }
-    Matcher copy = COPY_NAME.matcher(diskPath);
-    while (copy.find()) {
-      VersionKey original =
-          new VersionKey(
-              diskPath.substring(0, copy.start()) + diskPath.substring(copy.end()), contentId);
-      if (!history.findVersions(original).isEmpty()) {
-        Role role = copy.group(1).equals("conflict") ? Role.CONFLICT_COPY : Role.INCOMING_COPY;
-        return new ShownVersion(diskPath, original, role, type);
-      }
+    ShownVersion copy = identifyCopy(diskPath, contentId, type);
+    if (copy != null) {
+      return copy;
     }
     throw new Violation(
         Invariant.P6_INTACT,
@@ -116,6 +127,25 @@ final class WorkingCopyReader {
             + " ("
             + device.getDisk().stat(diskPath)
             + "), which no user saved");
+  }
+
+  /** A name has a further marker only if a republished copy is itself in conflict. */
+  private @Nullable ShownVersion identifyCopy(String diskPath, int contentId, FileStat.Type type) {
+    Matcher marker = COPY_NAME.matcher(diskPath);
+    while (marker.find()) {
+      String ownerPath = diskPath.substring(0, marker.start()) + diskPath.substring(marker.end());
+      Role role = marker.group(1).equals("conflict") ? Role.CONFLICT_COPY : Role.INCOMING_COPY;
+      VersionKey key = new VersionKey(ownerPath, contentId);
+      if (!history.findVersions(key).isEmpty()) {
+        return new ShownVersion(diskPath, key, ownerPath, role, type);
+      }
+      ShownVersion republished =
+          expiredDiskPaths.contains(ownerPath) ? identifyCopy(ownerPath, contentId, type) : null;
+      if (republished != null) {
+        return new ShownVersion(diskPath, republished.key(), ownerPath, role, type);
+      }
+    }
+    return null;
   }
 
   private int identifyContent(String diskPath, FileStat.Type type) throws IOException {

@@ -74,7 +74,8 @@ final class Workstation {
     name = device.toString();
     disk = device.getDisk();
     supervisor = new Supervisor(context, device);
-    reader = new WorkingCopyReader(device, context.history, context.contents);
+    reader =
+        new WorkingCopyReader(device, context.history, context.contents, context.expiredDiskPaths);
     editor = new RecordedEditor(context, this);
     saves = new ApplicationSaves(context, this);
     checks = new DeviceChecks(context, this);
