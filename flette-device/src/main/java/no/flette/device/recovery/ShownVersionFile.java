@@ -25,15 +25,25 @@ record ShownVersionFile(WorkingCopy workingCopy) {
     return stat == null ? 0 : stat.size();
   }
 
-  ShownVersionTable readTable() throws IOException {
+  /** Also removes a torn append, and syncs the records that a crashed process left unsynced. */
+  ShownVersionTable recoverTable() throws IOException {
     FileStat stat = getFileSystem().stat(PATH);
     if (stat == null || stat.size() == 0) {
       return ShownVersionTable.EMPTY;
     }
     FormatException.checkRange("size of " + PATH, stat.size(), 1, MAX_READ_BYTES);
-    return ShownVersionTable.parseLog(
-        FileOperations.readAll(getFileSystem(), PATH),
-        TimeUnit.NANOSECONDS.toMillis(stat.modifiedNanos()));
+    ShownVersionTable table =
+        ShownVersionTable.parseLog(
+            FileOperations.readAll(getFileSystem(), PATH),
+            TimeUnit.NANOSECONDS.toMillis(stat.modifiedNanos()));
+    if (table.getByteCount() < stat.size()) {
+      workingCopy.verifyRoot();
+      try (FileHandle file = getFileSystem().open(PATH, OpenMode.READ_WRITE)) {
+        file.truncate(table.getByteCount());
+      }
+    }
+    syncRecords();
+    return table;
   }
 
   /** Returns the new size. */

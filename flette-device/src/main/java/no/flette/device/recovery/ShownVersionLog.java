@@ -80,7 +80,7 @@ public final class ShownVersionLog {
 
   private void loadTable(CompletableFuture<ShownVersionTable> table, int attempt) {
     scheduler.observe(
-        scheduler.offload(Lane.INTERACTIVE, file::readTable),
+        scheduler.offload(Lane.INTERACTIVE, file::recoverTable),
         loaded -> {
           table.complete(loaded);
           advance();

@@ -2,7 +2,9 @@ package no.flette.device.recovery;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import no.flette.core.Dot;
 import no.flette.device.index.Snapshot;
@@ -32,26 +34,64 @@ public final class ShownVersionTable {
     this.offsets = new int[bytes.length / ShownVersion.RECORD_BYTES * 3 / 2 + 1];
   }
 
-  /** Fails on any damage, because an unreadable record may have withdrawn an earlier one. */
+  /**
+   * Ignores a torn append, which a power loss could as well have undone. Fails on any other damage,
+   * because an unreadable record may have withdrawn an earlier one.
+   */
   static ShownVersionTable parseLog(byte[] log, long modifiedMillis) throws IOException {
-    ShownVersionTable table = new ShownVersionTable(log, modifiedMillis);
+    int validLength = 0;
+    while (isValidBlock(log, validLength)) {
+      validLength = Math.toIntExact(getBlockEnd(log, validLength));
+    }
+    if (validLength < log.length && !isTornAppend(log, validLength)) {
+      throw new FormatException("the block at offset " + validLength + " is damaged");
+    }
+    ShownVersionTable table =
+        new ShownVersionTable(
+            validLength == log.length ? log : Arrays.copyOf(log, validLength), modifiedMillis);
     int start = 0;
-    while (start < log.length) {
-      int capacity = log.length - start - BLOCK_OVERHEAD_BYTES;
-      FormatException.checkRange("remaining record bytes", capacity, 1, Integer.MAX_VALUE);
-      int recordCount = table.bytes.getInt(start);
-      FormatException.checkRange(
-          "record count", recordCount, 1, capacity / ShownVersion.RECORD_BYTES);
-      int end = start + Integer.BYTES + recordCount * ShownVersion.RECORD_BYTES;
-      if (table.bytes.getInt(end) != computeChecksum(log, start, end)) {
-        throw new FormatException("the checksum of the block at offset " + start + " is wrong");
-      }
+    while (start < validLength) {
+      int end = Math.toIntExact(getBlockEnd(log, start)) - Integer.BYTES;
       for (int offset = start + Integer.BYTES; offset < end; offset += ShownVersion.RECORD_BYTES) {
         table.offsets[table.findSlot(table.bytes.getLong(offset))] = offset;
       }
       start = end + Integer.BYTES;
     }
     return table;
+  }
+
+  /** Returns the end that the block at {@code start} declares, which can exceed the log. */
+  private static long getBlockEnd(byte[] log, int start) {
+    long recordCount =
+        log.length - start < Integer.BYTES
+            ? 0
+            : Integer.toUnsignedLong(ByteBuffer.wrap(log).getInt(start));
+    return recordCount * ShownVersion.RECORD_BYTES + BLOCK_OVERHEAD_BYTES + start;
+  }
+
+  private static boolean isValidBlock(byte[] log, int start) {
+    long end = getBlockEnd(log, start);
+    if (end > log.length || end - start == BLOCK_OVERHEAD_BYTES) {
+      return false;
+    }
+    int checksumOffset = (int) end - Integer.BYTES;
+    return ByteBuffer.wrap(log).getInt(checksumOffset)
+        == computeChecksum(log, start, checksumOffset);
+  }
+
+  /**
+   * Returns whether the end of the file, or trailing zeros, cut the block at {@code start} short.
+   */
+  private static boolean isTornAppend(byte[] log, int start) {
+    int writtenLength = log.length;
+    while (writtenLength > start && log[writtenLength - 1] == 0) {
+      writtenLength--;
+    }
+    // A damaged record count can also point past the end, but leaves the last block valid.
+    return getBlockEnd(log, start) > writtenLength
+        && IntStream.range(start, writtenLength)
+            .noneMatch(
+                offset -> getBlockEnd(log, offset) == log.length && isValidBlock(log, offset));
   }
 
   /** Returns no bytes if {@code records} is empty. */
@@ -69,6 +109,11 @@ public final class ShownVersionTable {
   /** Returns when the last record was written; the minimum if there is none. */
   public long getModifiedMillis() {
     return modifiedMillis;
+  }
+
+  /** Returns the length of the valid blocks. */
+  int getByteCount() {
+    return bytes.capacity();
   }
 
   public boolean isEmpty() {

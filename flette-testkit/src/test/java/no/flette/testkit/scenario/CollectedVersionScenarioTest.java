@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
@@ -11,6 +12,9 @@ import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code gamma} loses its index, and the grid collects the versions that its files show. */
 class CollectedVersionScenarioTest extends BaseScenarioTest {
@@ -132,6 +136,66 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     gamma.start();
 
     assertEverywhere(Map.of("file", "text"));
+  }
+
+  /** The last block has 36 bytes. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "20, false", "34, false", "20, true", "36, true"})
+  void tornAppendKeepsTheEarlierRecords(int lostByteCount, boolean isZeroed) throws IOException {
+    writeAndSync(alpha, "deleted", "1");
+    runFor(5);
+    alpha.writeText("kept", "2");
+    loseIndex();
+    byte[] log = gamma.getDisk().readFile(LOG_PATH);
+    byte[] written = Arrays.copyOf(log, log.length - lostByteCount);
+    gamma.getDisk().writeFile(LOG_PATH, isZeroed ? Arrays.copyOf(written, log.length) : written);
+    alpha.getDisk().deleteFile("deleted");
+    runFor(COLLECTION_SECONDS);
+
+    gamma.start();
+
+    assertEverywhere(Map.of("kept", "2"));
+  }
+
+  @Test
+  void damagedRecordCountIsNoTornAppend() throws IOException {
+    writeAndSync(alpha, "file", "only copy");
+    runFor(5);
+    int withdrawalOffset = gamma.getDisk().readFile(LOG_PATH).length;
+    gamma.getDisk().rename("file", ".flette/outside");
+    runFor(5);
+    alpha.writeText("later", "later");
+    loseIndex();
+    byte[] log = gamma.getDisk().readFile(LOG_PATH);
+    log[withdrawalOffset] ^= 1;
+    gamma.getDisk().writeFile(LOG_PATH, log);
+    runFor(COLLECTION_SECONDS);
+    gamma.getDisk().rename(".flette/outside", "file");
+
+    gamma.start();
+
+    assertEverywhere(Map.of("file", "only copy", "later", "later"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void powerLossAfterARebuildUndoesNoRemoval(long seed) throws IOException {
+    startCluster(new SimulatedCluster(seed, SERVER_COUNT, 3, RETENTION), FileSystemProfile.LINUX);
+    String path = "d/file";
+    alpha.writeText(path, "text");
+    alpha.writeText("d/e/sibling", "s");
+    loseIndex();
+    gamma.getDisk().deleteFile(path);
+    alpha.getDisk().deleteFile(path);
+    runFor(COLLECTION_SECONDS);
+    gamma.start();
+    gamma.awaitSynced();
+    runFor(5);
+
+    gamma.getNode().losePower();
+    gamma.start();
+
+    assertEverywhere(Map.of("d/e/sibling", "s"));
   }
 
   private void loseIndex() throws IOException {
