@@ -19,7 +19,7 @@ rule.
 
 ## Product bugs found
 
-All were in the device. The first 600 seeds had 8 failures. The last kinds appeared once in 20,000-40,000 seeds.
+All were in the device or its grid client. The first 600 seeds had 8 failures. The last kinds appeared once in 20,000-40,000 seeds.
 `RaceScenarioTest`, `CrashScenarioTest` and `LostIndexScenarioTest` have minimal forms of all but 10, 13 and 16. 22-25 were
 found by reading the code or the oracle's exemptions, not by a seed.
 
@@ -51,6 +51,8 @@ found by reading the code or the oracle's exemptions, not by a seed.
 | 24 | `flette wait` ended with a directory neither installed nor reported (P5). | It recovered while another folder was awaited, or before the command read the status. | The wait repeats after such a recovery, and its response carries the status. |
 | 25 | A failed wait neither covered nor named a path (P1). | It was not repeated after a recovery while another path stayed unreadable, because each poll of that path counted as a recovery. | Polls no longer count, and the wait always repeats. |
 | 26 | A rescued orphan was never published (first version of 22). | It was queued while a change of its path was uploading, and that change ended without looking at the spool. | A change with spooled files is queued again. |
+| 27 | A rebuilding device published a deleted file again (P2; seed 17767 on `927f6ce`). | A power loss tore the last append to `shown-v1`, and any damage voided the whole log. | A torn append is removed, since the power loss could as well have undone it. Other damage still voids the log. The log is synced when it is loaded. See `CollectedVersionScenarioTest`. |
+| 28 | Two devices showed an unacknowledged file, and a third did not (P5; seed 24412 on `927f6ce`). | The writer lost its outbox after reaching one server, which announced the commit and lost its disk before a peer copied it. Only the next regular checkpoint, up to 90 hours later, would have spread it. | `LostCommitDetector` makes a checkpoint due; see `LostCommitScenarioTest`. Faster anti-entropy was rejected: it only shortens the window. Looking up every commit beyond the checkpoint was rejected for its cost, so a lost commit whose successor survived still waits for the regular checkpoint, as does one that only read-only devices merged. |
 
 ### Finding the path of a displaced save
 

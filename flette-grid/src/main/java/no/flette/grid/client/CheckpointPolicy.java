@@ -12,6 +12,9 @@ import no.flette.core.Hash;
  * constants.
  */
 record CheckpointPolicy(Duration retention) {
+  /** Makes every checkpoint due, with the shortest turns. */
+  static final CheckpointPolicy IMMEDIATE = new CheckpointPolicy(Duration.ZERO);
+
   /** A checkpoint is rewritten for one change per this many entries, which bounds its cost. */
   private static final int ENTRY_COUNT_PER_CHANGE = 8;
 

@@ -39,7 +39,9 @@ final class CheckpointWriter {
   private final Supplier<DotSet> knowledge;
   private final Supplier<CompletableFuture<Void>> barrier;
   private final Uploader uploader;
+  private DotSet lostDots = DotSet.EMPTY;
   private Scheduler.@Nullable Timer ageTimer;
+  private Scheduler.@Nullable Timer planTimer;
   private Scheduler.@Nullable Timer turnTimer;
   private boolean isBusy;
   private int failureCount;
@@ -65,8 +67,10 @@ final class CheckpointWriter {
     if (!isBusy && permissions.findWriteProblem().isEmpty()) {
       isBusy = true;
       Duration turn = getPolicy().getTurn();
-      scheduler.schedule(
-          turn.multipliedBy(1L << Math.min(failureCount, MAX_BACKOFF_EXPONENT)), this::awaitTurn);
+      planTimer =
+          scheduler.schedule(
+              turn.multipliedBy(1L << Math.min(failureCount, MAX_BACKOFF_EXPONENT)),
+              this::awaitTurn);
     }
   }
 
@@ -83,7 +87,23 @@ final class CheckpointWriter {
     notifyChange();
   }
 
+  /** Reports merged {@code dots} that no server has, which makes a checkpoint due at once. */
+  void notifyLostDots(DotSet dots) {
+    LOGGER.warn(
+        "folder {}: no reachable server has the commits of {}; a checkpoint will replace them",
+        permissions.getFolderId(),
+        dots);
+    lostDots = dots;
+    if (planTimer != null) {
+      planTimer.cancel();
+      planTimer = null;
+      isBusy = false;
+    }
+    notifyCheckpoint();
+  }
+
   private void awaitTurn() {
+    planTimer = null;
     if (ageTimer != null) {
       ageTimer.cancel();
     }
@@ -180,8 +200,15 @@ final class CheckpointWriter {
         .orElse(writers.size());
   }
 
-  /** The folder exists, because this device had write access and statements are never removed. */
   private CheckpointPolicy getPolicy() {
+    if (!lostDots.isEmpty()) {
+      lostDots = lostDots.minus(catalog.getCoveredDots());
+    }
+    return lostDots.isEmpty() ? getRegularPolicy() : CheckpointPolicy.IMMEDIATE;
+  }
+
+  /** The folder exists, because this device had write access and statements are never removed. */
+  private CheckpointPolicy getRegularPolicy() {
     return new CheckpointPolicy(
         permissions
             .getMembership()

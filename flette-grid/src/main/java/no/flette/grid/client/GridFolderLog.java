@@ -37,6 +37,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   private final CheckpointCatalog catalog;
   private @Nullable Reader reader;
   private @Nullable CheckpointWriter checkpointWriter;
+  private @Nullable LostCommitDetector lostCommitDetector;
 
   GridFolderLog(
       ServerPool pool, Identity identity, FolderPermissions permissions, ShareTransfer transfer) {
@@ -112,10 +113,21 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             () ->
                 new CheckpointUpload(environment, identity, permissions, transfer, source).start());
     checkpointWriter.notifyChange();
+    Supplier<CompletableFuture<Void>> commitBarrier =
+        () -> source.awaitCommits().thenCompose(_ -> awaitBarrier());
+    lostCommitDetector =
+        new LostCommitDetector(
+            environment.scheduler(),
+            getReader().feeds(),
+            catalog,
+            knowledge,
+            commitBarrier,
+            checkpointWriter::notifyLostDots);
+    lostCommitDetector.requestCheck();
     new AbandonedSegments(
             pool,
             permissions,
-            () -> source.awaitCommits().thenCompose(_ -> awaitBarrier()),
+            commitBarrier,
             dot ->
                 knowledge.get().contains(dot)
                     || writers.values().stream()
@@ -180,6 +192,9 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
       current.follower().expediteRetry();
       notifyCheckpointWriter();
       current.listener().onConnectivityChange();
+    }
+    if (lostCommitDetector != null) {
+      lostCommitDetector.requestCheck();
     }
   }
 
