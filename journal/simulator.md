@@ -53,6 +53,7 @@ found by reading the code or the oracle's exemptions, not by a seed.
 | 26 | A rescued orphan was never published (first version of 22). | It was queued while a change of its path was uploading, and that change ended without looking at the spool. | A change with spooled files is queued again. |
 | 27 | A rebuilding device published a deleted file again (P2; seed 17767 on `927f6ce`). | A power loss tore the last append to `shown-v1`, and any damage voided the whole log. | A torn append is removed, since the power loss could as well have undone it. Other damage still voids the log. The log is synced when it is loaded. See `CollectedVersionScenarioTest`. |
 | 28 | Two devices showed an unacknowledged file, and a third did not (P5; seed 24412 on `927f6ce`). | The writer lost its outbox after reaching one server, which announced the commit and lost its disk before a peer copied it. Only the next regular checkpoint, up to 90 hours later, would have spread it. | `LostCommitDetector` makes a checkpoint due; see `LostCommitScenarioTest`. Faster anti-entropy was rejected: it only shortens the window. Looking up every commit beyond the checkpoint was rejected for its cost, so a lost commit whose successor survived still waits for the regular checkpoint, as does one that only read-only devices merged. |
+| 29 | A device published the old bytes of a file as an edit of the current version (P3; seeds 40096 and 74053 on `927f6ce`). | It crashed between a swap and the directory sync, and lost its index. The adoption gave the new file a base without a sync, and a later power loss undid the swap. An undone delete brought a file back in the same way. | The hashing syncs each entry and its directory (`792cdc8`). |
 
 ### Finding the path of a displaced save
 
@@ -83,6 +84,9 @@ found by reading the code or the oracle's exemptions, not by a seed.
   That move is optional until the clone's first acknowledgement.
 - A lost index first excused every shown version under a short retention, live ones too. It now excuses a version only
   if it was replaced at least one retention period before the adoption ended.
+- Such a republished copy conflicted with a file that a user had saved under the copy's name (seed 35293 on `927f6ce`).
+  The parser removed only one of the two markers. It now removes another if the inner name may have been republished.
+  The device had crashed 1.3 s after the copy's record was appended to `shown-v1`, and lost power before any sync.
 - Waits do not cover paths that they report as blocked, and a resolve counts from its completion, not from its call.
 - Stopping on an I/O error is a legitimate reaction. At first only store failures were accepted.
 - A conflict copy of a conflict copy without an extension has its second marker first; the name parser missed that.
