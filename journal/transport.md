@@ -17,6 +17,13 @@ A server that has stopped reading cannot see heartbeats. The first version took 
 instead. A simulated download of 8 MiB responses at 50 kB/s showed that the count can stay constant for longer than the
 30 s timeout, and the server closed a healthy connection. A suspended connection now has its own timeout of 10 minutes.
 
+## A connect that never ended
+
+On 2 cores a device once reached 12 of 13 servers for minutes, with no socket and no retry for one link. A server had been
+killed between the TCP and TLS handshakes. Adding the TLS handler writes at once, the write failed, and its event was fired
+before the next handler existed. The close of the channel now fails the connect too. The simulator cannot find this kind,
+since it replaces Netty.
+
 ## Measurements
 
 `RpcChannel` on `NettyNetwork` over loopback, both ends in one JVM (SerialGC, no AOT cache), on a shared 32-core machine.

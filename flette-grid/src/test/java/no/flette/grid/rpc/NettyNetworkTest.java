@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
 import java.net.BindException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -21,6 +22,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import no.flette.grid.proto.Share;
 import no.flette.grid.trust.Identity;
 import no.flette.platform.EventLoop;
@@ -79,6 +81,26 @@ class NettyNetworkTest {
     server.close();
     loop.close();
     assertThat(defects).isEmpty();
+  }
+
+  /** Some of the resets arrive between the TCP handshake and the first write of the TLS one. */
+  @Test
+  void connectFailsIfThePeerResetsAtOnce() throws Exception {
+    try (ServerSocket listener = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress())) {
+      Address resetting =
+          new Address(listener.getInetAddress().getHostAddress(), listener.getLocalPort());
+      List<CompletableFuture<Connection>> results = new ArrayList<>();
+      for (int attempt = 0; attempt < 500; attempt++) {
+        results.add(callOnLoop(() -> client.connect(resetting, serverIdentity.getFingerprint())));
+        try (Socket accepted = listener.accept()) {
+          accepted.setSoLinger(true, 0);
+        }
+      }
+      for (CompletableFuture<Connection> result : results) {
+        assertThatThrownBy(() -> result.get(30, TimeUnit.SECONDS))
+            .hasCauseInstanceOf(ConnectException.class);
+      }
+    }
   }
 
   @Test

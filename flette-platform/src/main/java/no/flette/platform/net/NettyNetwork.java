@@ -20,6 +20,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.ConnectException;
@@ -280,6 +281,12 @@ public final class NettyNetwork implements Network, Closeable {
                 }
                 context.pipeline().remove(this);
                 scheduler.execute(() -> onSuccess.accept(connection));
+              }
+
+              // If the handshake's first write fails, its event precedes this handler's addition.
+              @Override
+              public void channelInactive(ChannelHandlerContext context) {
+                exceptionCaught(context, new EOFException("connection closed by the peer"));
               }
 
               @Override
