@@ -88,6 +88,18 @@ installs from the same checkpoint, 52.7 s later. That is within P5, but only the
 **A full disk stopped the device.** In the first run, all 8 full disks on devices ended the daemon at its next index
 commit. No version was lost. The simulator accepts an exit on an I/O error, so it could not show this.
 
+**A delete removed a version that its device never had.** On 927f6ce the seed 6 plan had no replay, but one P4 violation. A
+rebuilding device had hashed a file, its user deleted it, and another device resolved a conflict to the same bytes. The
+adoption gave the stale row the new version's dot, and the delete removed that version everywhere. Simulator seed 92807 had
+found the same bug minutes before, once the simulator lost indexes under every retention. Fixed in 792cdc8.
+
+**Restores fail when a server does.** The new history check found 13 failed restores in three runs on 927f6ce. Ten met a base
+checkpoint that was replaced during the search, which is now retried. Three met a closed or silent connection, which is open.
+
+**The checker was wrong about a full disk.** One run reported 9 violations of P2-P4, all in scans of a device whose disk was
+full, after a successful wait. A wait reports blocked downloads and does not await them, but the record lacked that report, so
+this cause is inferred. The recorder now drops a wait that reports a full disk, and the same plan then had no violation.
+
 **Not explained.** On a machine with a load average above 100 from other work, one path was installed 52 s late, and a
 3,000-file import was not complete elsewhere until two minutes after it was written. Other saves flowed meanwhile. A
 stalled bulk sync on the shared disk would explain both, but was not confirmed. Dedicated machines did not show it.
