@@ -7,7 +7,7 @@ figures are single runs with seed 1 on an otherwise idle 32-core virtual machine
 
 | Row | 1.30.0 | 2.0.15 | Time for one run of 1.30.0 |
 |---|---|---|---|
-| S1, p99 | One save never arrived; see below | 98 s with a tenth of the import | |
+| S1, p99 | 179 s, in a later run with seed 101 and the scan described below | 98 s with a tenth of the import | 203 s |
 | S2, p50 and p99 | 251 and 601 ms | 133,000 files did not sync in 480 s; 262 and 457 ms with 6,650 files and 25 samples | Under 10 minutes |
 | S2e, p50 and p99 of 250 saves | 168 and 335 ms | 175 and 1,107 ms | 23 s |
 | S3 | 74.9 s | Not done in 150 s | 93 s |
