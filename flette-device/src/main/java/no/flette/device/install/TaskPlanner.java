@@ -78,6 +78,7 @@ final class TaskPlanner {
   }
 
   private void planOperations(Task task) {
+    resumeSkippedChildren(task);
     Entry entry = getSelectedEntry(task.path);
     List<Operation> operations = listOperations(entry, Hold.NONE, null);
     if ((operations.isEmpty() && (entry.getMain() != null || !entry.exists()))
@@ -304,10 +305,15 @@ final class TaskPlanner {
     tasks.enqueue(task);
   }
 
-  private void finishTask(Task task) {
+  /** The children need only the directory; its own task can stay suspended for other reasons. */
+  private void resumeSkippedChildren(Task task) {
     if (task.hasSkippedChildren && index.isLocalDirectory(task.path)) {
+      task.hasSkippedChildren = false;
       tasks.requestSweep(Objects.requireNonNull(task.ticket).fork());
     }
+  }
+
+  private void finishTask(Task task) {
     treeOrder.retryParentRemoval(task);
     runner.discardStagedFile(task);
     tasks.remove(task);
