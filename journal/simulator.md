@@ -54,6 +54,8 @@ found by reading the code or the oracle's exemptions, not by a seed.
 | 27 | A rebuilding device published a deleted file again (P2; seed 17767 on `927f6ce`). | A power loss tore the last append to `shown-v1`, and any damage voided the whole log. | A torn append is removed, since the power loss could as well have undone it. Other damage still voids the log. The log is synced when it is loaded. See `CollectedVersionScenarioTest`. |
 | 28 | Two devices showed an unacknowledged file, and a third did not (P5; seed 24412 on `927f6ce`). | The writer lost its outbox after reaching one server, which announced the commit and lost its disk before a peer copied it. Only the next regular checkpoint, up to 90 hours later, would have spread it. | `LostCommitDetector` makes a checkpoint due; see `LostCommitScenarioTest`. Faster anti-entropy was rejected: it only shortens the window. Looking up every commit beyond the checkpoint was rejected for its cost, so a lost commit whose successor survived still waits for the regular checkpoint, as does one that only read-only devices merged. |
 | 29 | A device published the old bytes of a file as an edit of the current version (P3; seeds 40096 and 74053 on `927f6ce`). | It crashed between a swap and the directory sync, and lost its index. The adoption gave the new file a base without a sync, and a later power loss undid the swap. An undone delete brought a file back in the same way. | The hashing syncs each entry and its directory (`792cdc8`). |
+| 30 | A rebuilding device deleted an acknowledged version everywhere (P1; seed 92807 on `927f6ce`, and once on real processes). | Its user had removed a hashed file. Before that delete was sealed, a new version with the same bytes was matched to the stale row. | An unmatched file is forgotten as soon as it is seen to be absent (`792cdc8`). |
+| 31 | A conflict copy was never installed (P3; seed 76493 on `5508b1d`). | Its task was skipped while the index had a file at the parent's path. Skipped children resumed only when the parent's task ended, and that stayed suspended. | They resume as soon as the directory is indexed. There is no seed-independent test yet, and why the parent stays suspended was not traced. |
 
 ### Finding the path of a displaced save
 
