@@ -12,6 +12,7 @@ import no.flette.platform.Environment;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.net.Network;
 import no.flette.platform.store.KeyValueStore;
+import no.flette.server.config.ServerConfig;
 import no.flette.server.feed.CheckpointLog;
 import no.flette.server.feed.CommitLog;
 import no.flette.server.repair.Peers;

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.grid.inspect.GridStatus;
 import no.flette.grid.inspect.VerifyReport;
 import no.flette.platform.fs.DirectoryEntry;
+import no.flette.server.config.ServerConfig;
 import no.flette.simulation.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

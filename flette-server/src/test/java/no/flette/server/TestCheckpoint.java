@@ -16,12 +16,12 @@ import no.flette.grid.coding.PackBuilder;
 import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.ShareMessages;
+import no.flette.grid.format.SignedCheckpoint;
 import no.flette.grid.proto.PutCheckpoint;
 import no.flette.grid.proto.PutShares;
 import no.flette.grid.proto.Request;
 import no.flette.grid.trust.Checkpoints;
 import no.flette.grid.trust.Identity;
-import no.flette.grid.trust.SignedCheckpoint;
 
 /** A signed checkpoint with one reference page, in which each live segment is a group. */
 record TestCheckpoint(SignedCheckpoint checkpoint, ByteString header, Pack pack, PackRange range) {
@@ -60,7 +60,7 @@ record TestCheckpoint(SignedCheckpoint checkpoint, ByteString header, Pack pack,
   }
 
   Request.Builder createPutShares(int server) {
-    ByteString share = ByteString.copyFrom(pack.encodeShare(server));
+    ByteString share = ByteString.copyFrom(pack.encodeShares(List.of(server)).getFirst());
     return createRequest()
         .setPutShares(PutShares.newBuilder().addShares(ShareMessages.createShare(range, share)));
   }

@@ -39,6 +39,7 @@ import no.flette.grid.trust.MembershipStore;
 import no.flette.grid.trust.Replica;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.net.Address;
+import no.flette.server.config.ServerConfig;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedNode;
 import no.flette.simulation.SimulatedWorld;

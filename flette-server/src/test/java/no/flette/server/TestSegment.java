@@ -11,6 +11,7 @@ import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.format.ShareMessages;
+import no.flette.grid.format.SignedCommit;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.GetShares;
 import no.flette.grid.proto.Prepare;
@@ -21,7 +22,6 @@ import no.flette.grid.proto.Share;
 import no.flette.grid.trust.Commits;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.Replica;
-import no.flette.grid.trust.SignedCommit;
 
 /** A signed segment with one record and one pack of random bytes, whose first part is the body. */
 record TestSegment(

@@ -16,8 +16,8 @@ import no.flette.platform.net.Connection;
 import no.flette.platform.net.Fingerprint;
 import no.flette.platform.net.Network;
 import no.flette.platform.store.SqliteStore;
-import no.flette.server.ServerConfig;
 import no.flette.server.StorageServer;
+import no.flette.server.config.ServerConfig;
 
 /** Runs a {@link StorageServer} in a home. */
 public record ServerNode(Home home, ServerSettings settings) implements Node {

@@ -7,7 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import no.flette.core.PathState;
 import no.flette.core.Version;
-import no.flette.grid.client.FolderLog;
+import no.flette.grid.log.FolderLog;
 import org.jspecify.annotations.Nullable;
 
 /**

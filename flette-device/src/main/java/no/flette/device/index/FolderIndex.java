@@ -20,7 +20,7 @@ import no.flette.core.PathState;
 import no.flette.core.SegmentMerge;
 import no.flette.core.SharedBudget;
 import no.flette.device.proto.MetadataProto;
-import no.flette.grid.client.CheckpointSource;
+import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.DotSetProto;
 import no.flette.platform.Scheduler;

@@ -10,7 +10,7 @@ import no.flette.core.CheckpointEntry;
 import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
-import no.flette.grid.client.CheckpointSource;
+import no.flette.grid.checkpoint.CheckpointSource;
 
 /**
  * The grid state of the index at one instant, read in index order while the index changes. It keeps

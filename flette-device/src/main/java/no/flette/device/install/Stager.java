@@ -15,7 +15,7 @@ import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.TransferLimits;
 import no.flette.device.work.Workers;
-import no.flette.grid.client.FolderContent;
+import no.flette.grid.content.FolderContent;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileOperations;

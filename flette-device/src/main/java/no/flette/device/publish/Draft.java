@@ -3,7 +3,7 @@ package no.flette.device.publish;
 import no.flette.core.Item;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
-import no.flette.grid.client.Upload;
+import no.flette.grid.content.Upload;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -9,7 +9,7 @@ import no.flette.device.index.Counter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
-import no.flette.grid.client.CheckpointReader;
+import no.flette.grid.checkpoint.CheckpointReader;
 import no.flette.grid.history.LogSearch;
 import org.slf4j.LoggerFactory;
 

@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import no.flette.core.Item;
 import no.flette.core.ServerSet;
-import no.flette.grid.client.Upload;
+import no.flette.grid.content.Upload;
 import no.flette.platform.Lane;
 
 /** Changes that wait to be sealed, grouped by the servers that hold their content (I4). */

@@ -6,7 +6,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import no.flette.grid.client.FolderContent;
+import no.flette.grid.content.FolderContent;
 import no.flette.platform.Scheduler;
 
 /**

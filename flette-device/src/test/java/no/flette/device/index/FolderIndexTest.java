@@ -24,7 +24,7 @@ import no.flette.core.Segment;
 import no.flette.core.SegmentMerge;
 import no.flette.core.ServerSet;
 import no.flette.device.work.QueueBudgets;
-import no.flette.grid.client.CheckpointSource;
+import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.platform.store.KeyValueStore;
 import no.flette.simulation.SimulatedNode;
 import no.flette.simulation.SimulatedWorld;

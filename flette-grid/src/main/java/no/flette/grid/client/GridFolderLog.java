@@ -11,8 +11,29 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import no.flette.core.DotSet;
 import no.flette.core.LogRecord;
+import no.flette.grid.checkpoint.CheckpointCatalog;
+import no.flette.grid.checkpoint.CheckpointReader;
+import no.flette.grid.checkpoint.CheckpointSource;
+import no.flette.grid.checkpoint.CheckpointUpload;
+import no.flette.grid.checkpoint.CheckpointWriter;
+import no.flette.grid.content.Upload;
+import no.flette.grid.log.FolderLog;
+import no.flette.grid.pool.GridServer;
+import no.flette.grid.pool.ServerPool;
 import no.flette.grid.proto.Notification;
+import no.flette.grid.reader.Barriers;
+import no.flette.grid.reader.BaseCheckpoints;
+import no.flette.grid.reader.CheckpointFollower;
+import no.flette.grid.reader.FeedSet;
+import no.flette.grid.reader.GapRepair;
+import no.flette.grid.reader.LostCommitDetector;
+import no.flette.grid.reader.SegmentInbox;
+import no.flette.grid.transfer.ShareTransfer;
+import no.flette.grid.trust.FolderPermissions;
 import no.flette.grid.trust.Identity;
+import no.flette.grid.writer.AbandonedSegments;
+import no.flette.grid.writer.CommitPublisher;
+import no.flette.grid.writer.SegmentWriter;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -59,7 +80,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
       throw new IllegalStateException(
           "folder " + permissions.getFolderId() + " already has a subscriber");
     }
-    transfer.getBaseVectors().attachStorage(listener);
+    transfer.getBaseVectors().attachStorage(listener.loadBaseVector(), listener::saveBaseVector);
     Consumer<DotSet> onGap = dots -> getReader().gapRepair().addMissingDots(dots);
     SegmentInbox inbox =
         new SegmentInbox(

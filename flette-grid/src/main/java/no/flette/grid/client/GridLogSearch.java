@@ -3,8 +3,13 @@ package no.flette.grid.client;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.CheckpointEntry;
+import no.flette.grid.checkpoint.CheckpointReader;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.history.LogSearch;
+import no.flette.grid.log.FolderLog;
+import no.flette.grid.pool.ServerPool;
+import no.flette.grid.transfer.ShareTransfer;
+import no.flette.grid.trust.FolderPermissions;
 
 /** Implements {@link LogSearch} on the servers of a pool. */
 record GridLogSearch(

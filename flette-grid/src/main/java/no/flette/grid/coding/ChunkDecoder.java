@@ -7,7 +7,6 @@ import no.flette.core.Content;
 import no.flette.core.Hash;
 import no.flette.core.PackId;
 import no.flette.core.PackRange;
-import no.flette.grid.trust.FolderKeys;
 import org.jspecify.annotations.Nullable;
 
 /**

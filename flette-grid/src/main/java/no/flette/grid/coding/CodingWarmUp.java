@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import no.flette.core.ChunkRef;
 import no.flette.core.Hash;
-import no.flette.grid.trust.FolderKeys;
 
 /** Makes the JVM load and compile the coding path before the first transfer needs it. */
 public final class CodingWarmUp {

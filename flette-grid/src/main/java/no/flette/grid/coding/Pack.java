@@ -25,12 +25,7 @@ public final class Pack {
     return range;
   }
 
-  /** Computes the share of one server. The caller owns the array. */
-  public byte[] encodeShare(int server) {
-    return encodeShares(List.of(server)).getFirst();
-  }
-
-  /** Computes the shares of {@code servers}, in order, faster than one call per server does. */
+  /** Computes the shares of {@code servers}, in order. The caller owns the arrays. */
   public List<byte[]> encodeShares(List<Integer> servers) {
     return ReedSolomon.encode(planes, range.length(), servers);
   }

@@ -12,7 +12,6 @@ import no.flette.core.Content;
 import no.flette.core.Hash;
 import no.flette.core.PackId;
 import no.flette.core.PackRange;
-import no.flette.grid.trust.FolderKeys;
 
 /** Compresses and encrypts chunks into one new pack. Single-use and not thread-safe. */
 public final class PackBuilder {

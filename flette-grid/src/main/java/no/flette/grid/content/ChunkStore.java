@@ -6,8 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.ChunkRef;
 import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
+import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.coding.Pack;
-import no.flette.grid.trust.FolderKeys;
 import no.flette.platform.Lane;
 
 /**

@@ -15,11 +15,11 @@ import no.flette.core.PathKeys;
 import no.flette.core.PathState;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
+import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.proto.DotSetProto;
 import no.flette.grid.proto.EntryPage;
 import no.flette.grid.proto.ReferencePage;
 import no.flette.grid.proto.VersionProto;
-import no.flette.grid.trust.FolderKeys;
 
 /** Encodes the plaintext of a checkpoint's pages. */
 public final class PageCodec {

@@ -14,7 +14,6 @@ import no.flette.core.Hash;
 import no.flette.core.PackRange;
 import no.flette.grid.proto.CheckpointHeader;
 import no.flette.grid.proto.PageProto;
-import no.flette.grid.trust.SignedCheckpoint;
 
 /** A checkpoint with its validated {@link CheckpointHeader}. Each page is a list of chunks. */
 public record ParsedCheckpoint(

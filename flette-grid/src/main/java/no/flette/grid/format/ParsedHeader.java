@@ -12,7 +12,6 @@ import no.flette.core.Hash;
 import no.flette.core.PackRange;
 import no.flette.core.Segment;
 import no.flette.grid.proto.SegmentHeader;
-import no.flette.grid.trust.SignedCommit;
 
 /** A validated {@link SegmentHeader} with its serialization. */
 public record ParsedHeader(

@@ -18,10 +18,10 @@ import no.flette.core.Hash;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.Segment;
+import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.proto.Commit;
 import no.flette.grid.proto.FindCommits;
-import no.flette.grid.trust.FolderKeys;
 
 /**
  * Lets a server find the commits that change a path without learning the path.

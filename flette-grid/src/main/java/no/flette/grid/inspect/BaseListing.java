@@ -10,13 +10,13 @@ import no.flette.core.Hash;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.grid.format.SignedCheckpoint;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.CheckpointStatus;
 import no.flette.grid.proto.GetCheckpointHeader;
 import no.flette.grid.proto.ListCheckpoints;
 import no.flette.grid.proto.Request;
 import no.flette.grid.trust.Checkpoints;
-import no.flette.grid.trust.SignedCheckpoint;
 
 /** Finds one folder's newest base checkpoints among all servers. */
 final class BaseListing {

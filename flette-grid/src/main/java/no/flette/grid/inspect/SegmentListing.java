@@ -16,13 +16,13 @@ import no.flette.core.Hash;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.ParsedHeader;
+import no.flette.grid.format.SignedCommit;
 import no.flette.grid.inspect.InspectionLinks.Answer;
 import no.flette.grid.proto.ListSegments;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.SegmentKey;
 import no.flette.grid.proto.Segments;
 import no.flette.grid.trust.Commits;
-import no.flette.grid.trust.SignedCommit;
 
 /** Merges the servers' sorted lists of one folder's segments, holding one page per server. */
 final class SegmentListing {

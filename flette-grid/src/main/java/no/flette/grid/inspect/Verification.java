@@ -15,12 +15,12 @@ import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.grid.format.SignedCheckpoint;
+import no.flette.grid.format.SignedCommit;
 import no.flette.grid.inspect.GridInspector.Progress;
 import no.flette.grid.inspect.SegmentListing.ListedSegment;
 import no.flette.grid.inspect.SegmentVerifier.Findings;
 import no.flette.grid.placement.Placement;
-import no.flette.grid.trust.SignedCheckpoint;
-import no.flette.grid.trust.SignedCommit;
 import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
 

@@ -58,11 +58,6 @@ public final class Administrator {
     return parse(FileOperations.readAll(home, FILE_NAME));
   }
 
-  /** Writes the unencrypted key to {@code home}, which only its owner should be able to read. */
-  public void save(FileSystem home) throws IOException {
-    FileOperations.writeAtomically(home, FILE_NAME, toBytes());
-  }
-
   public byte[] toBytes() {
     return ENVELOPE.wrap(AdministratorProto.newBuilder().setSecret(secret).build());
   }

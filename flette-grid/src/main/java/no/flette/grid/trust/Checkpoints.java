@@ -8,6 +8,7 @@ import no.flette.core.Hash;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
+import no.flette.grid.format.SignedCheckpoint;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.Checkpoint;
 import no.flette.grid.proto.Signed;

@@ -13,6 +13,7 @@ import no.flette.core.Segment;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
+import no.flette.grid.format.SignedCommit;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.placement.Placement;
 import no.flette.grid.proto.Commit;

@@ -2,6 +2,7 @@ package no.flette.grid.trust;
 
 import java.time.Duration;
 import no.flette.grid.FolderId;
+import no.flette.grid.coding.FolderKeys;
 
 /**
  * A folder as one of its devices sees it.

@@ -56,11 +56,6 @@ public final class Identity {
     return parse(FileOperations.readAll(home, FILE_NAME));
   }
 
-  /** Writes the unencrypted keys to {@code home}, which only its owner should be able to read. */
-  public void save(FileSystem home) throws IOException {
-    FileOperations.writeAtomically(home, FILE_NAME, toBytes());
-  }
-
   public byte[] toBytes() {
     return ENVELOPE.wrap(keys);
   }

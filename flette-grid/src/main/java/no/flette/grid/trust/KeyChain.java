@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.NavigableMap;
 import no.flette.grid.FolderId;
+import no.flette.grid.coding.FolderKeys;
 
 /** The keys of one folder by epoch. */
 record KeyChain(FolderId folder, NavigableMap<Integer, ByteString> keys) implements FolderKeys {

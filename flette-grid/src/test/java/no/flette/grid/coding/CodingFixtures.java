@@ -3,7 +3,6 @@ package no.flette.grid.coding;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import no.flette.grid.trust.FolderKeys;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.SimulatedDisk;

@@ -24,7 +24,6 @@ import no.flette.core.Content;
 import no.flette.core.Hash;
 import no.flette.core.PackId;
 import no.flette.core.PackRange;
-import no.flette.grid.trust.FolderKeys;
 import org.junit.jupiter.api.Test;
 
 class PackTest {
@@ -141,7 +140,7 @@ class PackTest {
     builder.reserve(2, 2000);
     builder.append(createRandomBytes(1, 1000));
     Pack pack = builder.build();
-    byte[] expected = pack.encodeShare(7);
+    byte[] expected = pack.encodeShares(List.of(7)).getFirst();
     builder.append(createRandomBytes(2, 1000));
     assertThat(pack.encodeShares(List.of(3, 7)).getLast()).isEqualTo(expected);
   }
@@ -169,7 +168,9 @@ class PackTest {
 
   private static List<ShareSlice> readShares(Pack pack, ChunkRef chunk) {
     return Stream.of(200, 3, 29)
-        .map(server -> new ShareSlice(server, pack.encodeShare(server), chunk.range().offset()))
+        .map(server ->
+            new ShareSlice(
+                server, pack.encodeShares(List.of(server)).getFirst(), chunk.range().offset()))
         .toList();
   }
 }

@@ -15,9 +15,9 @@ import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
 import no.flette.grid.coding.ChunkDecoder;
 import no.flette.grid.coding.CodingFixtures;
+import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.coding.Pack;
 import no.flette.grid.coding.ShareSlice;
-import no.flette.grid.trust.FolderKeys;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
 

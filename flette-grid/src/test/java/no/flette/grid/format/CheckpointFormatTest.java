@@ -24,7 +24,6 @@ import no.flette.core.Version;
 import no.flette.grid.FolderId;
 import no.flette.grid.trust.Checkpoints;
 import no.flette.grid.trust.Identity;
-import no.flette.grid.trust.SignedCheckpoint;
 import org.junit.jupiter.api.Test;
 
 class CheckpointFormatTest {

@@ -35,8 +35,6 @@ import no.flette.grid.trust.EnrollmentRequests;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.Replica;
-import no.flette.grid.trust.SignedCheckpoint;
-import no.flette.grid.trust.SignedCommit;
 import no.flette.grid.trust.TestGrid;
 import no.flette.simulation.fuzz.Fuzzer;
 import no.flette.simulation.fuzz.Mutator;

@@ -11,9 +11,9 @@ import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.LogRecord;
 import no.flette.core.Segment;
+import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.proto.ChunkProto;
 import no.flette.grid.proto.Commit;
-import no.flette.grid.trust.FolderKeys;
 import org.junit.jupiter.api.Test;
 
 class CommitFilterTest {

@@ -28,8 +28,8 @@ import no.flette.core.ServerSet;
 import no.flette.core.Version;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.grid.format.SignedCheckpoint;
 import no.flette.grid.proto.Signed;
-import no.flette.grid.trust.SignedCheckpoint;
 import org.junit.jupiter.api.Test;
 
 /** Compares the two-pass computation with an ordinary merge, on random concurrent histories. */

@@ -14,6 +14,7 @@ import no.flette.core.Hash;
 import no.flette.core.PackId;
 import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
+import no.flette.grid.format.SignedCommit;
 import no.flette.grid.proto.Commit;
 import no.flette.grid.proto.Signed;
 import org.junit.jupiter.api.Test;

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import no.flette.grid.FolderId;
+import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.proto.Signed;
 import no.flette.platform.net.Address;
 import org.junit.jupiter.api.Test;

@@ -3,9 +3,9 @@ package no.flette.server.feed;
 import static no.flette.grid.format.FeedBatches.MAX_ANNOUNCEMENT_COUNT;
 import static no.flette.grid.format.FeedBatches.TARGET_BYTES;
 
+import no.flette.grid.format.SignedCommit;
 import no.flette.grid.proto.Announcement;
 import no.flette.grid.proto.FeedBatch;
-import no.flette.grid.trust.SignedCommit;
 
 /** Collects announcements up to the limits of one {@link FeedBatch}. */
 public final class BatchBuilder {

@@ -6,7 +6,7 @@ import no.flette.grid.FolderId;
 import no.flette.grid.trust.FolderInfo;
 import no.flette.platform.Clock;
 import no.flette.platform.Scheduler;
-import no.flette.server.ServerConfig;
+import no.flette.server.config.ServerConfig;
 import no.flette.server.feed.CheckpointLog;
 import no.flette.server.repair.Peers;
 import no.flette.server.repair.RateLimiter;

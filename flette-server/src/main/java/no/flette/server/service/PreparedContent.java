@@ -8,8 +8,8 @@ import no.flette.core.PackId;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.ShareMessages;
+import no.flette.grid.format.SignedCommit;
 import no.flette.grid.proto.Share;
-import no.flette.grid.trust.SignedCommit;
 import no.flette.server.store.ShareData;
 
 /**

@@ -6,7 +6,7 @@ import no.flette.grid.proto.ServerStatus;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.Clock;
 import no.flette.platform.Scheduler;
-import no.flette.server.ServerConfig;
+import no.flette.server.config.ServerConfig;
 import no.flette.server.feed.CheckpointLog;
 import no.flette.server.feed.CommitLog;
 import no.flette.server.repair.SelfHealing;

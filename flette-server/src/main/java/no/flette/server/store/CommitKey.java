@@ -3,8 +3,8 @@ package no.flette.server.store;
 import java.util.Comparator;
 import no.flette.core.Dot;
 import no.flette.grid.FolderId;
+import no.flette.grid.format.SignedCommit;
 import no.flette.grid.proto.SegmentKey;
-import no.flette.grid.trust.SignedCommit;
 import no.flette.server.proto.LogRow;
 
 /** The name of a commit in one server's index: its folder and its last dot. */

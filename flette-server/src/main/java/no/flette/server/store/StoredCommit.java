@@ -1,6 +1,6 @@
 package no.flette.server.store;
 
-import no.flette.grid.trust.SignedCommit;
+import no.flette.grid.format.SignedCommit;
 
 /**
  * A durable commit.

@@ -2,8 +2,8 @@ package no.flette.testkit.simulator;
 
 import java.io.IOException;
 import no.flette.platform.fs.FileStat;
-import no.flette.server.ServerConfig;
 import no.flette.server.StorageServer;
+import no.flette.server.config.ServerConfig;
 import no.flette.simulation.SimulatedDisk;
 
 /** A real storage server on a simulated machine. */

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import no.flette.grid.inspect.VerifyReport;
-import no.flette.server.ServerConfig;
+import no.flette.server.config.ServerConfig;
 import no.flette.simulation.SimulatedDisk.Action;
 import no.flette.simulation.SimulatedWorld;
 import no.flette.testkit.simulator.SimulatedUser.ActionKind;

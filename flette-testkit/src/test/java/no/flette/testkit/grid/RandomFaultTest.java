@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.CommittedSegment;
-import no.flette.grid.client.FolderLog.PreparedSegment;
+import no.flette.grid.log.FolderLog.PreparedSegment;
 import no.flette.platform.Lane;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedCluster;

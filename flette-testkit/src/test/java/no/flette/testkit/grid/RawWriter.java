@@ -13,6 +13,7 @@ import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
+import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.coding.Pack;
 import no.flette.grid.coding.PackBuilder;
 import no.flette.grid.format.ChunkSalts;
@@ -31,7 +32,6 @@ import no.flette.grid.proto.Signed;
 import no.flette.grid.rpc.RpcChannel;
 import no.flette.grid.rpc.ServerLink;
 import no.flette.grid.trust.Commits;
-import no.flette.grid.trust.FolderKeys;
 import no.flette.grid.trust.Replica;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
@@ -121,7 +121,7 @@ final class RawWriter implements ServerLink.Listener {
             HOLDERS);
     Signed commit = Commits.sign(host.getIdentity(), draft).signed();
     for (int number : HOLDERS.numbers()) {
-      Share share = createShare(pack.getRange(), pack.encodeShare(number));
+      Share share = createShare(pack.getRange(), pack.encodeShares(List.of(number)).getFirst());
       send(
           number,
           Request.newBuilder().setPrepare(Prepare.newBuilder().setHeader(header).addShares(share)));

@@ -19,7 +19,7 @@ import no.flette.grid.proto.Frame;
 import no.flette.grid.proto.PutCheckpoint;
 import no.flette.grid.proto.Request;
 import no.flette.grid.trust.Checkpoints;
-import no.flette.server.ServerConfig;
+import no.flette.server.config.ServerConfig;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;

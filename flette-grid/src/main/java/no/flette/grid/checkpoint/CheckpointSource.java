@@ -1,0 +1,36 @@
+package no.flette.grid.checkpoint;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.CheckpointEntry;
+import no.flette.core.DotSet;
+
+/** The device's state that checkpoints are written from. Confined to the event loop. */
+public interface CheckpointSource {
+  /** The state at one instant, read in slices while merges continue. */
+  interface View {
+    DotSet getKnowledge();
+
+    boolean isExhausted();
+
+    /**
+     * Returns the next entries in index order, possibly none, after a bounded amount of work.
+     *
+     * @throws IOException if too much has changed since the view was opened
+     */
+    List<CheckpointEntry> readSlice() throws IOException;
+
+    void close();
+  }
+
+  /**
+   * Opens a view of the current state. At most one is open.
+   *
+   * @throws IOException if a checkpoint is partly merged
+   */
+  View openView() throws IOException;
+
+  /** Completes when every segment that this device has sealed so far is acknowledged. */
+  CompletableFuture<Void> awaitCommits();
+}

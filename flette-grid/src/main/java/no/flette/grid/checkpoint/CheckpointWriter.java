@@ -1,0 +1,220 @@
+package no.flette.grid.checkpoint;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import no.flette.core.DotSet;
+import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.grid.trust.DeviceInfo;
+import no.flette.grid.trust.FolderPermissions;
+import no.flette.grid.trust.Membership;
+import no.flette.platform.Environment;
+import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes a checkpoint when one is due and no device earlier in the rendezvous order has written it
+ * in its turn. No timer runs while the newest checkpoint covers the knowledge.
+ */
+public final class CheckpointWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointWriter.class);
+  private static final int MAX_BACKOFF_EXPONENT = 5;
+
+  /** Starts the upload of the current state. */
+  public interface Uploader {
+    CompletableFuture<ParsedCheckpoint> startUpload() throws IOException;
+  }
+
+  /** The next checkpoint, relative to the known one that covers the most dots. */
+  private record Plan(String predecessor, long entryCount, Duration timeUntilDue) {}
+
+  private final Environment environment;
+  private final Scheduler scheduler;
+  private final FolderPermissions permissions;
+  private final CheckpointCatalog catalog;
+  private final Supplier<DotSet> knowledge;
+  private final Supplier<CompletableFuture<Void>> barrier;
+  private final Uploader uploader;
+  private DotSet lostDots = DotSet.EMPTY;
+  private Scheduler.@Nullable Timer ageTimer;
+  private Scheduler.@Nullable Timer planTimer;
+  private Scheduler.@Nullable Timer turnTimer;
+  private boolean isBusy;
+  private int failureCount;
+
+  public CheckpointWriter(
+      Environment environment,
+      FolderPermissions permissions,
+      CheckpointCatalog catalog,
+      Supplier<DotSet> knowledge,
+      Supplier<CompletableFuture<Void>> barrier,
+      Uploader uploader) {
+    this.environment = environment;
+    this.scheduler = environment.scheduler();
+    this.permissions = permissions;
+    this.catalog = catalog;
+    this.knowledge = knowledge;
+    this.barrier = barrier;
+    this.uploader = uploader;
+  }
+
+  /** Reports that the knowledge or the membership has changed. Takes constant time. */
+  public void notifyChange() {
+    if (!isBusy && permissions.findWriteProblem().isEmpty()) {
+      isBusy = true;
+      Duration turn = getPolicy().getTurn();
+      planTimer =
+          scheduler.schedule(
+              turn.multipliedBy(1L << Math.min(failureCount, MAX_BACKOFF_EXPONENT)),
+              this::awaitTurn);
+    }
+  }
+
+  /**
+   * Reports a new checkpoint, which ends the wait for a turn. The device may be the first in the
+   * next order, and devices that started that order at different times would write duplicates.
+   */
+  public void notifyCheckpoint() {
+    if (turnTimer != null) {
+      turnTimer.cancel();
+      turnTimer = null;
+      isBusy = false;
+    }
+    notifyChange();
+  }
+
+  /** Reports merged {@code dots} that no server has, which makes a checkpoint due at once. */
+  public void notifyLostDots(DotSet dots) {
+    LOGGER.warn(
+        "folder {}: no reachable server has the commits of {}; a checkpoint will replace them",
+        permissions.getFolderId(),
+        dots);
+    lostDots = dots;
+    if (planTimer != null) {
+      planTimer.cancel();
+      planTimer = null;
+      isBusy = false;
+    }
+    notifyCheckpoint();
+  }
+
+  private void awaitTurn() {
+    planTimer = null;
+    if (ageTimer != null) {
+      ageTimer.cancel();
+    }
+    Plan plan = createPlan();
+    if (plan == null) {
+      isBusy = false;
+    } else if (plan.timeUntilDue().isPositive()) {
+      isBusy = false;
+      ageTimer = scheduler.schedule(plan.timeUntilDue(), this::notifyChange);
+    } else {
+      // The barrier reveals a checkpoint of an earlier turn, and makes this one cover every base.
+      turnTimer =
+          scheduler.schedule(
+              getPolicy().getTurnDelay(computeRank(plan.predecessor()), plan.entryCount()),
+              () -> {
+                turnTimer = null;
+                scheduler.observe(barrier.get(), _ -> takeTurn(plan), this::retryLater);
+              });
+    }
+  }
+
+  private void takeTurn(Plan expected) {
+    Plan plan = createPlan();
+    if (plan == null || !plan.predecessor().equals(expected.predecessor())) {
+      finishTurn();
+      return;
+    }
+    try {
+      scheduler.observe(
+          uploader.startUpload(),
+          checkpoint -> {
+            failureCount = 0;
+            catalog.addCheckpoint(checkpoint, Duration.ZERO);
+            finishTurn();
+          },
+          this::retryLater);
+    } catch (IOException e) {
+      retryLater(e);
+    }
+  }
+
+  private void retryLater(IOException error) {
+    LOGGER.info(
+        "folder {}: writing a checkpoint failed and will be retried: {}",
+        permissions.getFolderId(),
+        error.getMessage());
+    failureCount++;
+    finishTurn();
+  }
+
+  private void finishTurn() {
+    isBusy = false;
+    notifyChange();
+  }
+
+  /** Returns null if one checkpoint covers the knowledge. */
+  private @Nullable Plan createPlan() {
+    DotSet dots = knowledge.get();
+    CheckpointCatalog.Known previous =
+        catalog.listNewest().stream()
+            .max(
+                Comparator.comparingLong(
+                        (CheckpointCatalog.Known known) -> known.checkpoint().vector().countDots())
+                    .thenComparing(known -> known.checkpoint().getId().toString()))
+            .orElse(null);
+    if (previous == null) {
+      return dots.isEmpty()
+          ? null
+          : new Plan(permissions.getFolderId().toString(), 0, Duration.ZERO);
+    }
+    DotSet uncovered = dots.minus(previous.checkpoint().vector());
+    if (uncovered.isEmpty()) {
+      return null;
+    }
+    long entryCount = previous.checkpoint().checkpoint().entryCount();
+    Duration age =
+        Duration.ofNanos(environment.clock().getMonotonicNanos() - previous.creationNanos());
+    return new Plan(
+        previous.checkpoint().getId().toString(),
+        entryCount,
+        getPolicy().getTimeUntilDue(uncovered, entryCount, age));
+  }
+
+  private int computeRank(String seed) {
+    Membership membership = permissions.getMembership();
+    List<String> writers =
+        membership.listDevices().stream()
+            .map(DeviceInfo::name)
+            .filter(name -> membership.canWrite(name, permissions.getFolderId()))
+            .toList();
+    return permissions
+        .findDevice()
+        .map(device -> CheckpointPolicy.computeRank(device.name(), writers, seed))
+        .orElse(writers.size());
+  }
+
+  private CheckpointPolicy getPolicy() {
+    if (!lostDots.isEmpty()) {
+      lostDots = lostDots.minus(catalog.getCoveredDots());
+    }
+    return lostDots.isEmpty() ? getRegularPolicy() : CheckpointPolicy.IMMEDIATE;
+  }
+
+  /** The folder exists, because this device had write access and statements are never removed. */
+  private CheckpointPolicy getRegularPolicy() {
+    return new CheckpointPolicy(
+        permissions
+            .getMembership()
+            .findFolder(permissions.getFolderId())
+            .orElseThrow()
+            .retention());
+  }
+}

@@ -1,0 +1,65 @@
+package no.flette.grid.content;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.Content;
+import no.flette.core.Hash;
+import no.flette.core.ServerSet;
+import no.flette.core.Version;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileHandle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves one folder's file content to and from the grid. Confined to the event loop; CPU work and
+ * calls to a {@link FileHandle} run on workers.
+ *
+ * <p>Slow and failed servers are substituted or hedged internally. An operation that cannot finish
+ * with the servers now reachable fails with an {@link IOException} that names the cause; the caller
+ * retries later. Memory use is bounded however many operations are started.
+ */
+public interface FolderContent {
+  /** The limit on the total plaintext size of one batch. */
+  int MAX_BATCH_BYTES = 4 << 20;
+
+  /**
+   * The bytes of a file of at most {@link Content#MAX_CHUNK_BYTES}, not empty, and their digest.
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Compared by hash.
+  record SmallFile(byte[] bytes, Hash hash) {}
+
+  /** A local file that probably still has the bytes of {@code version}. Verified chunk by chunk. */
+  record LocalCopy(FileHandle file, Version version) {}
+
+  /**
+   * Packs and stores a batch. A small interactive batch is not sent yet: it travels with the
+   * Prepare request of its segment.
+   */
+  CompletableFuture<Upload> uploadBatch(Lane lane, List<SmallFile> files);
+
+  /**
+   * Streams the first {@code size} bytes of {@code source} to the grid. Chunks that {@code
+   * predecessor} also has are reused if 10 servers can be made to hold them, and are sent again
+   * otherwise. The caller checks afterwards that the file did not change.
+   */
+  CompletableFuture<Upload> uploadFile(FileHandle source, long size, @Nullable Version predecessor);
+
+  /**
+   * Makes 10 reachable servers hold already stored {@code contents}, preferring {@code holders},
+   * without sending any content. Fails if the grid no longer has all of it.
+   */
+  CompletableFuture<Upload> reuse(Lane lane, List<Content> contents, ServerSet holders);
+
+  /**
+   * Reads and verifies file versions of at most {@link Content#MAX_CHUNK_BYTES} each, coalescing
+   * adjacent ranges. Returns one future per version, so one unreadable version fails no other.
+   */
+  List<CompletableFuture<byte[]>> downloadBatch(Lane lane, List<Version> versions);
+
+  /**
+   * Streams and verifies a file version into {@code target}, reading only chunks not in {@code
+   * localCopy}.
+   */
+  CompletableFuture<Void> downloadFile(
+      Version version, FileHandle target, @Nullable LocalCopy localCopy);
+}

@@ -1,0 +1,22 @@
+package no.flette.grid.format;
+
+import no.flette.core.Hash;
+import no.flette.core.ServerSet;
+import no.flette.grid.FolderId;
+import no.flette.grid.proto.Signed;
+
+/**
+ * A well-formed checkpoint. Only {@code Checkpoints.verify} shows that its signature is valid.
+ *
+ * @param id the digest that the signature covers
+ * @param holders a hint: the first servers that had shares of the pages
+ */
+public record SignedCheckpoint(
+    Signed signed,
+    Hash id,
+    FolderId folder,
+    String device,
+    long timeMillis,
+    Hash headerHash,
+    long entryCount,
+    ServerSet holders) {}

@@ -1,0 +1,181 @@
+package no.flette.grid.pool;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import no.flette.grid.proto.Failure;
+import no.flette.grid.proto.Notification;
+import no.flette.grid.proto.Request;
+import no.flette.grid.proto.Response;
+import no.flette.grid.rpc.RemoteException;
+import no.flette.grid.rpc.RpcChannel;
+import no.flette.grid.rpc.ServerLink;
+import no.flette.grid.trust.ServerInfo;
+import no.flette.platform.Environment;
+import no.flette.platform.Lane;
+import no.flette.platform.net.Fingerprint;
+
+/** A device's two connections to one server, and that server's health. */
+public final class GridServer {
+  /**
+   * An Abort that is dropped beyond this limit leaves a prepared segment, which only costs space.
+   */
+  private static final int MAX_QUEUED_CLEANUP_COUNT = 256;
+
+  private final ServerPool pool;
+  private final Environment environment;
+  private final int number;
+  private final Fingerprint fingerprint;
+  private final ServerLink interactiveLink;
+  private final ServerLink bulkLink;
+  private final ServerHealth health = new ServerHealth(this::countReceivedBytes);
+  private final Queue<Request> queuedCleanups = new ArrayDeque<>();
+  private long connectionNumber;
+  private boolean isClosed;
+
+  GridServer(
+      ServerPool pool,
+      ServerInfo info,
+      BiFunction<Lane, ServerLink.Listener, ServerLink> createLink) {
+    this.pool = pool;
+    this.environment = pool.getEnvironment();
+    this.number = info.number();
+    this.fingerprint = info.fingerprint();
+    this.interactiveLink = createLink.apply(Lane.INTERACTIVE, new LinkListener(Lane.INTERACTIVE));
+    this.bulkLink = createLink.apply(Lane.BULK, new LinkListener(Lane.BULK));
+  }
+
+  public int getNumber() {
+    return number;
+  }
+
+  Fingerprint getFingerprint() {
+    return fingerprint;
+  }
+
+  public ServerHealth getHealth() {
+    return health;
+  }
+
+  boolean isReachable() {
+    return interactiveLink.isUp() && bulkLink.isUp();
+  }
+
+  /** Returns why the server refuses this device, if that ended the last connection attempt. */
+  Optional<String> findRefusal() {
+    IOException failure = interactiveLink.getLastFailure();
+    return !isReachable() && RemoteException.hasCode(failure, Failure.Code.FORBIDDEN)
+        ? Optional.of(this + " refuses this device: " + failure.getMessage())
+        : Optional.empty();
+  }
+
+  /** Returns the index of the latest interactive connection among all that the pool has opened. */
+  public long getConnectionNumber() {
+    return connectionNumber;
+  }
+
+  public Optional<RpcChannel> findChannel(Lane lane) {
+    return getLink(lane).findChannel();
+  }
+
+  int countPendingRequests(Lane lane) {
+    return findChannel(lane).map(RpcChannel::getPendingRequestCount).orElse(0);
+  }
+
+  /** Returns the lane on which a small request is least likely to queue behind a large one. */
+  Lane chooseProbeLane() {
+    return countPendingRequests(Lane.BULK) == 0 ? Lane.BULK : Lane.INTERACTIVE;
+  }
+
+  public CompletableFuture<Response> send(Lane lane, Request request) {
+    CompletableFuture<Response> result = new CompletableFuture<>();
+    environment
+        .scheduler()
+        .observe(
+            getLink(lane).sendRequest(request),
+            result::complete,
+            error -> {
+              if (RemoteException.hasCode(error, Failure.Code.DISK_FULL)) {
+                health.recordDiskFull(environment.clock().getMonotonicNanos());
+              }
+              result.completeExceptionally(error);
+            });
+    return result;
+  }
+
+  /** Sends a request that nothing waits for, again after a reconnect unless the server answers. */
+  public void sendCleanup(Request request) {
+    environment
+        .scheduler()
+        .observe(
+            interactiveLink.sendRequest(request),
+            _ -> {},
+            error -> {
+              if (!(error instanceof RemoteException)
+                  && queuedCleanups.size() < MAX_QUEUED_CLEANUP_COUNT) {
+                queuedCleanups.add(request);
+              }
+            });
+  }
+
+  void setEnabled(boolean isEnabled) {
+    interactiveLink.setEnabled(isEnabled);
+    bulkLink.setEnabled(isEnabled);
+  }
+
+  /** Returns whether the server has left the membership. */
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  void close() {
+    isClosed = true;
+    setEnabled(false);
+  }
+
+  @Override
+  public String toString() {
+    return "server " + number;
+  }
+
+  private long countReceivedBytes() {
+    return findChannel(Lane.INTERACTIVE).map(RpcChannel::getReceivedBytes).orElse(0L)
+        + findChannel(Lane.BULK).map(RpcChannel::getReceivedBytes).orElse(0L);
+  }
+
+  private ServerLink getLink(Lane lane) {
+    return lane == Lane.INTERACTIVE ? interactiveLink : bulkLink;
+  }
+
+  private final class LinkListener implements ServerLink.Listener {
+    private final Lane lane;
+
+    LinkListener(Lane lane) {
+      this.lane = lane;
+    }
+
+    @Override
+    public void onUp(RpcChannel channel) {
+      if (lane == Lane.INTERACTIVE) {
+        connectionNumber = pool.assignConnectionNumber();
+        while (!queuedCleanups.isEmpty()) {
+          sendCleanup(queuedCleanups.remove());
+        }
+      }
+      pool.reportChange();
+    }
+
+    @Override
+    public void onDown(IOException cause) {
+      pool.reportChange();
+    }
+
+    @Override
+    public void onNotification(Notification notification) {
+      pool.dispatchNotification(GridServer.this, notification);
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package no.flette.grid.pool;
+
+import static no.flette.grid.placement.Placement.HOLDER_COUNT;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import no.flette.grid.proto.Notification;
+import no.flette.grid.proto.Ping;
+import no.flette.grid.proto.Request;
+import no.flette.grid.rpc.ServerLink;
+import no.flette.grid.trust.MembershipStore;
+import no.flette.grid.trust.ServerInfo;
+import no.flette.platform.Environment;
+import no.flette.platform.Lane;
+import no.flette.platform.RetryTimer;
+import no.flette.platform.net.Fingerprint;
+import no.flette.platform.net.Network;
+
+/** The servers of the current membership, as one device sees them. */
+public final class ServerPool {
+  public static final RetryTimer.Delays RETRY_DELAYS =
+      new RetryTimer.Delays(Duration.ofMillis(100), Duration.ofSeconds(20));
+
+  /** Receives the pool's events on the event loop. */
+  public interface Listener {
+    /** Reports a change of the connections or the membership. */
+    void onChange();
+
+    void onNotification(GridServer server, Notification notification);
+  }
+
+  private static final Request PING =
+      Request.newBuilder().setPing(Ping.getDefaultInstance()).build();
+  private static final Duration MIN_PROBE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration MIN_PROBE_TIMEOUT = Duration.ofMillis(40);
+
+  /** The number of answers whose latency sets the timeout for the other servers. */
+  private static final int PROBE_SAMPLE_COUNT = 3;
+
+  private final Environment environment;
+  private final Network network;
+  private final Fingerprint self;
+  private final MembershipStore store;
+  private final Runnable membershipListener = this::applyMembership;
+  private final NavigableMap<Integer, GridServer> servers = new TreeMap<>();
+  private final List<Listener> listeners = new ArrayList<>();
+  private boolean isOnline;
+  private boolean isChangePending;
+  private long connectionCount;
+  private long nextProbeNanos = Long.MIN_VALUE;
+
+  public ServerPool(
+      Environment environment, Network network, Fingerprint self, MembershipStore store) {
+    this.environment = environment;
+    this.network = network;
+    this.self = self;
+    this.store = store;
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  public void start() {
+    store.addListener(membershipListener);
+    applyMembership();
+  }
+
+  public void setOnline(boolean isOnline) {
+    this.isOnline = isOnline;
+    servers.values().forEach(server -> server.setEnabled(isOnline));
+    reportChange();
+  }
+
+  public void close() {
+    store.removeListener(membershipListener);
+    listeners.clear();
+    servers.values().forEach(GridServer::close);
+    servers.clear();
+  }
+
+  /** Returns the number of servers in the membership, reachable or not. */
+  public int getServerCount() {
+    return servers.size();
+  }
+
+  public GridServer getServer(int number) {
+    return Objects.requireNonNull(servers.get(number));
+  }
+
+  public List<GridServer> listReachableServers() {
+    return servers.values().stream().filter(GridServer::isReachable).toList();
+  }
+
+  public Optional<String> findRefusal() {
+    return servers.values().stream().flatMap(server -> server.findRefusal().stream()).findFirst();
+  }
+
+  /** Returns the numbers of the reachable servers that accept new shares. */
+  public List<Integer> listWritableNumbers() {
+    return store.get().listServers().stream()
+        .filter(info -> !info.isDraining())
+        .map(ServerInfo::number)
+        .filter(number -> servers.containsKey(number) && getServer(number).isReachable())
+        .toList();
+  }
+
+  public Optional<String> findQuorumProblem() {
+    int writableCount = listWritableNumbers().size();
+    if (writableCount >= HOLDER_COUNT) {
+      return Optional.empty();
+    }
+    int reachableCount = listReachableServers().size();
+    String draining =
+        reachableCount > writableCount
+            ? ", " + (reachableCount - writableCount) + " of them draining"
+            : "";
+    return Optional.of(
+        "%d of %d servers are reachable%s; writing requires %d"
+            .formatted(reachableCount, servers.size(), draining, HOLDER_COUNT));
+  }
+
+  /** Returns the reachable servers by health, then by load on {@code lane}, then randomly. */
+  public List<GridServer> rankForReading(Lane lane) {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    List<GridServer> ranked = new ArrayList<>(listReachableServers());
+    // One draw from the secure generator seeds the shuffle.
+    Collections.shuffle(ranked, new SplittableRandom(environment.random().nextLong()));
+    ranked.sort(
+        Comparator.comparing((GridServer server) -> server.getHealth().isUnresponsive(nowNanos))
+            .thenComparing(server -> server.getHealth().isSlow(nowNanos))
+            .thenComparingInt(server -> server.countPendingRequests(lane)));
+    return ranked;
+  }
+
+  /**
+   * Pings every server, at a limited rate. One round finds all paused servers at once, which would
+   * otherwise cost one timeout each.
+   */
+  void probeServers() {
+    long startNanos = environment.clock().getMonotonicNanos();
+    if (startNanos < nextProbeNanos) {
+      return;
+    }
+    nextProbeNanos = startNanos + MIN_PROBE_INTERVAL.toNanos();
+    List<GridServer> answered = new ArrayList<>();
+    for (GridServer server : listReachableServers()) {
+      if (server.getHealth().tryStartProbe()) {
+        environment
+            .scheduler()
+            .observe(
+                server.send(server.chooseProbeLane(), PING),
+                _ -> {
+                  server.getHealth().finishProbe();
+                  answered.add(server);
+                  if (answered.size() == PROBE_SAMPLE_COUNT) {
+                    limitProbes(startNanos);
+                  }
+                },
+                _ -> server.getHealth().finishProbe());
+      }
+    }
+  }
+
+  /** Returns the number of interactive connections opened so far. */
+  public long getConnectionCount() {
+    return connectionCount;
+  }
+
+  long assignConnectionNumber() {
+    return ++connectionCount;
+  }
+
+  /** Notifies the listeners in a later task, once for a burst of changes. */
+  void reportChange() {
+    if (!isChangePending) {
+      isChangePending = true;
+      environment
+          .scheduler()
+          .execute(() -> {
+            isChangePending = false;
+            List.copyOf(listeners).forEach(Listener::onChange);
+          });
+    }
+  }
+
+  void dispatchNotification(GridServer server, Notification notification) {
+    List.copyOf(listeners).forEach(listener -> listener.onNotification(server, notification));
+  }
+
+  private void limitProbes(long startNanos) {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    long deadlineNanos = nowNanos + Math.max(MIN_PROBE_TIMEOUT.toNanos(), nowNanos - startNanos);
+    servers.values().forEach(server -> server.getHealth().limitProbe(deadlineNanos));
+  }
+
+  private void applyMembership() {
+    for (GridServer server : List.copyOf(servers.values())) {
+      Optional<Fingerprint> member =
+          store.get().findServer(server.getNumber()).map(ServerInfo::fingerprint);
+      if (!member.equals(Optional.of(server.getFingerprint()))) {
+        server.close();
+        servers.remove(server.getNumber());
+      }
+    }
+    for (ServerInfo info : store.get().listServers()) {
+      servers.computeIfAbsent(info.number(), _ -> createServer(info)).setEnabled(isOnline);
+    }
+    reportChange();
+  }
+
+  private GridServer createServer(ServerInfo info) {
+    return new GridServer(
+        this,
+        info,
+        (lane, listener) ->
+            new ServerLink(
+                environment, network.selectLane(lane), self, store, info.number(), listener));
+  }
+}

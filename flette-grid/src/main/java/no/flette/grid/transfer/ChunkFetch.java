@@ -1,0 +1,267 @@
+package no.flette.grid.transfer;
+
+import static no.flette.grid.coding.ReedSolomon.FRAGMENT_COUNT;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.ChunkRef;
+import no.flette.core.PackRange;
+import no.flette.grid.FolderId;
+import no.flette.grid.coding.ChunkDecoder;
+import no.flette.grid.coding.CorruptChunkException;
+import no.flette.grid.coding.FolderKeys;
+import no.flette.grid.content.ChunkStore.ChunkRead;
+import no.flette.grid.format.ShareMessages;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.pool.AttemptGroup;
+import no.flette.grid.pool.AttemptGroup.Attempt;
+import no.flette.grid.pool.GridServer;
+import no.flette.grid.pool.ServerPool;
+import no.flette.grid.proto.GetShares;
+import no.flette.grid.proto.Request;
+import no.flette.grid.proto.Share;
+import no.flette.grid.transfer.ShareDecoding.ReceivedShare;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a batch of chunks, with one request per server and round. Each chunk is requested from 3 of
+ * its hinted holders, from another holder for each miss, overdue request or mismatch, and finally
+ * from every other server.
+ */
+final class ChunkFetch {
+  /** The progress of one chunk. */
+  static final class Target {
+    private final ChunkRead read;
+    private final CompletableFuture<byte[]> plaintext = new CompletableFuture<>();
+    private final BitSet askedNumbers = new BitSet();
+    private final List<Attempt> attempts = new ArrayList<>(FRAGMENT_COUNT);
+    private final List<ReceivedShare> shares = new ArrayList<>(FRAGMENT_COUNT);
+    private int rejectedCount;
+    private boolean isDecoding;
+    private boolean isCoalescible = true;
+    private @Nullable IOException lastFailure;
+
+    /** Creates a target that starts with {@code knownShares}, from distinct servers. */
+    Target(ChunkRead read, List<ReceivedShare> knownShares) {
+      this.read = read;
+      shares.addAll(knownShares);
+      knownShares.forEach(share -> askedNumbers.set(share.serverNumber()));
+    }
+
+    PackRange getRange() {
+      return read.chunk().range();
+    }
+
+    CompletableFuture<byte[]> getPlaintext() {
+      return plaintext;
+    }
+
+    private int countMissingShares() {
+      return Math.max(FRAGMENT_COUNT, rejectedCount + 1) - shares.size();
+    }
+
+    private boolean needsRequest() {
+      int timelyCount = 0;
+      for (Attempt attempt : attempts) {
+        timelyCount += attempt.isOverdue() ? 0 : 1;
+      }
+      return countMissingShares() > timelyCount;
+    }
+  }
+
+  /** Adjacent or overlapping targets that are requested as one range. */
+  private record Span(PackRange range, List<Target> targets) {}
+
+  private final ServerPool pool;
+  private final Scheduler scheduler;
+  private final FolderId folderId;
+  private final FolderKeys keys;
+  private final Lane lane;
+  private final List<Target> openTargets;
+  private final AttemptGroup attempts;
+
+  /** Creates a fetch of {@code targets}, which are ordered by pack and offset. */
+  ChunkFetch(ServerPool pool, FolderId folderId, FolderKeys keys, Lane lane, List<Target> targets) {
+    this.pool = pool;
+    this.scheduler = pool.getEnvironment().scheduler();
+    this.folderId = folderId;
+    this.keys = keys;
+    this.lane = lane;
+    this.openTargets = new ArrayList<>(targets);
+    this.attempts = new AttemptGroup(pool, lane, AttemptGroup.Direction.DOWNLOAD, this::advance);
+  }
+
+  /** Starts every request and decoding that the current state calls for. */
+  void advance() {
+    openTargets.removeIf(target -> target.plaintext.isDone());
+    decodeTargets(
+        openTargets.stream()
+            .filter(target -> !target.isDecoding && target.countMissingShares() <= 0)
+            .toList());
+    requestShares(openTargets.stream().filter(Target::needsRequest).toList());
+    List<Target> exhausted =
+        openTargets.stream()
+            .filter(target -> !target.isDecoding && target.attempts.isEmpty())
+            .toList();
+    exhausted.forEach(target -> target.plaintext.completeExceptionally(describeFailure(target)));
+    if (exhausted.size() == openTargets.size()) {
+      attempts.close();
+    }
+  }
+
+  private void requestShares(List<Target> deficient) {
+    if (deficient.isEmpty()) {
+      return;
+    }
+    List<GridServer> servers = pool.rankForReading(lane);
+    for (GridServer server : servers) {
+      Integer number = server.getNumber();
+      sendRequest(
+          server,
+          deficient.stream()
+              .filter(target -> !target.askedNumbers.get(number) && target.needsRequest())
+              .filter(target -> target.read.holders().numbers().contains(number))
+              .toList());
+    }
+    // Repair or substitution may have moved shares to servers that the hint does not name.
+    List<Target> unlocated = deficient.stream().filter(Target::needsRequest).toList();
+    if (!unlocated.isEmpty()) {
+      for (GridServer server : servers) {
+        sendRequest(
+            server,
+            unlocated.stream()
+                .filter(target -> !target.askedNumbers.get(server.getNumber()))
+                .toList());
+      }
+    }
+  }
+
+  private void sendRequest(GridServer server, List<Target> targets) {
+    if (targets.isEmpty()) {
+      return;
+    }
+    Attempt attempt = attempts.startAttempt(server);
+    for (Target target : targets) {
+      target.askedNumbers.set(server.getNumber());
+      target.attempts.add(attempt);
+    }
+    List<Span> spans = coalesceTargets(targets);
+    GetShares.Builder getShares = GetShares.newBuilder();
+    spans.forEach(span -> getShares.addRanges(WireTypes.toProto(span.range())));
+    Request request =
+        Request.newBuilder().setFolderId(folderId.value()).setGetShares(getShares).build();
+    attempts.observeResult(
+        attempt,
+        server.send(lane, request),
+        response -> {
+          List<Share> shares = response.getShares().getSharesList();
+          for (int index = 0; index < Math.min(spans.size(), shares.size()); index++) {
+            acceptShare(server.getNumber(), spans.get(index), shares.get(index));
+          }
+          finishRequest(attempt, targets);
+        },
+        error -> {
+          targets.forEach(target -> target.lastFailure = error);
+          finishRequest(attempt, targets);
+        });
+  }
+
+  private static List<Span> coalesceTargets(List<Target> targets) {
+    List<Span> spans = new ArrayList<>();
+    for (int start = 0, next = 1; start < targets.size(); start = next++) {
+      PackRange first = targets.get(start).getRange();
+      int end = first.getEnd();
+      while (next < targets.size()
+          && targets.get(start).isCoalescible
+          && targets.get(next).isCoalescible
+          && targets.get(next).getRange().packId().equals(first.packId())
+          && targets.get(next).getRange().offset() <= end) {
+        end = Math.max(end, targets.get(next++).getRange().getEnd());
+      }
+      PackRange range = new PackRange(first.packId(), first.offset(), end - first.offset());
+      spans.add(new Span(range, targets.subList(start, next)));
+    }
+    return spans;
+  }
+
+  private static void acceptShare(int serverNumber, Span span, Share share) {
+    boolean isIntact = ShareMessages.isIntact(share, span.range());
+    for (Target target : span.targets()) {
+      if (isIntact) {
+        int start = target.getRange().offset() - span.range().offset();
+        ByteString data = share.getData().substring(start, start + target.getRange().length());
+        target.shares.add(new ReceivedShare(serverNumber, data));
+      } else if (span.targets().size() > 1) {
+        // The server may still hold this chunk: one missing byte fails a whole range.
+        target.isCoalescible = false;
+        target.askedNumbers.clear(serverNumber);
+      }
+    }
+  }
+
+  private void finishRequest(Attempt attempt, List<Target> targets) {
+    targets.forEach(target -> target.attempts.remove(attempt));
+    if (!attempts.isClosed()) {
+      advance();
+    }
+  }
+
+  private void decodeTargets(List<Target> targets) {
+    if (targets.isEmpty()) {
+      return;
+    }
+    List<ShareDecoding> decodings = new ArrayList<>(targets.size());
+    for (Target target : targets) {
+      target.isDecoding = true;
+      decodings.add(
+          new ShareDecoding(target.read.chunk(), List.copyOf(target.shares), target.rejectedCount));
+    }
+    scheduler.observe(
+        scheduler.offload(lane, () -> decodeAll(decodings, new ChunkDecoder(keys))),
+        outcomes -> {
+          for (int index = 0; index < targets.size(); index++) {
+            finishDecoding(targets.get(index), decodings.get(index), outcomes.get(index));
+          }
+          advance();
+        });
+  }
+
+  private static List<Outcome<byte[]>> decodeAll(
+      List<ShareDecoding> decodings, ChunkDecoder decoder) {
+    return decodings.stream()
+        .map(decoding -> Outcome.capture(() -> decoding.decode(decoder)))
+        .toList();
+  }
+
+  private static void finishDecoding(
+      Target target, ShareDecoding decoding, Outcome<byte[]> outcome) {
+    target.isDecoding = false;
+    switch (outcome) {
+      case Outcome.Success(byte[] plaintext) -> target.plaintext.complete(plaintext);
+      case Outcome.Failure(CorruptChunkException mismatch) -> {
+        target.rejectedCount = decoding.shares().size();
+        target.lastFailure = mismatch;
+      }
+      case Outcome.Failure(IOException error) -> target.plaintext.completeExceptionally(error);
+    }
+  }
+
+  private static IOException describeFailure(Target target) {
+    ChunkRef chunk = target.read.chunk();
+    return new IOException(
+        "cannot read the chunk at offset %d of pack %s: %d of %d servers asked returned a share, and 3 intact shares are required%s"
+            .formatted(
+                chunk.range().offset(),
+                chunk.range().packId(),
+                target.shares.size(),
+                target.askedNumbers.cardinality(),
+                target.lastFailure == null ? "" : " (" + target.lastFailure.getMessage() + ")"),
+        target.lastFailure);
+  }
+}

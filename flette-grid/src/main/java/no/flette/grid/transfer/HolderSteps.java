@@ -1,0 +1,186 @@
+package no.flette.grid.transfer;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import no.flette.core.PackRange;
+import no.flette.core.ServerSet;
+import no.flette.grid.FolderId;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.PackRanges;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.pool.AttemptGroup.Attempt;
+import no.flette.grid.proto.CheckRanges;
+import no.flette.grid.proto.Failure;
+import no.flette.grid.proto.Prepare;
+import no.flette.grid.proto.PutCheckpoint;
+import no.flette.grid.proto.PutCommit;
+import no.flette.grid.proto.PutShares;
+import no.flette.grid.proto.Replicate;
+import no.flette.grid.proto.Request;
+import no.flette.grid.proto.Response;
+import no.flette.grid.proto.Share;
+import no.flette.grid.proto.Signed;
+import no.flette.grid.rpc.RemoteException;
+import no.flette.platform.Futures;
+import no.flette.platform.Lane;
+
+/**
+ * The request sequences that make one server a holder of a pack, a segment or a commit.
+ *
+ * @param sources the servers that probably hold the ranges that this server lacks
+ * @param onLost receives the ranges that this server lacks and cannot rebuild
+ */
+public record HolderSteps(
+    Attempt attempt,
+    FolderId folderId,
+    Lane lane,
+    ServerSet sources,
+    Consumer<List<PackRange>> onLost) {
+  private static final int MAX_REQUEST_BYTES = 8 << 20;
+  private static final int MAX_REQUEST_RANGE_COUNT = 4096;
+
+  /** A longer replication would delay other interactive requests at the server. */
+  private static final int MAX_INTERACTIVE_REPLICATION_BYTES = 1 << 20;
+
+  CompletableFuture<Void> putShares(List<Share> shares) {
+    return putShareBatches(partitionShares(shares));
+  }
+
+  /** Makes the server compute its share of the {@code ranges} that it lacks. */
+  CompletableFuture<Void> ensureRanges(List<PackRange> ranges) {
+    return runSequentially(
+        Batches.partition(ranges, MAX_REQUEST_RANGE_COUNT, _ -> 0, 0).iterator(),
+        batch -> {
+          CheckRanges.Builder check =
+              CheckRanges.newBuilder().addAllRanges(WireTypes.toRangeProtos(batch));
+          return requestMissingRanges(lane, Request.newBuilder().setCheckRanges(check))
+              .thenCompose(this::replicateRanges);
+        });
+  }
+
+  /** Stores {@code shares} and prepares the segment, in one request unless ranges are missing. */
+  public CompletableFuture<Void> prepareSegment(ByteString header, List<Share> shares) {
+    List<List<Share>> batches = partitionShares(shares);
+    List<Share> inlineShares = batches.isEmpty() ? List.of() : batches.removeLast();
+    return putShareBatches(batches)
+        .thenCompose(_ -> sendPrepare(header, inlineShares))
+        .thenCompose(missing -> supplyRanges(missing, () -> sendPrepare(header, List.of())));
+  }
+
+  /** Stores a checkpoint, first replicating the pages that went to other servers. */
+  public CompletableFuture<Void> putCheckpoint(Signed checkpoint, ByteString header) {
+    Request.Builder request =
+        Request.newBuilder()
+            .setPutCheckpoint(
+                PutCheckpoint.newBuilder().setCheckpoint(checkpoint).setHeader(header));
+    return requestMissingRanges(lane, request)
+        .thenCompose(missing -> supplyRanges(missing, () -> requestMissingRanges(lane, request)));
+  }
+
+  /** Stores the commit, first preparing its segment on a substitute or a wiped holder. */
+  public CompletableFuture<Void> putCommit(Signed commit, ByteString header) {
+    Request.Builder request =
+        Request.newBuilder().setPutCommit(PutCommit.newBuilder().setCommit(commit));
+    return send(lane, request)
+        .exceptionallyCompose(error -> {
+          IOException failure = Futures.requireIoException(error);
+          return RemoteException.hasCode(failure, Failure.Code.NOT_PREPARED)
+              ? prepareSegment(header, List.of()).thenCompose(_ -> send(lane, request))
+              : CompletableFuture.failedFuture(failure);
+        })
+        .thenAccept(_ -> {});
+  }
+
+  /** If a request reported {@code missing} ranges, replicates them and repeats it. */
+  private CompletableFuture<Void> supplyRanges(
+      List<PackRange> missing, Supplier<CompletableFuture<List<PackRange>>> request) {
+    return missing.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : replicateRanges(missing)
+            .thenCompose(_ -> request.get())
+            .thenCompose(this::requireNoMissingRanges);
+  }
+
+  private static List<List<Share>> partitionShares(List<Share> shares) {
+    return Batches.partition(
+        shares, MAX_REQUEST_RANGE_COUNT, share -> share.getData().size(), MAX_REQUEST_BYTES);
+  }
+
+  private CompletableFuture<Void> putShareBatches(List<List<Share>> batches) {
+    return runSequentially(
+        batches.iterator(),
+        batch ->
+            send(
+                lane,
+                Request.newBuilder().setPutShares(PutShares.newBuilder().addAllShares(batch))));
+  }
+
+  private CompletableFuture<List<PackRange>> sendPrepare(ByteString header, List<Share> shares) {
+    Prepare.Builder prepare = Prepare.newBuilder().setHeader(header).addAllShares(shares);
+    return requestMissingRanges(lane, Request.newBuilder().setPrepare(prepare));
+  }
+
+  private CompletableFuture<Void> replicateRanges(List<PackRange> ranges) {
+    if (!ranges.isEmpty()) {
+      attempt.exemptFromComparison();
+    }
+    long totalBytes = PackRanges.sumLengths(ranges);
+    Lane replicationLane = totalBytes > MAX_INTERACTIVE_REPLICATION_BYTES ? Lane.BULK : lane;
+    List<List<PackRange>> batches =
+        PackRanges.partition(ranges, MAX_REQUEST_BYTES, MAX_REQUEST_RANGE_COUNT);
+    return runSequentially(
+        batches.iterator(),
+        batch -> {
+          Replicate.Builder replicate =
+              Replicate.newBuilder()
+                  .addAllRanges(WireTypes.toRangeProtos(batch))
+                  .setSourceServers(WireTypes.toProto(sources));
+          return requestMissingRanges(replicationLane, Request.newBuilder().setReplicate(replicate))
+              .thenCompose(this::requireNoMissingRanges);
+        });
+  }
+
+  private CompletableFuture<Void> requireNoMissingRanges(List<PackRange> missing) {
+    if (missing.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    onLost.accept(missing);
+    return CompletableFuture.failedFuture(
+        new MissingRangesException(
+            "%s lacks %d ranges and found fewer than 3 shares of them; the first is %s"
+                .formatted(attempt.getServer(), missing.size(), missing.getFirst())));
+  }
+
+  private CompletableFuture<List<PackRange>> requestMissingRanges(
+      Lane requestLane, Request.Builder request) {
+    return send(requestLane, request)
+        .thenCompose(response -> {
+          try {
+            return CompletableFuture.completedFuture(
+                WireTypes.fromRangeProtos(response.getMissingRanges().getRangesList()));
+          } catch (FormatException e) {
+            return CompletableFuture.failedFuture(e);
+          }
+        });
+  }
+
+  private CompletableFuture<Response> send(Lane requestLane, Request.Builder request) {
+    if (attempt.isCancelled()) {
+      return CompletableFuture.failedFuture(new IOException("the write has already ended"));
+    }
+    return attempt.getServer().send(requestLane, request.setFolderId(folderId.value()).build());
+  }
+
+  private static <T> CompletableFuture<Void> runSequentially(
+      Iterator<T> inputs, Function<T, CompletableFuture<?>> step) {
+    return inputs.hasNext()
+        ? step.apply(inputs.next()).thenCompose(_ -> runSequentially(inputs, step))
+        : CompletableFuture.completedFuture(null);
+  }
+}

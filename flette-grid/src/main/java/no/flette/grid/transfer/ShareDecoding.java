@@ -1,0 +1,46 @@
+package no.flette.grid.transfer;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import no.flette.core.ChunkRef;
+import no.flette.grid.coding.ChunkDecoder;
+import no.flette.grid.coding.CorruptChunkException;
+import no.flette.grid.coding.ShareSlice;
+
+/**
+ * The search for 3 shares that decode to a chunk. Runs on a worker.
+ *
+ * @param rejectedCount the length of the prefix of {@code shares} in which no 3 shares decode
+ */
+public record ShareDecoding(ChunkRef chunk, List<ReceivedShare> shares, int rejectedCount) {
+  /** One server's share of one chunk. */
+  public record ReceivedShare(int serverNumber, ByteString data) {}
+
+  /**
+   * Returns the verified plaintext. Requires at least 3 shares from distinct servers.
+   *
+   * @throws CorruptChunkException if no combination decodes
+   */
+  public byte[] decode(ChunkDecoder decoder) throws IOException {
+    List<ShareSlice> slices =
+        shares.stream()
+            .map(share -> new ShareSlice(share.serverNumber(), share.data().toByteArray()))
+            .toList();
+    CorruptChunkException lastMismatch = null;
+    for (int third = Math.max(2, rejectedCount); third < slices.size(); third++) {
+      for (int second = 1; second < third; second++) {
+        for (int first = 0; first < second; first++) {
+          try {
+            return decoder.decode(
+                chunk, List.of(slices.get(first), slices.get(second), slices.get(third)));
+          } catch (CorruptChunkException e) {
+            lastMismatch = e;
+          }
+        }
+      }
+    }
+    throw Objects.requireNonNull(lastMismatch);
+  }
+}

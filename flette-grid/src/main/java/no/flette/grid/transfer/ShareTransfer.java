@@ -1,0 +1,241 @@
+package no.flette.grid.transfer;
+
+import static no.flette.grid.placement.Placement.HOLDER_COUNT;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import no.flette.core.ChunkRef;
+import no.flette.core.PackRange;
+import no.flette.core.ServerSet;
+import no.flette.core.SharedBudget;
+import no.flette.grid.FolderId;
+import no.flette.grid.coding.FolderKeys;
+import no.flette.grid.coding.Pack;
+import no.flette.grid.content.ChunkStore;
+import no.flette.grid.format.PackRanges;
+import no.flette.grid.format.ShareMessages;
+import no.flette.grid.placement.Placement;
+import no.flette.grid.pool.AttemptGroup.Attempt;
+import no.flette.grid.pool.GridServer;
+import no.flette.grid.pool.QuorumWrite;
+import no.flette.grid.pool.ServerHealth;
+import no.flette.grid.pool.ServerPool;
+import no.flette.grid.proto.Share;
+import no.flette.grid.transfer.ChunkFetch.Target;
+import no.flette.grid.trust.FolderPermissions;
+import no.flette.platform.Environment;
+import no.flette.platform.Lane;
+
+/** Places, stores and reads the shares of one folder. Confined to the event loop. */
+public final class ShareTransfer implements ChunkStore {
+  // Batches of one placement group can be sealed together, so groups change rarely.
+  private static final Duration GROUP_DURATION = Duration.ofMinutes(1);
+  private static final long MAX_GROUP_SHARE_BYTES = 256L << 20;
+
+  private static final int MAX_FETCH_SHARE_BYTES = 1 << 20;
+  private static final int MAX_FETCH_CHUNK_COUNT = 512;
+
+  private final ServerPool pool;
+  private final Environment environment;
+  private final FolderPermissions permissions;
+  private final FolderId folderId;
+  private final BaseVectors baseVectors;
+  private final SharedBudget backlogBudget;
+  private final AnnouncedShares announcedShares = new AnnouncedShares();
+  private int group;
+  private long groupEndNanos = Long.MIN_VALUE;
+  private long groupShareBytes;
+
+  public ShareTransfer(ServerPool pool, FolderPermissions permissions, SharedBudget backlogBudget) {
+    this.pool = pool;
+    this.backlogBudget = backlogBudget;
+    this.environment = pool.getEnvironment();
+    this.permissions = permissions;
+    this.folderId = permissions.getFolderId();
+    this.baseVectors = new BaseVectors(environment.scheduler(), this);
+  }
+
+  @Override
+  public FolderKeys getKeys() throws IOException {
+    return permissions.getKeys();
+  }
+
+  public SharedBudget getBacklogBudget() {
+    return backlogBudget;
+  }
+
+  /** Returns why nothing can be written now, if there is a reason. */
+  public Optional<String> findWriteProblem() {
+    return permissions.findWriteProblem().or(pool::findQuorumProblem);
+  }
+
+  @Override
+  public ServerSet choosePlacement(ServerSet preferred) throws IOException {
+    Optional<String> problem = findWriteProblem();
+    if (problem.isPresent()) {
+      throw new IOException(problem.get());
+    }
+    return new ServerSet(
+        rankForWriting(preferred).stream().limit(HOLDER_COUNT).map(GridServer::getNumber).toList());
+  }
+
+  @Override
+  public CompletableFuture<ServerSet> storePack(Lane lane, Pack pack, ServerSet placement) {
+    groupShareBytes += pack.getRange().length();
+    Function<Integer, CompletableFuture<List<Share>>> shares =
+        encodeShares(lane, List.of(pack), placement);
+    return writeIfPossible(
+        lane,
+        placement,
+        attempt ->
+            shares
+                .apply(attempt.getServer().getNumber())
+                .thenCompose(createSteps(attempt, lane, placement)::putShares));
+  }
+
+  @Override
+  public CompletableFuture<ServerSet> ensureRanges(
+      Lane lane, List<PackRange> ranges, ServerSet placement) {
+    List<PackRange> coalesced = PackRanges.coalesce(ranges);
+    return writeIfPossible(
+        lane, placement, attempt -> createSteps(attempt, lane, placement).ensureRanges(coalesced));
+  }
+
+  @Override
+  public List<CompletableFuture<byte[]>> readChunks(Lane lane, List<ChunkRead> reads) {
+    FolderKeys keys;
+    try {
+      keys = getKeys();
+    } catch (IOException e) {
+      return reads.stream().map(_ -> CompletableFuture.<byte[]>failedFuture(e)).toList();
+    }
+    List<Target> targets =
+        reads.stream()
+            .map(read -> new Target(read, announcedShares.listShares(read.chunk().range())))
+            .toList();
+    // A retry must not start from the same shares, which may be the cause of the failure.
+    targets.forEach(target -> announcedShares.removePack(target.getRange().packId()));
+    List<Target> sorted = new ArrayList<>(targets);
+    sorted.sort(Comparator.comparing(Target::getRange, PackRanges.ORDER));
+    for (List<Target> batch :
+        Batches.partition(
+            sorted,
+            MAX_FETCH_CHUNK_COUNT,
+            target -> target.getRange().length(),
+            MAX_FETCH_SHARE_BYTES)) {
+      new ChunkFetch(pool, folderId, keys, lane, batch).advance();
+    }
+    return targets.stream().map(Target::getPlaintext).toList();
+  }
+
+  /** Returns the concatenated plaintext of {@code chunks}. */
+  public CompletableFuture<ByteString> readConcatenation(
+      Lane lane, List<ChunkRef> chunks, ServerSet holders) {
+    List<ChunkRead> reads = chunks.stream().map(chunk -> new ChunkRead(chunk, holders)).toList();
+    return concatenateChunks(readChunks(lane, reads).iterator(), chunks.size());
+  }
+
+  /** Returns the concatenation of the next {@code count} of {@code reads}. */
+  public static CompletableFuture<ByteString> concatenateChunks(
+      Iterator<CompletableFuture<byte[]>> reads, int count) {
+    CompletableFuture<ByteString> result = CompletableFuture.completedFuture(ByteString.EMPTY);
+    for (int index = 0; index < count; index++) {
+      result =
+          result.thenCombine(
+              reads.next(),
+              (prefix, chunk) -> prefix.concat(UnsafeByteOperations.unsafeWrap(chunk)));
+    }
+    return result;
+  }
+
+  public AnnouncedShares getAnnouncedShares() {
+    return announcedShares;
+  }
+
+  public BaseVectors getBaseVectors() {
+    return baseVectors;
+  }
+
+  /** Runs {@code action} until it has succeeded on 10 servers, preferring {@code placement}. */
+  public CompletableFuture<ServerSet> writeQuorum(
+      Lane lane, ServerSet placement, QuorumWrite.Action action) {
+    return QuorumWrite.start(pool, lane, () -> rankForWriting(placement), action);
+  }
+
+  public HolderSteps createSteps(Attempt attempt, Lane lane, ServerSet sources) {
+    return new HolderSteps(attempt, folderId, lane, sources, baseVectors::removeLostVectors);
+  }
+
+  /**
+   * Returns a function from a server number to that server's shares of {@code packs}. The shares of
+   * {@code placement} are computed in one pass now, and those of a substitute on demand.
+   */
+  public Function<Integer, CompletableFuture<List<Share>>> encodeShares(
+      Lane lane, List<Pack> packs, ServerSet placement) {
+    CompletableFuture<List<List<Share>>> planned =
+        environment.scheduler().offload(lane, () -> createShares(packs, placement.numbers()));
+    return number -> {
+      int index = placement.numbers().indexOf(number);
+      return index >= 0
+          ? planned.thenApply(shares -> shares.get(index))
+          : environment
+              .scheduler()
+              .offload(lane, () -> createShares(packs, List.of(number)).getFirst());
+    };
+  }
+
+  /** Returns, for each of {@code serverNumbers} in order, that server's share of each pack. */
+  private static List<List<Share>> createShares(List<Pack> packs, List<Integer> serverNumbers) {
+    List<List<Share>> sharesByServer = new ArrayList<>();
+    serverNumbers.forEach(_ -> sharesByServer.add(new ArrayList<>(packs.size())));
+    for (Pack pack : packs) {
+      List<byte[]> encoded = pack.encodeShares(serverNumbers);
+      for (int index = 0; index < encoded.size(); index++) {
+        ByteString data = UnsafeByteOperations.unsafeWrap(encoded.get(index));
+        sharesByServer.get(index).add(ShareMessages.createShare(pack.getRange(), data));
+      }
+    }
+    return sharesByServer;
+  }
+
+  private CompletableFuture<ServerSet> writeIfPossible(
+      Lane lane, ServerSet placement, QuorumWrite.Action action) {
+    return findWriteProblem()
+        .map(problem -> CompletableFuture.<ServerSet>failedFuture(new IOException(problem)))
+        .orElseGet(() -> writeQuorum(lane, placement, action));
+  }
+
+  private List<GridServer> rankForWriting(ServerSet preferred) {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    if (nowNanos >= groupEndNanos || groupShareBytes >= MAX_GROUP_SHARE_BYTES) {
+      group = environment.random().nextInt(Placement.GROUP_COUNT);
+      groupEndNanos = nowNanos + GROUP_DURATION.toNanos();
+      groupShareBytes = 0;
+    }
+    return Placement.orderServers(folderId, group, pool.listWritableNumbers()).stream()
+        .map(pool::getServer)
+        .sorted(Comparator.comparingInt(server -> computeWriteRank(server, preferred, nowNanos)))
+        .toList();
+  }
+
+  /** A slow preferred server is still tried first, because a substitute must replicate its data. */
+  private static int computeWriteRank(GridServer server, ServerSet preferred, long nowNanos) {
+    ServerHealth health = server.getHealth();
+    if (health.isUnresponsive(nowNanos) || health.isDiskFull(nowNanos)) {
+      return 3;
+    }
+    if (preferred.numbers().contains(server.getNumber())) {
+      return 0;
+    }
+    return health.isSlow(nowNanos) ? 2 : 1;
+  }
+}

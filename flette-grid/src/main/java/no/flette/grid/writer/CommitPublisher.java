@@ -1,0 +1,149 @@
+package no.flette.grid.writer;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import no.flette.grid.coding.ReedSolomon;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.SignedCommit;
+import no.flette.grid.log.SegmentLostException;
+import no.flette.grid.pool.AttemptGroup.Attempt;
+import no.flette.grid.pool.GridServer;
+import no.flette.grid.pool.QuorumWrite;
+import no.flette.grid.pool.ServerPool;
+import no.flette.grid.transfer.MissingRangesException;
+import no.flette.grid.transfer.ShareTransfer;
+import no.flette.platform.Futures;
+import no.flette.platform.Lane;
+import no.flette.platform.RetryTimer;
+import no.flette.platform.Scheduler;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends each commit until 10 servers hold it. A new commit is sent at once, because readers act on
+ * the first announcement; only retries are throttled. The queues are as long as the device's
+ * durable list of unacknowledged commits, which stops growing when prepares fail.
+ */
+public final class CommitPublisher {
+  private static final int MAX_CONCURRENT_RETRY_COUNT = 32;
+
+  private record Publication(PendingCommit pending, CompletableFuture<Void> result) {}
+
+  private final ServerPool pool;
+  private final Scheduler scheduler;
+  private final ShareTransfer transfer;
+  private final RetryTimer retryTimer;
+  private final Queue<Publication> failed = new ArrayDeque<>();
+  private final Queue<Publication> due = new ArrayDeque<>();
+  private int activeRetryCount;
+
+  public CommitPublisher(ServerPool pool, ShareTransfer transfer) {
+    this.pool = pool;
+    this.scheduler = pool.getEnvironment().scheduler();
+    this.transfer = transfer;
+    this.retryTimer = new RetryTimer(scheduler, ServerPool.RETRY_DELAYS, this::retryFailed);
+  }
+
+  /** Implements {@code FolderLog.commit}. Corrupt {@code bytes} fail it too. */
+  public CompletableFuture<Void> publish(ByteString bytes) {
+    Publication publication;
+    try {
+      publication = new Publication(PendingCommit.parse(bytes), new CompletableFuture<>());
+    } catch (FormatException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    sendCommit(publication, () -> {});
+    return publication.result();
+  }
+
+  /** Retries early, because a server has become reachable or the membership has changed. */
+  public void expediteRetry() {
+    if (!failed.isEmpty()) {
+      retryTimer.expedite();
+    }
+  }
+
+  private void retryFailed() {
+    due.addAll(failed);
+    failed.clear();
+    startRetries();
+  }
+
+  private void startRetries() {
+    while (activeRetryCount < MAX_CONCURRENT_RETRY_COUNT && !due.isEmpty()) {
+      activeRetryCount++;
+      sendCommit(
+          due.remove(),
+          () -> {
+            activeRetryCount--;
+            startRetries();
+          });
+    }
+  }
+
+  /** Every round asks all 10 servers again, since one that succeeded earlier may be wiped. */
+  private void sendCommit(Publication publication, Runnable onRoundEnd) {
+    SignedCommit commit = publication.pending().commit();
+    BitSet lackingServers = new BitSet();
+    QuorumWrite.Action action =
+        new QuorumWrite.Action() {
+          @Override
+          public CompletableFuture<Void> write(Attempt attempt) {
+            return transfer
+                .createSteps(attempt, Lane.INTERACTIVE, commit.holders())
+                .putCommit(commit.signed(), publication.pending().header())
+                .whenComplete((_, error) -> {
+                  if (error != null
+                      && Futures.requireIoException(error) instanceof MissingRangesException) {
+                    lackingServers.set(attempt.getServer().getNumber());
+                  }
+                });
+          }
+
+          @Override
+          public void release(GridServer server, boolean hasQuorum) {
+            // Without a quorum every prepared copy is still needed. Abort never affects a commit.
+            if (hasQuorum) {
+              server.sendCleanup(SegmentWriter.createAbort(commit.folder(), commit.segmentId()));
+            }
+          }
+        };
+    scheduler.observe(
+        transfer.writeQuorum(Lane.INTERACTIVE, commit.holders(), action),
+        _ -> {
+          onRoundEnd.run();
+          if (failed.isEmpty() && activeRetryCount == 0) {
+            retryTimer.reset();
+          }
+          publication.result().complete(null);
+        },
+        error -> {
+          // A server that did not answer may have the ranges (I7).
+          if (pool.getServerCount() - lackingServers.cardinality() < ReedSolomon.FRAGMENT_COUNT) {
+            publication
+                .result()
+                .completeExceptionally(new SegmentLostException(commit.getDots(), error));
+          } else {
+            recordFailure(publication, error);
+          }
+          onRoundEnd.run();
+        });
+  }
+
+  private void recordFailure(Publication publication, IOException error) {
+    if (failed.isEmpty() && pool.findQuorumProblem().isEmpty()) {
+      LoggerFactory.getLogger(CommitPublisher.class)
+          .warn(
+              "commit {} will be retried: {}",
+              publication.pending().commit().firstDot(),
+              error.getMessage());
+    }
+    failed.add(publication);
+    if (!pool.listReachableServers().isEmpty()) {
+      retryTimer.schedule();
+    }
+  }
+}

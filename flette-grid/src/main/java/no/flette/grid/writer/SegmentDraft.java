@@ -1,0 +1,117 @@
+package no.flette.grid.writer;
+
+import static no.flette.grid.format.ContextCodec.MAX_CONTEXT_BYTES;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import no.flette.core.ChunkRef;
+import no.flette.core.DotSet;
+import no.flette.core.Hash;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.core.PackId;
+import no.flette.core.PackRange;
+import no.flette.core.Segment;
+import no.flette.grid.coding.FolderKeys;
+import no.flette.grid.coding.Pack;
+import no.flette.grid.coding.PackBuilder;
+import no.flette.grid.format.BaseVector;
+import no.flette.grid.format.ChunkSalts;
+import no.flette.grid.format.ContextCodec;
+import no.flette.grid.format.PackRanges;
+import no.flette.grid.format.ParsedHeader;
+import no.flette.grid.format.SegmentCodec;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.history.CommitFilter;
+import no.flette.grid.proto.SegmentHeader;
+
+/**
+ * An encoded segment that no server has prepared yet.
+ *
+ * @param inlinePacks the body's pack and the referenced deferred packs, which travel with Prepare
+ */
+record SegmentDraft(
+    ByteString header,
+    Hash segmentId,
+    List<ChunkRef> body,
+    List<Pack> inlinePacks,
+    ByteString pathFilter,
+    BaseVector baseVector) {
+
+  /** A Prepare request must fit in one frame together with a full batch of shares. */
+  private static final int MAX_HEADER_BYTES = 7 << 20;
+
+  /** Encodes and encrypts {@code segment}. Runs on a worker. */
+  static SegmentDraft encode(
+      Segment segment,
+      List<BaseVector> bases,
+      List<Pack> deferredPacks,
+      FolderKeys keys,
+      RandomGenerator random)
+      throws IOException {
+    PackBuilder builder = new PackBuilder(random, keys);
+    BaseVector base = chooseBase(segment.context(), bases, builder);
+    List<ChunkRef> body =
+        builder.appendSplit(ChunkSalts.insertSalts(SegmentCodec.encode(segment, base), random));
+    Pack bodyPack = builder.build();
+
+    List<PackRange> ranges = new ArrayList<>(List.of(bodyPack.getRange()));
+    ranges.addAll(base.listRanges());
+    for (LogRecord record : segment.records()) {
+      if (record.item() instanceof Item.File file) {
+        ranges.addAll(file.content().listRanges());
+      }
+    }
+    List<PackRange> references = PackRanges.coalesce(ranges);
+    byte[] header =
+        SegmentHeader.newBuilder()
+            .setFormatVersion(ParsedHeader.FORMAT_VERSION)
+            .setReplicaId(segment.firstDot().replicaId())
+            .setFirstCounter(segment.firstDot().counter())
+            .setRecordCount(segment.records().size())
+            .addAllReferences(WireTypes.toRangeProtos(references))
+            .build()
+            .toByteArray();
+    if (header.length > MAX_HEADER_BYTES) {
+      throw new IOException(
+          "the segment references %d ranges in a header of %d bytes; the limit is %d bytes"
+              .formatted(references.size(), header.length, MAX_HEADER_BYTES));
+    }
+
+    Map<PackId, Pack> unsentPacks = new LinkedHashMap<>();
+    deferredPacks.forEach(pack -> unsentPacks.put(pack.getId(), pack));
+    List<Pack> inlinePacks = new ArrayList<>(List.of(bodyPack));
+    for (PackRange range : references) {
+      Pack pack = unsentPacks.remove(range.packId());
+      if (pack != null) {
+        inlinePacks.add(pack);
+      }
+    }
+    return new SegmentDraft(
+        ByteString.copyFrom(header),
+        Hash.compute(header),
+        body,
+        inlinePacks,
+        CommitFilter.encodeFilter(segment, keys.getKey(body.getFirst().keyEpoch())),
+        base);
+  }
+
+  /** Returns the first of {@code bases} that makes the context small, or appends a new one. */
+  private static BaseVector chooseBase(
+      DotSet context, List<BaseVector> bases, PackBuilder builder) {
+    for (BaseVector base : bases) {
+      // An interval takes at least 2 bytes, which rules out most bases without encoding.
+      if (context.countIntervals() - base.dots().countIntervals() <= MAX_CONTEXT_BYTES / 2
+          && context.containsAll(base.dots())
+          && ContextCodec.encodeContext(context, base).getSerializedSize() <= MAX_CONTEXT_BYTES) {
+        return base;
+      }
+    }
+    return new BaseVector(builder.appendSplit(BaseVector.encodeDots(context)), context);
+  }
+}
