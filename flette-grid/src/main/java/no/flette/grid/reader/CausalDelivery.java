@@ -3,6 +3,8 @@ package no.flette.grid.reader;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.grid.log.FolderLog;
@@ -25,36 +28,46 @@ import no.flette.platform.Scheduler;
  * again after one timeout.
  */
 final class CausalDelivery {
-  /** A save's context often names a large segment that is still loading, and need not wait. */
-  private static final Duration SAVE_TIMEOUT = Duration.ofMillis(5);
+  /** How long an item waits for its context, shortest first. */
+  enum Priority {
+    /** A save's context often names a large segment that is still loading, and need not wait. */
+    SAVE(Duration.ofMillis(5)),
+    /** An early merge stores pending dots for every path and later rewrites each of them. */
+    URGENT(Duration.ofMillis(500)),
+    /** Also stops waiting when no backlog item is delivered for one stall check interval. */
+    BACKLOG(Duration.ofSeconds(5));
 
-  /** An early merge stores pending dots for every path and later rewrites each of them. */
-  private static final Duration URGENT_TIMEOUT = Duration.ofMillis(500);
+    private final Duration timeout;
+
+    Priority(Duration timeout) {
+      this.timeout = timeout;
+    }
+
+    static Priority classifySegment(DotSet dots, boolean isUrgent) {
+      if (!isUrgent) {
+        return BACKLOG;
+      }
+      return dots.countDots() <= FolderLog.MAX_SAVE_RECORD_COUNT ? SAVE : URGENT;
+    }
+  }
 
   /** Most skipped dots arrive within this time, and a request for them goes to every server. */
   private static final Duration GAP_REPORT_DELAY = Duration.ofMillis(500);
 
-  /** The backlog waits while deliveries continue, up to {@link #MAX_BACKLOG_WAIT}. */
-  private static final Duration BACKLOG_STALL_TIMEOUT = Duration.ofMillis(500);
-
-  private static final Duration MAX_BACKLOG_WAIT = Duration.ofSeconds(5);
+  private static final Duration STALL_CHECK_INTERVAL = Duration.ofMillis(500);
 
   /** A decoded segment and the callback that merges it. */
   static final class Item {
     private final DotSet dots;
-    private final boolean isUrgent;
+    private final Priority priority;
     private final Runnable merge;
     private DotSet missingDots;
 
-    Item(DotSet dots, DotSet context, boolean isUrgent, Runnable merge) {
+    Item(DotSet dots, DotSet context, Priority priority, Runnable merge) {
       this.dots = dots;
-      this.isUrgent = isUrgent;
+      this.priority = priority;
       this.merge = merge;
       this.missingDots = context;
-    }
-
-    private boolean isSave() {
-      return isUrgent && dots.countDots() <= FolderLog.MAX_SAVE_RECORD_COUNT;
     }
   }
 
@@ -67,10 +80,10 @@ final class CausalDelivery {
   private final NavigableMap<Dot, Set<Item>> itemsByAwaitedDot = new TreeMap<>();
   private final Map<Item, Long> backlogWaitStartNanos = new LinkedHashMap<>();
   private final Queue<Item> readyBacklog = new ArrayDeque<>();
-  private DotSet skippedBySaves = DotSet.EMPTY;
-  private DotSet skippedByUrgent = DotSet.EMPTY;
-  private DotSet skippedByAll = DotSet.EMPTY;
-  private boolean isBacklogDeliveryScheduled;
+
+  /** The dots that the items of each priority no longer wait for. */
+  private final Map<Priority, DotSet> skippedDots = new EnumMap<>(Priority.class);
+
   private boolean isStallCheckScheduled;
   private boolean hasBacklogProgress;
 
@@ -86,8 +99,8 @@ final class CausalDelivery {
     if (enqueueOrIndex(item)) {
       return;
     }
-    if (item.isUrgent) {
-      scheduler.schedule(item.isSave() ? SAVE_TIMEOUT : URGENT_TIMEOUT, () -> expireUrgent(item));
+    if (item.priority != Priority.BACKLOG) {
+      scheduler.schedule(item.priority.timeout, () -> expireUrgent(item));
     } else {
       backlogWaitStartNanos.put(item, environment.clock().getMonotonicNanos());
       scheduleStallCheck();
@@ -96,23 +109,35 @@ final class CausalDelivery {
 
   /** Returns whether {@code item}, which is not in the index, is ready. */
   private boolean enqueueOrIndex(Item item) {
-    DotSet missing = item.missingDots.minus(knowledge.get()).minus(skippedByAll);
-    missing = item.isUrgent ? missing.minus(skippedByUrgent) : missing;
-    item.missingDots = item.isSave() ? missing.minus(skippedBySaves) : missing;
+    item.missingDots = removeResolvedDots(item.missingDots, item.priority);
     if (!item.missingDots.isEmpty()) {
       itemsByAwaitedDot.computeIfAbsent(getAwaitedDot(item), _ -> new LinkedHashSet<>()).add(item);
       return false;
     }
     backlogWaitStartNanos.remove(item);
-    if (item.isSave()) {
-      scheduler.execute(() -> deliverItem(item));
-    } else if (item.isUrgent) {
-      scheduler.executeDeferred(() -> deliverItem(item));
-    } else {
-      readyBacklog.add(item);
-      scheduleDelivery();
+    switch (item.priority) {
+      case SAVE -> scheduler.execute(() -> deliverItem(item));
+      case URGENT -> scheduler.executeDeferred(() -> deliverItem(item));
+      case BACKLOG -> {
+        readyBacklog.add(item);
+        if (readyBacklog.size() == 1) {
+          scheduler.executeDeferred(this::deliverBacklogItem);
+        }
+      }
     }
     return true;
+  }
+
+  private DotSet removeResolvedDots(DotSet dots, Priority priority) {
+    return dots.minus(knowledge.get()).minus(skippedDots.getOrDefault(priority, DotSet.EMPTY));
+  }
+
+  /** Ends the wait for {@code gap} at {@code priority} and at every higher priority. */
+  private void skipDots(DotSet gap, Priority priority) {
+    for (Priority skipping : EnumSet.range(Priority.SAVE, priority)) {
+      skippedDots.merge(skipping, gap, (skipped, _) -> skipped.minus(knowledge.get()).union(gap));
+    }
+    wakeItems(gap);
   }
 
   /** The last dot of an interval normally arrives after the others. */
@@ -121,18 +146,14 @@ final class CausalDelivery {
     return new Dot(interval.replicaId(), interval.last());
   }
 
-  private void scheduleDelivery() {
-    if (!isBacklogDeliveryScheduled && !readyBacklog.isEmpty()) {
-      isBacklogDeliveryScheduled = true;
-      scheduler.executeDeferred(this::deliverBacklogItem);
-    }
-  }
-
+  /** One task at a time, so that other deferred tasks do not queue behind the whole backlog. */
   private void deliverBacklogItem() {
     hasBacklogProgress = true;
-    deliverItem(readyBacklog.remove());
-    isBacklogDeliveryScheduled = false;
-    scheduleDelivery();
+    deliverItem(readyBacklog.element());
+    readyBacklog.remove();
+    if (!readyBacklog.isEmpty()) {
+      scheduler.executeDeferred(this::deliverBacklogItem);
+    }
   }
 
   private void deliverItem(Item item) {
@@ -156,12 +177,7 @@ final class CausalDelivery {
   private void expireUrgent(Item item) {
     DotSet gap = item.missingDots;
     if (!gap.isEmpty()) {
-      if (item.isSave()) {
-        skippedBySaves = skippedBySaves.minus(knowledge.get()).union(gap);
-      } else {
-        skippedByUrgent = skippedByUrgent.minus(knowledge.get()).union(gap);
-      }
-      wakeItems(gap);
+      skipDots(gap, item.priority);
       scheduler.schedule(GAP_REPORT_DELAY, () -> onGap.accept(gap.minus(knowledge.get())));
     }
   }
@@ -170,38 +186,39 @@ final class CausalDelivery {
     if (!isStallCheckScheduled && !backlogWaitStartNanos.isEmpty()) {
       isStallCheckScheduled = true;
       hasBacklogProgress = false;
-      scheduler.schedule(BACKLOG_STALL_TIMEOUT, this::checkStall);
+      scheduler.schedule(STALL_CHECK_INTERVAL, this::checkStall);
     }
   }
 
+  /**
+   * While deliveries continue, only the items past their timeout stop waiting. The context of a
+   * younger item is normally still loading.
+   */
   private void checkStall() {
     isStallCheckScheduled = false;
-    if (backlogWaitStartNanos.isEmpty()) {
-      return;
+    boolean isStalled = !hasBacklogProgress && readyBacklog.isEmpty();
+    long nowNanos = environment.clock().getMonotonicNanos();
+    DotSet overdue = DotSet.EMPTY;
+    for (Map.Entry<Item, Long> waiting : backlogWaitStartNanos.entrySet()) {
+      if (isStalled || nowNanos - waiting.getValue() >= Priority.BACKLOG.timeout.toNanos()) {
+        overdue = overdue.union(waiting.getKey().missingDots);
+      }
     }
-    long waitNanos =
-        environment.clock().getMonotonicNanos() - backlogWaitStartNanos.values().iterator().next();
-    if (!hasBacklogProgress || waitNanos >= MAX_BACKLOG_WAIT.toNanos()) {
-      skipAbsentDots();
+    // The queued items keep their order, because their dots are still awaited.
+    DotSet absent = removeResolvedDots(overdue.minus(collectBacklogDots()), Priority.BACKLOG);
+    // If nothing is absent or ready, the awaited dots were merged elsewhere or form a cycle.
+    DotSet gap = absent.isEmpty() && readyBacklog.isEmpty() ? overdue : absent;
+    if (!gap.isEmpty()) {
+      skipDots(gap, Priority.BACKLOG);
+      onGap.accept(gap);
     }
     scheduleStallCheck();
   }
 
-  /** Stops waiting for the dots that no queued item has, which keeps those items in order. */
-  private void skipAbsentDots() {
-    DotSet missing = DotSet.EMPTY;
-    List<DotSet.Interval> queued = new ArrayList<>();
-    for (Item item : backlogWaitStartNanos.keySet()) {
-      missing = missing.union(item.missingDots);
-      queued.addAll(item.dots.listIntervals());
-    }
-    readyBacklog.forEach(item -> queued.addAll(item.dots.listIntervals()));
-    DotSet absent =
-        missing.minus(DotSet.ofIntervals(queued)).minus(knowledge.get()).minus(skippedByAll);
-    // If nothing is absent or ready, the awaited dots were merged elsewhere or form a cycle.
-    DotSet gap = absent.isEmpty() && readyBacklog.isEmpty() ? missing : absent;
-    skippedByAll = skippedByAll.minus(knowledge.get()).union(gap);
-    wakeItems(gap);
-    onGap.accept(gap);
+  private DotSet collectBacklogDots() {
+    return DotSet.ofIntervals(
+        Stream.concat(backlogWaitStartNanos.keySet().stream(), readyBacklog.stream())
+            .flatMap(item -> item.dots.listIntervals().stream())
+            .toList());
   }
 }

@@ -218,7 +218,8 @@ public final class SegmentInbox implements SegmentLoader.Listener {
           settleEntry(announced);
         };
     DotSet missing = segment.findMissingContext(getKnowledge());
-    delivery.add(new CausalDelivery.Item(dots, missing, announced.isUrgent(), merge));
+    var priority = CausalDelivery.Priority.classifySegment(dots, announced.isUrgent());
+    delivery.add(new CausalDelivery.Item(dots, missing, priority, merge));
   }
 
   @Override

@@ -1,0 +1,82 @@
+package no.flette.grid.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import no.flette.core.DotSet;
+import no.flette.grid.reader.CausalDelivery.Priority;
+import no.flette.simulation.SimulatedWorld;
+import org.junit.jupiter.api.Test;
+
+class CausalDeliveryTest {
+  private static final long REPLICA_ID = 1;
+  private static final long OTHER_REPLICA_ID = 2;
+
+  private final SimulatedWorld world = new SimulatedWorld(1);
+  private final List<Long> mergedCounters = new ArrayList<>();
+  private final List<DotSet> gaps = new ArrayList<>();
+  private DotSet knowledge = DotSet.EMPTY;
+  private long otherCounter;
+  private final CausalDelivery delivery =
+      new CausalDelivery(world.addNode("device").getEnvironment(), () -> knowledge, gaps::add);
+
+  @Test
+  void timeoutOfSaveDoesNotReleaseLowerPriorities() {
+    addSegment(2, Priority.BACKLOG);
+    addSegment(3, Priority.URGENT);
+    addSegment(4, Priority.SAVE);
+    world.runFor(Duration.ofMillis(100));
+    assertThat(mergedCounters).containsExactly(4L);
+
+    addSegment(1, Priority.BACKLOG);
+    world.runFor(Duration.ofMillis(100));
+    assertThat(mergedCounters).containsExactly(4L, 1L, 2L, 3L);
+  }
+
+  @Test
+  void stalledBacklogSkipsOnlyAbsentDots() {
+    addSegment(3, Priority.BACKLOG);
+    addSegment(2, Priority.BACKLOG);
+    world.runFor(Duration.ofMillis(600));
+
+    assertThat(mergedCounters).containsExactly(2L, 3L);
+    assertThat(gaps).containsExactly(DotSet.ofRange(REPLICA_ID, 1, 1));
+  }
+
+  @Test
+  void overdueItemDoesNotEndTheWaitOfYoungerItems() {
+    addSegment(2, Priority.BACKLOG);
+    deliverOtherSegments(45);
+    addSegment(4, Priority.BACKLOG);
+    deliverOtherSegments(15);
+    assertThat(mergedCounters).containsExactly(2L);
+
+    addSegment(3, Priority.BACKLOG);
+    deliverOtherSegments(1);
+    assertThat(mergedCounters).containsExactly(2L, 3L, 4L);
+  }
+
+  /** Adds a segment of one record, whose context is all earlier records of its replica. */
+  private void addSegment(long counter, Priority priority) {
+    DotSet dots = DotSet.ofRange(REPLICA_ID, counter, counter);
+    DotSet context = DotSet.ofRange(REPLICA_ID, 1, counter).minus(dots);
+    Runnable merge =
+        () -> {
+          knowledge = knowledge.union(dots);
+          mergedCounters.add(counter);
+        };
+    delivery.add(new CausalDelivery.Item(dots, context, priority, merge));
+  }
+
+  /** Delivers one independent segment every 100 ms, so that the backlog does not stall. */
+  private void deliverOtherSegments(int segmentCount) {
+    for (int index = 0; index < segmentCount; index++) {
+      otherCounter++;
+      DotSet dots = DotSet.ofRange(OTHER_REPLICA_ID, otherCounter, otherCounter);
+      delivery.add(new CausalDelivery.Item(dots, DotSet.EMPTY, Priority.BACKLOG, () -> {}));
+      world.runFor(Duration.ofMillis(100));
+    }
+  }
+}
