@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.device.history.HistoryApi;
+import no.flette.device.work.BlockedPath;
 
 /** The operations of a running device. Call on its event loop; futures complete there. */
 public interface DeviceApi {
@@ -60,9 +61,6 @@ public interface DeviceApi {
 
   /** A document that an application on another device has open. Advisory. */
   record OpenDocument(String path, String device) {}
-
-  /** A path that cannot be synced now. */
-  record BlockedPath(String path, String reason) {}
 
   /** A path with concurrent versions. */
   record Conflict(String folder, String path, List<ConflictVersion> versions) {}

@@ -25,6 +25,7 @@ import no.flette.device.work.WorkTracker;
 import no.flette.grid.client.GridClient;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.platform.Environment;
+import no.flette.platform.Errors;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
@@ -155,7 +156,7 @@ final class Folder implements Closeable {
   }
 
   private void retryOpen(IOException error) {
-    problem = WorkingCopy.describe(error);
+    problem = Errors.describeError(error);
     shared.environment().scheduler().schedule(OPEN_RETRY_DELAY, this::open);
   }
 

@@ -8,15 +8,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
+import no.flette.device.disk.DisplacedName;
 import no.flette.device.disk.Orphans;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.RootMarker;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.work.Workers;
 import no.flette.grid.FolderId;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
+import no.flette.platform.Workers;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +72,7 @@ final class FolderOpener {
         .getJournal()
         .listIntents()
         .forEach(intent ->
-            Collections.addAll(usedPaths, intent.stagedPath(), intent.getDisplacedPath()));
+            Collections.addAll(usedPaths, intent.stagedPath(), DisplacedName.formatPath(intent)));
     index.getJournal().listSpooled().forEach(file -> usedPaths.add(file.spoolPath()));
     return index
         .getTransactions()

@@ -13,7 +13,6 @@ import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.Segment;
-import no.flette.device.DeviceApi.BlockedPath;
 import no.flette.device.checkpoint.CheckpointMerger;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Counter;
@@ -22,12 +21,14 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Snapshot;
 import no.flette.device.install.Installer;
 import no.flette.device.install.Restorations;
+import no.flette.device.publish.Activity;
 import no.flette.device.publish.Adoption;
 import no.flette.device.publish.ChangeQueue;
 import no.flette.device.publish.OrphanRescuer;
 import no.flette.device.publish.Spool;
 import no.flette.device.scan.ChangeMonitor;
 import no.flette.device.scan.Scanner;
+import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Ticket;
@@ -141,7 +142,7 @@ final class FolderSync implements Closeable {
             .toList());
   }
 
-  FolderView.Activity getActivity() {
+  Activity getActivity() {
     return changes.getActivity();
   }
 

@@ -12,6 +12,7 @@ import no.flette.device.DeviceApi.ConflictVersion;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.publish.Activity;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,31 +43,6 @@ public final class FolderView {
       long timeMillis,
       boolean isConflict,
       boolean isOnDevice) {}
-
-  /** The oldest changes that are not acknowledged, and the latest that are. */
-  public record Activity(List<QueuedPath> queued, List<SavedPath> saved) {}
-
-  /** A local change that is not acknowledged. */
-  public record QueuedPath(String path, QueueReason reason) {}
-
-  /** What a queued change waits for. */
-  public enum QueueReason {
-    /** Earlier changes. */
-    BACKLOG,
-    /** Its upload. */
-    UPLOAD,
-    /** The end of the application's writes. */
-    APPLICATION,
-    /** The next attempt after a failure. */
-    RETRY,
-    /** The end of the folder's problem, such as too few servers. */
-    FOLDER_PROBLEM,
-    /** The confirmation of its commit by the servers. */
-    ACKNOWLEDGEMENT
-  }
-
-  /** A local change that was acknowledged at {@code timeMillis}, since the device started. */
-  public record SavedPath(String path, boolean isDelete, long timeMillis) {}
 
   private final String folderName;
   private final FolderIndex index;

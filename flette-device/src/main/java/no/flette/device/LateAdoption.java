@@ -12,6 +12,7 @@ import no.flette.device.index.Journal;
 import no.flette.device.publish.Adoption.Phase;
 import no.flette.device.publish.ChangeQueue;
 import no.flette.device.scan.Scanner;
+import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,7 @@ final class LateAdoption {
   CompletableFuture<List<String>> awaitHashing() {
     return unreadable
         .awaitWork(context.localWork()::awaitOpenTickets)
-        .thenApply(paths -> paths.stream().map(DeviceApi.BlockedPath::path).toList());
+        .thenApply(paths -> paths.stream().map(BlockedPath::path).toList());
   }
 
   void addRoot(String path) {

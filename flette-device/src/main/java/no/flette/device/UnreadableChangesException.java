@@ -3,7 +3,7 @@ package no.flette.device;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;
-import no.flette.device.DeviceApi.BlockedPath;
+import no.flette.device.work.BlockedPath;
 
 /**
  * Ends a wait that has covered everything except the paths behind a read error or a bad ignore

@@ -3,9 +3,9 @@ package no.flette.device;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import no.flette.device.DeviceApi.BlockedPath;
 import no.flette.device.publish.ChangeQueue;
 import no.flette.device.scan.Scanner;
+import no.flette.device.work.BlockedPath;
 import no.flette.device.work.BlockedPaths;
 import no.flette.platform.Futures;
 

@@ -16,6 +16,7 @@ import no.flette.device.DeviceApi;
 import no.flette.device.DeviceApi.Conflict;
 import no.flette.device.DeviceApi.FolderStatus;
 import no.flette.device.FolderView;
+import no.flette.platform.Errors;
 import no.flette.platform.Futures;
 
 /** Exposes {@link DeviceApi} as routes of the local API. */

@@ -21,6 +21,7 @@ import no.flette.cli.home.HomeLock;
 import no.flette.cli.home.Json;
 import no.flette.cli.home.LastFailure;
 import no.flette.cli.home.NodeKind;
+import no.flette.platform.Errors;
 
 /**
  * Sends requests to one {@link LocalApiServer}. It uses HttpURLConnection because that loads far

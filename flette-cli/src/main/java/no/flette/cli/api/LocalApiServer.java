@@ -15,6 +15,7 @@ import no.flette.cli.api.ApiMessages.Failure;
 import no.flette.cli.api.ApiMessages.LoginLink;
 import no.flette.cli.api.ApiMessages.Session;
 import no.flette.cli.home.DaemonInfo.ApiEndpoint;
+import no.flette.platform.Errors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

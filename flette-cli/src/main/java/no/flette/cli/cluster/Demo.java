@@ -12,12 +12,12 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import no.flette.cli.api.Deadline;
 import no.flette.cli.api.DeviceClient;
-import no.flette.cli.api.Errors;
 import no.flette.cli.api.WaitCondition;
 import no.flette.cli.home.Directories;
 import no.flette.cli.home.HomeLock;
 import no.flette.device.DeviceApi.Conflict;
 import no.flette.device.DeviceApi.ConflictVersion;
+import no.flette.platform.Errors;
 
 /** Runs the main job on a temporary cluster of real processes and verifies each step. */
 public final class Demo {

@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.PrintWriter;
-import no.flette.cli.api.Errors;
 import no.flette.cli.daemon.Daemon;
 import no.flette.cli.daemon.Node;
 import no.flette.cli.home.LastFailure;
 import no.flette.cli.monitor.RotatingLog;
+import no.flette.platform.Errors;
 import picocli.CommandLine.Option;
 
 /** A command that runs a node's daemon in the foreground. */

@@ -2,9 +2,9 @@ package no.flette.cli.command;
 
 import java.util.ArrayList;
 import java.util.List;
-import no.flette.device.DeviceApi.BlockedPath;
 import no.flette.device.DeviceApi.FolderStatus;
 import no.flette.device.DeviceApi.Status;
+import no.flette.device.work.BlockedPath;
 
 /** Renders a device's status as lines of text. */
 final class StatusText {

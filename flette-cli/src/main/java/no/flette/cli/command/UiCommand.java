@@ -8,7 +8,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import no.flette.cli.api.ApiMessages.LoginLink;
-import no.flette.cli.api.Errors;
+import no.flette.platform.Errors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -6,11 +6,11 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import no.flette.cli.api.DeviceClient;
-import no.flette.cli.api.Errors;
 import no.flette.cli.api.WaitCondition;
 import no.flette.cli.home.HomeLock;
 import no.flette.cli.home.NodeKind;
 import no.flette.device.DeviceApi.Status;
+import no.flette.platform.Errors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

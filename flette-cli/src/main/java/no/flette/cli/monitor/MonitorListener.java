@@ -8,8 +8,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
-import no.flette.cli.api.Errors;
 import no.flette.cli.home.Json;
+import no.flette.platform.Errors;
 import no.flette.platform.net.Address;
 
 /** Serves {@code /metrics} and {@code /health} over HTTP, without a token. */

@@ -5,6 +5,8 @@ import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import no.flette.core.Hash;
+import no.flette.device.index.Intent;
+import no.flette.device.index.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +19,14 @@ import org.jspecify.annotations.Nullable;
 public record DisplacedName(long pathDigest, long contentDigest) {
   private static final Pattern SUFFIX = Pattern.compile("-([0-9a-f]{16})-([0-9a-f]{16})\\.old$");
 
-  public static String formatSuffix(String path, Hash expected) {
+  /** Returns where the swap of {@code intent} moves the previous file. */
+  public static String formatPath(Intent intent) {
+    Hash expected =
+        intent.previous() == null ? Snapshot.DIRECTORY_HASH : intent.previous().snapshot().hash();
     HexFormat hex = HexFormat.of();
-    return "-"
-        + hex.toHexDigits(computePathDigest(path))
+    return intent.stagedPath()
+        + "-"
+        + hex.toHexDigits(computePathDigest(intent.path()))
         + "-"
         + hex.toHexDigits(expected.word0())
         + ".old";

@@ -2,7 +2,6 @@ package no.flette.device.disk;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
@@ -109,13 +108,6 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, String markerPath)
       return Optional.of("the directory is a mount point; share it as a separate folder");
     }
     return Optional.empty();
-  }
-
-  /** Returns the cause of a failure as text for the status report. */
-  public static String describe(IOException error) {
-    boolean hasOnlyPath =
-        error instanceof FileSystemException fileError && fileError.getReason() == null;
-    return hasOnlyPath || error.getMessage() == null ? error.toString() : error.getMessage();
   }
 
   private static long getChangeNanos(FileStat stat) {

@@ -6,9 +6,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
-import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
+import no.flette.platform.Errors;
 import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
@@ -119,7 +119,7 @@ public final class PathFilter {
           "new files are not published until "
               + IGNORE_FILE_PATH
               + " is corrected: "
-              + WorkingCopy.describe(e);
+              + Errors.describeError(e);
     }
     cachedDirectory = "";
     isCachedDirectoryIgnored = false;

@@ -13,11 +13,11 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
 import no.flette.core.Projection;
 import no.flette.core.Version;
-import no.flette.device.disk.WorkingCopy;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.device.history.HistoryApi.SkippedPath;
 import no.flette.device.index.Entry;
 import no.flette.device.work.FolderContext;
+import no.flette.platform.Errors;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +85,7 @@ final class RestoreRun implements HistoryApi.Restore {
         .observe(
             work.thenCompose(_ -> destination.syncWrites()),
             _ -> finishRun(null),
-            error -> finishRun(WorkingCopy.describe(error)));
+            error -> finishRun(Errors.describeError(error)));
   }
 
   private void finishRun(@Nullable String error) {
@@ -149,7 +149,7 @@ final class RestoreRun implements HistoryApi.Restore {
 
   private void skipPath(String path, IOException error) {
     if (skippedCount++ < MAX_REPORTED_PATH_COUNT) {
-      skipped.add(new SkippedPath(path, WorkingCopy.describe(error)));
+      skipped.add(new SkippedPath(path, Errors.describeError(error)));
     }
   }
 

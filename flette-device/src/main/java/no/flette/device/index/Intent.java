@@ -1,6 +1,5 @@
 package no.flette.device.index;
 
-import no.flette.device.disk.DisplacedName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +15,4 @@ public record Intent(
     String diskPath,
     String stagedPath,
     @Nullable LocalFile previous,
-    @Nullable LocalFile next) {
-  /** Returns where the swap moves the previous file. */
-  public String getDisplacedPath() {
-    return stagedPath
-        + DisplacedName.formatSuffix(
-            path, previous == null ? Snapshot.DIRECTORY_HASH : previous.snapshot().hash());
-  }
-}
+    @Nullable LocalFile next) {}

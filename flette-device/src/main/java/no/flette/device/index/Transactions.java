@@ -3,9 +3,9 @@ package no.flette.device.index;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import no.flette.device.work.Workers;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
+import no.flette.platform.Workers;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 

@@ -5,7 +5,6 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.Segment;
-import no.flette.device.DeviceApi;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -133,7 +132,7 @@ public final class Installer {
     }
   }
 
-  /** See {@link DeviceApi#resolveConflict}. */
+  /** See {@code DeviceApi.resolveConflict}. */
   public CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
     Resolution resolution = Resolution.create(index, path, keepPath);
     Task task = tasks.require(path, Lane.INTERACTIVE, context.remoteWork().openTicket());

@@ -1,7 +1,7 @@
 package no.flette.device.install;
 
 import java.io.IOException;
-import no.flette.device.disk.WorkingCopy;
+import no.flette.platform.Errors;
 
 /** How an operation ended. */
 record Outcome(Kind kind, String reason) {
@@ -28,6 +28,6 @@ record Outcome(Kind kind, String reason) {
   }
 
   static Outcome of(Kind kind, IOException error) {
-    return new Outcome(kind, WorkingCopy.describe(error));
+    return new Outcome(kind, Errors.describeError(error));
   }
 }

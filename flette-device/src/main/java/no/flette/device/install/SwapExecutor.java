@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import no.flette.core.IgnoreRules;
 import no.flette.core.PathKeys;
+import no.flette.device.disk.DisplacedName;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.Intent;
 import no.flette.device.index.LocalFile;
@@ -132,7 +133,7 @@ final class SwapExecutor {
     } catch (IOException e) {
       return recover(intent, Outcome.of(Kind.FAILED, e));
     }
-    return complete(intent, intent.getDisplacedPath(), false);
+    return complete(intent, DisplacedName.formatPath(intent), false);
   }
 
   /** A new path needs no check, because the rename and mkdir never replace anything. */
@@ -171,9 +172,9 @@ final class SwapExecutor {
     } else if (previous.isDirectory()) {
       deleteWithOsMetadata(intent.diskPath());
     } else if (next == null) {
-      fileSystem.rename(intent.diskPath(), intent.getDisplacedPath());
+      fileSystem.rename(intent.diskPath(), DisplacedName.formatPath(intent));
     } else {
-      fileSystem.replace(intent.stagedPath(), intent.diskPath(), intent.getDisplacedPath());
+      fileSystem.replace(intent.stagedPath(), intent.diskPath(), DisplacedName.formatPath(intent));
     }
   }
 
@@ -212,7 +213,7 @@ final class SwapExecutor {
   private Result recover(Intent intent, Outcome ifNotApplied) throws IOException {
     LocalFile previous = intent.previous();
     LocalFile next = intent.next();
-    String displacedPath = intent.getDisplacedPath();
+    String displacedPath = DisplacedName.formatPath(intent);
     boolean isApplied;
     if (isRebase(intent)) {
       isApplied = false;
@@ -272,15 +273,15 @@ final class SwapExecutor {
 
   /** Completes the rollback of a non-atomic replace that stopped after moving the old file away. */
   private @Nullable Displaced undoDisplacement(Intent intent) throws IOException {
-    if (fileSystem.stat(intent.getDisplacedPath()) == null) {
+    if (fileSystem.stat(DisplacedName.formatPath(intent)) == null) {
       return null;
     }
     addDirectoriesToSync(intent);
     try {
-      fileSystem.rename(intent.getDisplacedPath(), intent.diskPath());
+      fileSystem.rename(DisplacedName.formatPath(intent), intent.diskPath());
       return null;
     } catch (FileAlreadyExistsException | NoSuchFileException _) {
-      return examineDisplaced(intent, intent.getDisplacedPath());
+      return examineDisplaced(intent, DisplacedName.formatPath(intent));
     }
   }
 

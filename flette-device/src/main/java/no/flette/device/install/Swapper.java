@@ -28,9 +28,9 @@ import no.flette.device.work.Permits;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Slices;
 import no.flette.device.work.Ticket;
-import no.flette.device.work.Workers;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
+import no.flette.platform.Workers;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -21,6 +21,7 @@ import no.flette.device.index.Snapshot;
 import no.flette.grid.coding.ContentHasher;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.format.VersionCodec;
+import no.flette.platform.Errors;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
@@ -69,7 +70,7 @@ final class CaptureReader {
       } catch (NoSuchFileException _) {
         captures.add(new Capture.Unsettled(RACE_RETRY_DELAY));
       } catch (IOException e) {
-        captures.add(new Capture.Unreadable(WorkingCopy.describe(e), true));
+        captures.add(new Capture.Unreadable(Errors.describeError(e), true));
       }
     }
     reader.syncAdoptedFiles(requests, captures);
@@ -102,7 +103,7 @@ final class CaptureReader {
       fileSystem.sync(paths);
     } catch (IOException e) {
       positions.forEach(position ->
-          captures.set(position, new Capture.Unreadable(WorkingCopy.describe(e), true)));
+          captures.set(position, new Capture.Unreadable(Errors.describeError(e), true)));
     }
   }
 

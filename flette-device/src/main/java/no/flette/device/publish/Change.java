@@ -1,7 +1,7 @@
 package no.flette.device.publish;
 
 import java.util.Objects;
-import no.flette.device.FolderView.QueueReason;
+import no.flette.device.publish.Activity.QueueReason;
 import no.flette.device.work.Ticket;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;

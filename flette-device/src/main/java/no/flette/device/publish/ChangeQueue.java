@@ -15,18 +15,18 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
 import no.flette.core.SharedBudget;
-import no.flette.device.FolderView;
-import no.flette.device.FolderView.QueuedPath;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
+import no.flette.device.publish.Activity.QueuedPath;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Ticket;
 import no.flette.device.work.TransferLimits;
+import no.flette.platform.Errors;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileStat;
@@ -230,13 +230,13 @@ public final class ChangeQueue {
   }
 
   /** Returns the oldest changes that are neither acknowledged nor blocked, and the latest saves. */
-  public FolderView.Activity getActivity() {
+  public Activity getActivity() {
     List<QueuedPath> queued = new ArrayList<>(sealer.getRecentSaves().listUnacknowledged());
     changesByPath.values().stream()
         .filter(change -> !blocked.contains(change.path))
         .limit(RecentSaves.MAX_PATH_COUNT - queued.size())
         .forEach(change -> queued.add(new QueuedPath(change.path, change.getQueueReason())));
-    return new FolderView.Activity(queued, sealer.getRecentSaves().listSaved());
+    return new Activity(queued, sealer.getRecentSaves().listSaved());
   }
 
   public Optional<String> findProblem() {
@@ -313,7 +313,7 @@ public final class ChangeQueue {
 
   /** Retries after a failure of the grid. */
   void retry(Change change, IOException error) {
-    lastFailure = WorkingCopy.describe(error);
+    lastFailure = Errors.describeError(error);
     splitRename(change);
     delay(change, Backoff.getDelay(change.failureCount++));
   }

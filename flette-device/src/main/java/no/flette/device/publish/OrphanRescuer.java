@@ -12,9 +12,9 @@ import java.util.stream.Collectors;
 import no.flette.core.DotSet;
 import no.flette.device.disk.DisplacedName;
 import no.flette.device.disk.Orphans;
-import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.Entry;
 import no.flette.device.work.FolderContext;
+import no.flette.platform.Errors;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +59,7 @@ public final class OrphanRescuer {
             .thenCompose(
                 orphans -> queueSaves(orphans.saves()).thenRun(() -> finishPass(orphans.paths()))),
         error -> {
-          problem = "cannot search for the files of a lost index: " + WorkingCopy.describe(error);
+          problem = "cannot search for the files of a lost index: " + Errors.describeError(error);
           schedulePass();
         });
   }

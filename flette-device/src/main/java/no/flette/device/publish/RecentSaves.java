@@ -6,9 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import no.flette.core.LogRecord;
-import no.flette.device.FolderView.QueueReason;
-import no.flette.device.FolderView.QueuedPath;
-import no.flette.device.FolderView.SavedPath;
+import no.flette.device.publish.Activity.QueueReason;
+import no.flette.device.publish.Activity.QueuedPath;
+import no.flette.device.publish.Activity.SavedPath;
 
 /** A sample of the paths in this run's commits, before and after their acknowledgement. */
 final class RecentSaves {

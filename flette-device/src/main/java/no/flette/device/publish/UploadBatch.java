@@ -16,16 +16,16 @@ import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
-import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
-import no.flette.device.work.Workers;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.content.Upload;
+import no.flette.platform.Errors;
 import no.flette.platform.Lane;
+import no.flette.platform.Workers;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
@@ -153,7 +153,7 @@ final class UploadBatch {
   private void retry(List<Source> sources, IOException error) {
     for (Source source : sources) {
       if (error instanceof FileSystemException) {
-        queue.block(source.change(), WorkingCopy.describe(error), true);
+        queue.block(source.change(), Errors.describeError(error), true);
       } else {
         queue.retry(source.change(), error);
       }

@@ -13,10 +13,10 @@ import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.Workers;
 import no.flette.grid.format.FormatException;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
+import no.flette.platform.Workers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 

@@ -15,7 +15,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
-import no.flette.device.DeviceApi;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -24,6 +23,7 @@ import no.flette.device.index.Snapshot;
 import no.flette.device.publish.ChangeQueue;
 import no.flette.device.scan.ScanQueue.Request;
 import no.flette.device.scan.ScanQueue.Scope;
+import no.flette.device.work.BlockedPath;
 import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Ticket;
@@ -79,10 +79,10 @@ public final class ChangeDetector {
     return blockedByDirectory.values().stream().mapToLong(Map::size).sum();
   }
 
-  public Stream<DeviceApi.BlockedPath> streamBlocked() {
+  public Stream<BlockedPath> streamBlocked() {
     return blockedByDirectory.values().stream()
         .flatMap(reasons -> reasons.entrySet().stream())
-        .map(entry -> new DeviceApi.BlockedPath(entry.getKey(), entry.getValue()));
+        .map(entry -> new BlockedPath(entry.getKey(), entry.getValue()));
   }
 
   public BlockedPaths getUnreadable() {

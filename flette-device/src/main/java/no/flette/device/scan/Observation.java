@@ -2,7 +2,7 @@ package no.flette.device.scan;
 
 import java.io.IOException;
 import java.util.List;
-import no.flette.device.disk.WorkingCopy;
+import no.flette.platform.Errors;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
@@ -37,11 +37,11 @@ sealed interface Observation {
       try {
         watcher.addDirectory(diskPath);
       } catch (IOException e) {
-        watchProblem = WorkingCopy.describe(e);
+        watchProblem = Errors.describeError(e);
       }
       return new Listing(fileSystem.list(diskPath), watchProblem);
     } catch (IOException e) {
-      return new Unreadable(WorkingCopy.describe(e));
+      return new Unreadable(Errors.describeError(e));
     }
   }
 }

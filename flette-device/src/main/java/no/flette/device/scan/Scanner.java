@@ -6,16 +6,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import no.flette.core.PathKeys;
-import no.flette.device.disk.WorkingCopy;
 import no.flette.device.publish.ChangeQueue;
 import no.flette.device.scan.ScanQueue.Request;
 import no.flette.device.scan.ScanQueue.Scope;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Slices;
 import no.flette.device.work.Ticket;
-import no.flette.device.work.Workers;
+import no.flette.platform.Errors;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
+import no.flette.platform.Workers;
 import no.flette.platform.fs.Watcher;
 import org.jspecify.annotations.Nullable;
 
@@ -234,7 +234,7 @@ public final class Scanner {
   /** Suspends scanning until the root marker is back, and then scans everything. */
   public void reportRootProblem(IOException error) {
     if (rootProblem == null) {
-      rootProblem = WorkingCopy.describe(error);
+      rootProblem = Errors.describeError(error);
       scanAll();
       awaitRoot();
     }

@@ -3,7 +3,6 @@ package no.flette.device.work;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
-import no.flette.device.DeviceApi.BlockedPath;
 import org.jspecify.annotations.Nullable;
 
 /** The blocked paths of a queue. They are kept apart, so that a status query scans no queue. */

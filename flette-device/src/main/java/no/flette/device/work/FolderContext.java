@@ -18,6 +18,7 @@ import no.flette.platform.Environment;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
+import no.flette.platform.Workers;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;

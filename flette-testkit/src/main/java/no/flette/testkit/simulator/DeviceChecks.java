@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import no.flette.device.DeviceApi;
 import no.flette.device.UnreadableChangesException;
+import no.flette.device.work.BlockedPath;
 import no.flette.platform.fs.FileStat;
 import no.flette.testkit.simulator.Violation.Invariant;
 import no.flette.testkit.simulator.WorkingCopyReader.Role;
@@ -34,7 +35,7 @@ final class DeviceChecks {
       context.world.trace(label + callSequence + " starts");
       DeviceApi api = station.device.getProgram();
       CompletableFuture<Void> wait = isSynced ? api.awaitSynced() : api.awaitAcknowledged();
-      Consumer<List<DeviceApi.BlockedPath>> complete =
+      Consumer<List<BlockedPath>> complete =
           unreadable -> {
             context.world.trace(label + callSequence + " completes; unreadable " + unreadable);
             RunContext.runAction(() -> completeWait(callSequence, isSynced, unreadable));
@@ -113,8 +114,7 @@ final class DeviceChecks {
     return summary;
   }
 
-  private void completeWait(
-      long callSequence, boolean isSynced, List<DeviceApi.BlockedPath> unreadable)
+  private void completeWait(long callSequence, boolean isSynced, List<BlockedPath> unreadable)
       throws IOException {
     if (station.inaccessibleSequence > callSequence) {
       // A wait reports what the device cannot read as blocked, and does not cover it.

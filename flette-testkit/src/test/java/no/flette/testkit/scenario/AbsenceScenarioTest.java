@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import no.flette.device.DeviceApi;
+import no.flette.device.work.BlockedPath;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedNode;
@@ -68,7 +68,7 @@ class AbsenceScenarioTest extends BaseScenarioTest {
     cluster.awaitSynced();
     assertThat(beta.readAllTexts()).isEqualTo(FILES);
     assertThat(alpha.getFolderStatus().blocked())
-        .extracting(DeviceApi.BlockedPath::path)
+        .extracting(BlockedPath::path)
         .containsExactly("d/e");
 
     alpha.getDisk().rename("hidden.tmp", "d/e/b");

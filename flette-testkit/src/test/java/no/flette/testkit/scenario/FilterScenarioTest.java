@@ -7,9 +7,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import no.flette.device.DeviceApi;
 import no.flette.device.DeviceConfig;
 import no.flette.device.filter.Selection;
+import no.flette.device.work.BlockedPath;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,7 +65,7 @@ class FilterScenarioTest extends BaseScenarioTest {
     assertThat(alpha.readText("Q/q")).isEqualTo("edited");
     assertThat(beta.readAllTexts()).containsKey("Q/new").doesNotContainKey("Q/q");
     assertThat(beta.getFolderStatus().blocked())
-        .extracting(DeviceApi.BlockedPath::path)
+        .extracting(BlockedPath::path)
         .containsExactly("Q/new");
   }
 

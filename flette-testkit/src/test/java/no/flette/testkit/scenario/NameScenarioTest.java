@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.Map;
-import no.flette.device.DeviceApi;
+import no.flette.device.work.BlockedPath;
 import no.flette.simulation.FileSystemProfile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,7 +50,7 @@ class NameScenarioTest extends BaseHistoryScenarioTest {
     writeAndSync(alpha, DECOMPOSED + "/b", "decomposed");
     assertThat(beta.readAllTexts()).isEqualTo(Map.of(COMPOSED + "/a", "composed"));
     assertThat(alpha.getFolderStatus().blocked())
-        .extracting(DeviceApi.BlockedPath::path)
+        .extracting(BlockedPath::path)
         .containsExactly(DECOMPOSED);
     alpha.getDisk().rename(DECOMPOSED, "other");
     assertEverywhere(Map.of(COMPOSED + "/a", "composed", "other/b", "decomposed"));
@@ -77,7 +77,7 @@ class NameScenarioTest extends BaseHistoryScenarioTest {
     String name = path.replace("/a", "");
     assertThat(beta.readAllTexts()).isEqualTo(Map.of("legal", "legal"));
     assertThat(beta.getFolderStatus().blocked())
-        .extracting(DeviceApi.BlockedPath::path)
+        .extracting(BlockedPath::path)
         .containsExactly(name);
     beta.restart();
     cluster.awaitSynced();

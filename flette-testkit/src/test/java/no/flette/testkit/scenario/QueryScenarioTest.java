@@ -9,9 +9,10 @@ import java.util.stream.IntStream;
 import no.flette.device.DeviceApi.Conflict;
 import no.flette.device.FolderView;
 import no.flette.device.FolderView.Page;
-import no.flette.device.FolderView.QueueReason;
-import no.flette.device.FolderView.QueuedPath;
-import no.flette.device.FolderView.SavedPath;
+import no.flette.device.publish.Activity;
+import no.flette.device.publish.Activity.QueueReason;
+import no.flette.device.publish.Activity.QueuedPath;
+import no.flette.device.publish.Activity.SavedPath;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +46,7 @@ class QueryScenarioTest extends BaseScenarioTest {
     runFor(5);
     assertThat(getView().getActivity())
         .isEqualTo(
-            new FolderView.Activity(
+            new Activity(
                 List.of(new QueuedPath("plan.dwg", QueueReason.FOLDER_PROBLEM)), List.of()));
 
     setPaused(alpha, false);

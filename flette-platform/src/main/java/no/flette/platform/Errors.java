@@ -1,4 +1,4 @@
-package no.flette.cli.api;
+package no.flette.platform;
 
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -21,6 +21,7 @@ public final class Errors {
       case AccessDeniedException _ -> "permission denied: " + message;
       case FileAlreadyExistsException _ -> "the file already exists: " + message;
       case NotDirectoryException _ -> "not a directory: " + message;
+      case FileSystemException _ -> error.toString();
       default -> message;
     };
   }

@@ -1,9 +1,7 @@
-package no.flette.device.work;
+package no.flette.platform;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import no.flette.platform.Lane;
-import no.flette.platform.Scheduler;
 
 /** Runs blocking work that has no result. */
 public final class Workers {
