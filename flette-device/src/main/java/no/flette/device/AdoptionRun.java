@@ -97,7 +97,9 @@ final class AdoptionRun {
     this.late =
         new LateAdoption(context, changes, scanner, () -> matchRemainingFiles(true), adopted);
     this.phase =
-        !index.isAdopting() ? Phase.DONE : index.isHashing() ? Phase.HASHING : Phase.MATCHING;
+        !index.getMetadata().isAdopting()
+            ? Phase.DONE
+            : index.getMetadata().isHashing() ? Phase.HASHING : Phase.MATCHING;
     this.hasUnmatchedSegments = !index.getKnowledge().isEmpty() || index.isMergingCheckpoint();
   }
 
@@ -201,7 +203,7 @@ final class AdoptionRun {
               Backoff.getDelay(retryCount),
               () -> {
                 reloadIgnoreFile.run();
-                detector.pollDirectories();
+                detector.getPoller().pollDirectories();
                 awaitHashing(retryCount + 1);
               });
         });
@@ -226,7 +228,7 @@ final class AdoptionRun {
 
   private void startMatching() {
     phase = Phase.MATCHING;
-    index.finishHashing();
+    index.getMetadata().finishHashing();
     followLog();
     if (index.getCount(Counter.UNPUBLISHED) == 0
         && (!hasUnmatchedSegments || index.getCount(Counter.PUBLISHED) == 0)) {
@@ -305,7 +307,7 @@ final class AdoptionRun {
 
   private void finishAdoption() {
     phase = Phase.DONE;
-    index.finishAdoption();
+    index.getMetadata().finishAdoption();
     if (index.getJournal().listUnreadRoots().isEmpty()) {
       shownVersions = CompletableFuture.completedFuture(ShownVersionTable.EMPTY);
     }

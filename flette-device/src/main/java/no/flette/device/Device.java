@@ -121,26 +121,26 @@ public final class Device implements DeviceApi, Closeable {
 
   @Override
   public CompletableFuture<Void> awaitAcknowledged() {
-    return awaitAllFolders(FolderSync::awaitAcknowledged);
+    return awaitAllFolders(FolderWaits::awaitAcknowledged);
   }
 
   @Override
   public CompletableFuture<Void> awaitAcknowledged(String folderName) throws IOException {
     return Futures.composeCancellable(
-        folders.getOpenFolder(folderName).awaitStart().copy(), FolderSync::awaitAcknowledged);
+        folders.getOpenFolder(folderName).awaitStart().copy(), FolderWaits::awaitAcknowledged);
   }
 
   @Override
   public CompletableFuture<Void> awaitSynced() {
     // A blocked path that recovers while another folder is awaited is neither complete nor
     // reported.
-    Map<FolderSync, Long> recoveryCounts = new HashMap<>();
+    Map<FolderWaits, Long> recoveryCounts = new HashMap<>();
     return Futures.composeCancellable(
-        awaitAllFolders(sync ->
+        awaitAllFolders(waits ->
             Futures.composeCancellable(
-                sync.awaitSynced(),
+                waits.awaitSynced(),
                 _ -> {
-                  recoveryCounts.put(sync, sync.getInstallRecoveryCount());
+                  recoveryCounts.put(waits, waits.getInstallRecoveryCount());
                   return CompletableFuture.completedFuture(null);
                 })),
         _ ->
@@ -215,7 +215,7 @@ public final class Device implements DeviceApi, Closeable {
   }
 
   private CompletableFuture<Void> awaitAllFolders(
-      Function<FolderSync, CompletableFuture<Void>> await) {
+      Function<FolderWaits, CompletableFuture<Void>> await) {
     return Futures.awaitAll(
         folders
             .awaitFolders()

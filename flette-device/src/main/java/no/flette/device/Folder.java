@@ -50,7 +50,7 @@ final class Folder implements Closeable {
   private final MassDeletes massDeletes;
   private final Supplier<Optional<String>> findWriteProblem;
   private final FolderIndex index;
-  private final CompletableFuture<FolderSync> started = new CompletableFuture<>();
+  private final CompletableFuture<FolderWaits> started = new CompletableFuture<>();
   private @Nullable FolderSync sync;
   private @Nullable FolderHistory history;
   private String problem = "the folder is being opened";
@@ -82,7 +82,7 @@ final class Folder implements Closeable {
   }
 
   /** Completes when the root is verified and the folder is running. */
-  CompletableFuture<FolderSync> awaitStart() {
+  CompletableFuture<FolderWaits> awaitStart() {
     return started;
   }
 
@@ -197,8 +197,8 @@ final class Folder implements Closeable {
             shared.grid().openSearch(access.id()),
             sync.createRestorations(),
             massDeletes,
-            sync::awaitReadableSynced);
+            sync.getWaits()::awaitReadableSynced);
     sync.start();
-    started.complete(sync);
+    started.complete(sync.getWaits());
   }
 }

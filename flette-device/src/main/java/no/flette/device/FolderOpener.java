@@ -56,7 +56,7 @@ final class FolderOpener {
   }
 
   private CompletableFuture<WorkingCopy> rotateMarker(@Nullable String oldName) {
-    boolean isKnown = oldName != null && index.getRootMarkers().contains(oldName);
+    boolean isKnown = oldName != null && index.getMetadata().getRootMarkers().contains(oldName);
     // An index that has recorded no file cannot take an empty root for a delete.
     if (oldName == null && !index.listEntriesAfter("", 1).isEmpty()) {
       return CompletableFuture.failedFuture(RootMarker.createMissingError());
@@ -66,7 +66,9 @@ final class FolderOpener {
     }
     String newName = RootMarker.createName(folderId, environment.random());
     // A crash may leave either name on disk, so the index accepts both until the rename is durable.
-    index.setRootMarkers(isKnown && oldName != null ? List.of(oldName, newName) : List.of(newName));
+    index
+        .getMetadata()
+        .setRootMarkers(isKnown && oldName != null ? List.of(oldName, newName) : List.of(newName));
     Set<String> usedPaths = new HashSet<>();
     index
         .getJournal()
@@ -89,7 +91,7 @@ final class FolderOpener {
                   PrivateArea.prepare(root, usedPaths);
                 }))
         .thenApply(_ -> {
-          index.setRootMarkers(List.of(newName));
+          index.getMetadata().setRootMarkers(List.of(newName));
           return new WorkingCopy(root, environment.clock(), RootMarker.getPath(newName));
         });
   }

@@ -197,7 +197,7 @@ final class RecentPaths {
 
   private void expeditePath(String path, Lane lane) {
     if (lane == Lane.INTERACTIVE
-        && context.index().isHashing()
+        && context.index().getMetadata().isHashing()
         && context.index().getEntry(path).local() == null) {
       scanWithAncestors(path);
     }

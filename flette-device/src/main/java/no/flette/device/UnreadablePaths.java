@@ -14,7 +14,8 @@ final class UnreadablePaths {
   private final List<BlockedPaths> sources;
 
   UnreadablePaths(ChangeQueue changes, Scanner scanner) {
-    this.sources = List.of(changes.getUnreadable(), scanner.getDetector().getUnreadable());
+    this.sources =
+        List.of(changes.getUnreadable(), scanner.getDetector().getProblems().getUnreadable());
   }
 
   /**

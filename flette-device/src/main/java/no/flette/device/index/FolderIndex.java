@@ -1,12 +1,8 @@
 package no.flette.device.index;
 
-import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -19,10 +15,7 @@ import no.flette.core.PathKeys;
 import no.flette.core.PathState;
 import no.flette.core.SegmentMerge;
 import no.flette.core.SharedBudget;
-import no.flette.device.proto.MetadataProto;
 import no.flette.grid.checkpoint.CheckpointSource;
-import no.flette.grid.format.WireTypes;
-import no.flette.grid.proto.DotSetProto;
 import no.flette.platform.Scheduler;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
@@ -34,28 +27,18 @@ import org.jspecify.annotations.Nullable;
  * conflict list and the release of pending dots.
  */
 public final class FolderIndex implements Closeable {
-  public static final long UNKNOWN_SIZE = -1;
-
-  private static final int FORMAT_VERSION = 6;
-
-  private static final List<Counter> COUNTERS = List.of(Counter.values());
-
   private final KeyValueStore store;
   private final EntryTable entries;
   private final Transactions transactions;
+  private final IndexMetadata metadata;
+  private final KnowledgeTable knowledgeTable;
   private final Journal journal;
   private final PendingSets pendingSets;
   private final StagedCheckpoint stagedCheckpoint;
-  private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
   private final UnexplainedCopies unexplainedCopies;
-  private DotSet knowledge;
-  private long shownLogSize = UNKNOWN_SIZE;
   private BiConsumer<Entry, Entry> localObserver = (_, _) -> {};
   private @Nullable IndexView view;
   private CompletableFuture<Void> checkpointMerged = new CompletableFuture<>();
-  private List<String> rootMarkers = List.of();
-  private boolean isAdopting = true;
-  private boolean isHashing = true;
   private Consumer<CommittedSegment> segmentObserver = _ -> {};
 
   public FolderIndex(Scheduler scheduler, KeyValueStore backingStore, SharedBudget cacheBudget)
@@ -66,29 +49,9 @@ public final class FolderIndex implements Closeable {
     this.transactions = new Transactions(scheduler, store, this::flush, this::releaseMemory);
     this.journal = new Journal(store, transactions);
     this.unexplainedCopies = new UnexplainedCopies(store);
-    byte[] metadataBytes = store.get(Table.METADATA.getStartKey());
-    if (metadataBytes != null) {
-      MetadataProto metadata = MetadataProto.parseFrom(metadataBytes);
-      if (metadata.getFormatVersion() != FORMAT_VERSION) {
-        throw new IOException(
-            "the folder index has format version "
-                + metadata.getFormatVersion()
-                + ", but this release reads version "
-                + FORMAT_VERSION);
-      }
-      rootMarkers = metadata.getRootMarkersList();
-      isAdopting = metadata.getIsAdopting();
-      isHashing = metadata.getIsHashing();
-      shownLogSize = metadata.getShownLogSize();
-      COUNTERS.forEach(
-          counter -> counts.put(counter, metadata.getCountersOrDefault(counter.name(), 0)));
-    }
-    List<DotSet.Interval> intervals = new ArrayList<>();
-    for (KeyValueStore.Row row : Table.KNOWLEDGE.scanAll(store)) {
-      intervals.addAll(WireTypes.fromProto(DotSetProto.parseFrom(row.value())).listIntervals());
-    }
-    knowledge = DotSet.ofIntervals(intervals);
-    stagedCheckpoint = new StagedCheckpoint(store, transactions);
+    this.metadata = new IndexMetadata(store, transactions);
+    this.knowledgeTable = new KnowledgeTable(store, transactions);
+    this.stagedCheckpoint = new StagedCheckpoint(store, transactions);
   }
 
   /** Reports each later segment, local or remote, before it is merged. */
@@ -99,18 +62,6 @@ public final class FolderIndex implements Closeable {
   /** Reports each later {@link #setLocal}, as the entries before and after it. */
   public void setLocalObserver(BiConsumer<Entry, Entry> observer) {
     localObserver = observer;
-  }
-
-  /** Returns the size at which the log of shown versions is complete, or {@link #UNKNOWN_SIZE}. */
-  public long getShownLogSize() {
-    return shownLogSize;
-  }
-
-  public void setShownLogSize(long size) {
-    if (size != shownLogSize) {
-      shownLogSize = size;
-      transactions.markDirty();
-    }
   }
 
   /** Returns whether {@code directory} has an unexplained file that is named like a copy. */
@@ -127,6 +78,14 @@ public final class FolderIndex implements Closeable {
     return transactions;
   }
 
+  public IndexMetadata getMetadata() {
+    return metadata;
+  }
+
+  public KnowledgeTable getKnowledgeTable() {
+    return knowledgeTable;
+  }
+
   public Journal getJournal() {
     return journal;
   }
@@ -135,21 +94,12 @@ public final class FolderIndex implements Closeable {
     return stagedCheckpoint;
   }
 
-  public ByteString getBaseVector() {
-    return ByteString.copyFrom(LargeValues.getValue(store, Table.BASE_VECTOR.getStartKey()));
-  }
-
-  public void setBaseVector(ByteString bytes) {
-    LargeValues.putValue(store, Table.BASE_VECTOR.getStartKey(), bytes.toByteArray());
-    transactions.markDirty();
-  }
-
   public DotSet getKnowledge() {
-    return knowledge;
+    return knowledgeTable.getKnowledge();
   }
 
   public long getCount(Counter counter) {
-    return counts.getOrDefault(counter, 0L);
+    return metadata.getCount(counter);
   }
 
   public Entry getEntry(String path) {
@@ -206,7 +156,7 @@ public final class FolderIndex implements Closeable {
    */
   public void merge(CommittedSegment committed, Consumer<String> onChange) {
     segmentObserver.accept(committed);
-    SegmentMerge merge = new SegmentMerge(committed, knowledge);
+    SegmentMerge merge = new SegmentMerge(committed, getKnowledge());
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
       Entry entry = getEntry(records.get(index).path());
@@ -224,9 +174,9 @@ public final class FolderIndex implements Closeable {
 
   /** Adds the staged checkpoint's vector to the knowledge, after every path was merged. */
   public void finishCheckpointMerge() {
-    DotSet arrived = Objects.requireNonNull(stagedCheckpoint.getVector()).minus(knowledge);
+    DotSet arrived = Objects.requireNonNull(stagedCheckpoint.getVector()).minus(getKnowledge());
     stagedCheckpoint.endMerge();
-    advanceKnowledge(knowledge.union(arrived), arrived);
+    advanceKnowledge(getKnowledge().union(arrived), arrived);
     CompletableFuture<Void> finished = checkpointMerged;
     checkpointMerged = new CompletableFuture<>();
     finished.complete(null);
@@ -247,7 +197,7 @@ public final class FolderIndex implements Closeable {
     if (isMergingCheckpoint()) {
       throw new IOException("a checkpoint is being merged");
     }
-    view = new IndexView(entries, knowledge);
+    view = new IndexView(entries, getKnowledge());
     return view;
   }
 
@@ -285,36 +235,6 @@ public final class FolderIndex implements Closeable {
     }
   }
 
-  /** Returns the names of the root markers that this index describes; none if it is new. */
-  public List<String> getRootMarkers() {
-    return rootMarkers;
-  }
-
-  public void setRootMarkers(List<String> names) {
-    rootMarkers = names;
-    transactions.markDirty();
-  }
-
-  /** Returns whether files that predate this index are still being matched against the grid. */
-  public boolean isAdopting() {
-    return isAdopting;
-  }
-
-  /** Returns whether some files that predate this index may not be in it yet. */
-  public boolean isHashing() {
-    return isHashing;
-  }
-
-  public void finishHashing() {
-    isHashing = false;
-    transactions.markDirty();
-  }
-
-  public void finishAdoption() {
-    isAdopting = false;
-    transactions.markDirty();
-  }
-
   /** Discards everything but the unacknowledged commits, which stay valid in any working copy. */
   public void reset() {
     entries.flush();
@@ -323,13 +243,9 @@ public final class FolderIndex implements Closeable {
         .filter(table -> table != Table.OUTBOX)
         .forEach(table -> table.clear(store));
     stagedCheckpoint.endMerge();
-    counts.clear();
     unexplainedCopies.clear();
-    shownLogSize = UNKNOWN_SIZE;
-    knowledge = DotSet.EMPTY;
-    isAdopting = true;
-    isHashing = true;
-    setRootMarkers(List.of());
+    knowledgeTable.clearCache();
+    metadata.resetValues();
   }
 
   @Override
@@ -345,17 +261,12 @@ public final class FolderIndex implements Closeable {
     }
     entries.put(after);
     transactions.markDirty();
-    for (Counter counter : COUNTERS) {
-      long delta = Boolean.compare(counter.includes(after), counter.includes(before));
-      if (delta != 0) {
-        counts.merge(counter, delta, Long::sum);
-      }
-    }
+    metadata.updateCounts(before, after);
     if (after.isConflict() != before.isConflict()) {
       setKey(Table.CONFLICTS.getKey(path), after.isConflict());
     }
     if (!after.state().pending().equals(before.state().pending())) {
-      pendingSets.movePath(path, before.state().pending(), after.state().pending(), knowledge);
+      pendingSets.movePath(path, before.state().pending(), after.state().pending(), getKnowledge());
     }
     String parentPath = PathKeys.getParent(path);
     if (after.exists() != before.exists() && !parentPath.isEmpty()) {
@@ -369,14 +280,9 @@ public final class FolderIndex implements Closeable {
   }
 
   private void advanceKnowledge(DotSet advanced, DotSet arrived) {
-    knowledge = advanced;
-    for (DotSet.Interval interval : arrived.listIntervals()) {
-      store.put(
-          Table.KNOWLEDGE.getKey(interval.replicaId()),
-          WireTypes.toProto(knowledge.restrictTo(interval.replicaId())).toByteArray());
-    }
+    knowledgeTable.advanceKnowledge(advanced, arrived);
     if (getCount(Counter.PENDING) > 0) {
-      for (String path : pendingSets.listReleasedPaths(arrived, knowledge)) {
+      for (String path : pendingSets.listReleasedPaths(arrived, getKnowledge())) {
         Entry entry = getEntry(path);
         put(entry, entry.withState(new PathState(entry.getLive(), DotSet.EMPTY)), _ -> {});
       }
@@ -398,14 +304,6 @@ public final class FolderIndex implements Closeable {
 
   private void flush() {
     entries.flush();
-    MetadataProto.Builder metadata =
-        MetadataProto.newBuilder()
-            .setFormatVersion(FORMAT_VERSION)
-            .addAllRootMarkers(rootMarkers)
-            .setIsAdopting(isAdopting)
-            .setIsHashing(isHashing)
-            .setShownLogSize(shownLogSize);
-    COUNTERS.forEach(counter -> metadata.putCounters(counter.name(), getCount(counter)));
-    store.put(Table.METADATA.getStartKey(), metadata.build().toByteArray());
+    metadata.writeRow();
   }
 }

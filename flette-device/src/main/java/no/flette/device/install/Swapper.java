@@ -11,10 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
-import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Intent;
@@ -31,7 +28,6 @@ import no.flette.device.work.Ticket;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.Workers;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies operations in batches, in an order that survives a power loss at any step:
@@ -50,17 +46,10 @@ final class Swapper {
   private static final int MAX_BULK_BATCH_SIZE = 1024;
   private static final int CONCURRENT_BATCH_COUNT = 4;
 
-  /** An intent and the job it came from; there is none after a restart. */
-  private record Swap(Intent intent, @Nullable Job job) {
-    Job.@Nullable Move findMove() {
-      return job == null ? null : job.move;
-    }
-  }
-
   private final FolderContext context;
   private final FolderIndex index;
   private final Installer.LocalChanges localChanges;
-  private final Consumer<String> onPathChanged;
+  private final SwapRecorder recorder;
   private final BatchQueue<Job> interactive;
   private final BatchQueue<Job> bulk;
 
@@ -70,7 +59,7 @@ final class Swapper {
     this.context = context;
     this.index = context.index();
     this.localChanges = localChanges;
-    this.onPathChanged = onPathChanged;
+    this.recorder = new SwapRecorder(context, localChanges, onPathChanged);
     this.interactive = createQueue(Lane.INTERACTIVE, MAX_INTERACTIVE_BATCH_SIZE);
     this.bulk = createQueue(Lane.BULK, MAX_BULK_BATCH_SIZE);
   }
@@ -206,7 +195,7 @@ final class Swapper {
     intents.forEach(intent -> SaveTrace.JOURNALED.record(context, intent.path()));
     Map<String, List<SwapExecutor.SourceCopy>> sourceCopies = new HashMap<>();
     for (Intent intent : intents) {
-      for (Entry copy : listSourceCopies(intent.path(), intent.next())) {
+      for (Entry copy : recorder.listSourceCopies(intent.path(), intent.next())) {
         sourceCopies
             .computeIfAbsent(intent.path(), _ -> new ArrayList<>())
             .add(
@@ -233,7 +222,7 @@ final class Swapper {
                 if (results.get(position).outcome().kind() == Kind.UNKNOWN) {
                   unknown.add(swaps.get(position));
                 } else {
-                  recordResult(swaps.get(position), results.get(position), garbage);
+                  recorder.recordResult(swaps.get(position), results.get(position), garbage);
                 }
               },
               () -> {
@@ -249,128 +238,6 @@ final class Swapper {
         _ ->
             scheduler.schedule(
                 Backoff.getDelay(attempt), () -> execute(lane, swaps, attempt + 1, onDone)));
-  }
-
-  /** Returns the conflict copies of {@code path} that show a version of {@code next}. */
-  private List<Entry> listSourceCopies(String path, @Nullable LocalFile next) {
-    if (next == null || next.isUnpublished()) {
-      return List.of();
-    }
-    return index.getEntry(path).copyPaths().stream()
-        .map(index::getEntry)
-        .filter(copy -> copy.local() != null && copy.local().isConflictCopyOf(next.base()))
-        .toList();
-  }
-
-  /**
-   * A stale listing can index subdirectories after the removal of {@code directory} was planned. No
-   * scan reaches their rows once the parent is gone.
-   */
-  private void forgetUnpublishedDirectories(String directory) {
-    for (Entry child : index.listChildren(directory)) {
-      LocalFile local = child.local();
-      if (local != null && local.isDirectory() && local.isUnpublished() && local.base().isEmpty()) {
-        forgetUnpublishedDirectories(child.path());
-        index.setLocal(child.path(), null);
-      }
-    }
-  }
-
-  private void recordResult(Swap swap, SwapExecutor.Result result, List<String> garbage) {
-    Intent intent = swap.intent();
-    String path = intent.path();
-    Kind kind = result.outcome().kind();
-    index.getJournal().removeIntent(intent);
-    if (kind == Kind.APPLIED) {
-      if (index.isLocalDirectory(path) && (intent.next() == null || !intent.next().isDirectory())) {
-        forgetUnpublishedDirectories(path);
-      }
-      index.setLocal(
-          path,
-          intent.next() == null
-              ? null
-              : intent.next().withSnapshot(Objects.requireNonNull(result.installed())));
-    } else if (result.displaced() != null) {
-      // A non-atomic replace left the name vacant, so whoever took it has not seen the old file.
-      index.setLocal(path, null);
-    } else if (kind == Kind.CHANGED) {
-      index.markRacy(path);
-      for (Entry copy : listSourceCopies(path, intent.next())) {
-        index.markRacy(copy.path());
-        localChanges.rescan(copy.path(), context.localWork().openTicket());
-      }
-    }
-    SaveTrace.INSTALLED.record(context, path);
-    if (kind == Kind.APPLIED && index.isLocalDirectory(path)) {
-      localChanges.onDirectoryInstalled(path);
-    }
-    context.swapLocks().unlock(path);
-    handleDisplaced(swap, result.displaced(), garbage);
-    if (kind == Kind.CHANGED && intent.previous() != null) {
-      // A scan alone can starve: each retry of the swap locks the path before its result arrives.
-      localChanges.nominate(path);
-    }
-    if (kind == Kind.CHANGED) {
-      localChanges.rescan(path, context.localWork().openTicket());
-    } else if (kind == Kind.APPLIED
-        && intent.next() != null
-        && (intent.next().isUnpublished() || intent.next().isDirectory())) {
-      // A new directory needs a watch, and its parent may have none to report it.
-      // A restored directory is a bulk change, which must not delay saves.
-      localChanges.rescan(
-          path, swap.job() == null ? Lane.BULK : swap.job().lane, context.localWork().openTicket());
-    } else if (result.installed() != null && result.installed().isRacy()) {
-      context
-          .getScheduler()
-          .schedule(
-              WorkingCopy.getTimestampTick(result.installed().stat()).multipliedBy(2),
-              () -> localChanges.rescan(path, context.localWork().openTicket()));
-    }
-    Job job = swap.job();
-    boolean keepsStagedFile =
-        job != null && kind != Kind.APPLIED && kind != Kind.FAILED && result.displaced() == null;
-    // A staged directory remains if the user created the same directory first.
-    if (kind == Kind.APPLIED
-        ? intent.next() != null && intent.next().isDirectory()
-        : !keepsStagedFile) {
-      garbage.add(intent.stagedPath());
-    }
-    Stream.of(intent.previous(), intent.next())
-        .filter(local -> local != null && local.copy() != null)
-        .findFirst()
-        .ifPresent(copy ->
-            onPathChanged.accept(
-                job == null ? Objects.requireNonNull(copy.copy()).ownerPath() : path));
-    if (job == null) {
-      onPathChanged.accept(path);
-    } else {
-      job.staged = keepsStagedFile ? job.staged : null;
-      job.finish(result.outcome());
-    }
-  }
-
-  /**
-   * An old file that differs from its base is a save that raced with the swap: a concurrent edit.
-   */
-  private void handleDisplaced(
-      Swap swap, SwapExecutor.@Nullable Displaced displaced, List<String> garbage) {
-    Intent intent = swap.intent();
-    LocalFile previous = intent.previous();
-    if (displaced == null || previous == null) {
-      return;
-    }
-    if (displaced.snapshot().hasContentOf(previous.snapshot())) {
-      Job.Move move = swap.findMove();
-      if (move == null || !move.offerFile(displaced)) {
-        garbage.add(displaced.path());
-      }
-    } else {
-      localChanges.rescue(
-          intent.path(),
-          displaced.path(),
-          displaced.snapshot(),
-          previous.copy() == null ? previous.base() : DotSet.EMPTY);
-    }
   }
 
   /** Deletes private files once no durable intent refers to them. */

@@ -1,6 +1,7 @@
 package no.flette.device.publish;
 
 import java.util.List;
+
 /** The oldest changes that are not acknowledged, and the latest that are. */
 public record Activity(List<QueuedPath> queued, List<SavedPath> saved) {
 

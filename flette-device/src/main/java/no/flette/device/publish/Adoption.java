@@ -87,7 +87,7 @@ public final class Adoption {
   }
 
   private static boolean isAdopting(FolderIndex index, String path) {
-    return index.isAdopting() || index.getJournal().isWithinUnreadRoot(path);
+    return index.getMetadata().isAdopting() || index.getJournal().isWithinUnreadRoot(path);
   }
 
   private static void matchVersion(

@@ -51,13 +51,23 @@ final class Capturer {
   private final FolderContext context;
   private final FolderIndex index;
   private final ChangeQueue queue;
+  private final ChangeTable table;
+  private final RenamePairs renamePairs;
   private final Spool spool;
   private final ChangeQueue.Listener listener;
 
-  Capturer(FolderContext context, ChangeQueue queue, Spool spool, ChangeQueue.Listener listener) {
+  Capturer(
+      FolderContext context,
+      ChangeQueue queue,
+      ChangeTable table,
+      RenamePairs renamePairs,
+      Spool spool,
+      ChangeQueue.Listener listener) {
     this.context = context;
     this.index = context.index();
     this.queue = queue;
+    this.table = table;
+    this.renamePairs = renamePairs;
     this.spool = spool;
     this.listener = listener;
   }
@@ -87,7 +97,7 @@ final class Capturer {
   }
 
   private Job createJob(Change change, boolean isWritable) {
-    queue.setState(change, Change.State.ACTIVE);
+    table.setState(change, Change.State.ACTIVE);
     LocalFile local = index.getEntry(change.path).local();
     SpooledFile spooled = isWritable ? spool.findOldest(change.path) : null;
     if (spooled != null && (spooled.rescuedBase() != null || !awaitsAdoption(change.path, local))) {
@@ -191,7 +201,7 @@ final class Capturer {
 
   private void awaitSettling(Change change, Duration delay) {
     change.absentSinceNanos = null;
-    queue.splitRename(change);
+    renamePairs.splitRename(change);
     queue.delay(change, delay);
   }
 
@@ -203,7 +213,7 @@ final class Capturer {
   }
 
   private boolean checkSpooled(Change change, SpooledFile spooled, Capture capture) {
-    queue.splitRename(change);
+    renamePairs.splitRename(change);
     if (capture instanceof Capture.Present present
         && (present.hash() == null
             || present.hash().equals(spooled.snapshot().hash())
@@ -220,7 +230,7 @@ final class Capturer {
   private boolean checkPresent(Change change, @Nullable LocalFile local, Capture.Present present) {
     change.absentSinceNanos = null;
     if (change.partner != null && change.renamedFrom == null) {
-      queue.splitRename(change);
+      renamePairs.splitRename(change);
     }
     if (present.stat().type() != FileStat.Type.DIRECTORY && parkForChildren(change, local)) {
       return false;
@@ -250,7 +260,7 @@ final class Capturer {
     } else {
       change.modification = present.withoutBytes();
       if (present.stat().type() == FileStat.Type.FILE) {
-        queue.findRenameSource(change, present.stat());
+        renamePairs.findRenameSource(change, present.stat());
       }
       return true;
     }
@@ -264,7 +274,7 @@ final class Capturer {
     change.size = 0;
     if (change.renamedFrom != null) {
       change.renamedFrom = null;
-      queue.splitRename(change);
+      renamePairs.splitRename(change);
     }
     if (local == null || queue.forgetUnmatchedFile(change.path)) {
       finishUnlessSpooled(change);
@@ -301,7 +311,7 @@ final class Capturer {
     if (local == null || !local.isDirectory()) {
       return false;
     }
-    if (!queue.hasChildChanges(change.path)) {
+    if (!table.hasChildChanges(change.path)) {
       List<Entry> children =
           index.listChildren(change.path).stream().filter(child -> child.local() != null).toList();
       if (children.isEmpty()) {
@@ -318,7 +328,7 @@ final class Capturer {
     if (spool.findOldest(change.path) == null) {
       queue.finish(change);
     } else {
-      queue.splitRename(change);
+      renamePairs.splitRename(change);
       stallOrRequeue(change);
     }
   }

@@ -3,19 +3,12 @@ package no.flette.device.publish;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
-import no.flette.core.SharedBudget;
-import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
@@ -70,20 +63,20 @@ public final class ChangeQueue {
   private final Capturer capturer;
   private final TransferLimits.TransferQueue<Change> captures;
   private final RenameTracker renames = new RenameTracker();
-  private final Map<String, Set<String>> pathsByDirectory = new HashMap<>();
+  private final RenamePairs renamePairs;
+  private final ChangeTable table;
   private final BlockedPaths blocked = new BlockedPaths();
   private final BlockedPaths unreadable = new BlockedPaths();
-  private final SharedBudget.Account unparkedChanges;
-  private Map<String, Change> changesByPath = new LinkedHashMap<>();
   private @Nullable String lastFailure;
 
   public ChangeQueue(FolderContext context, TransferLimits limits, Spool spool, Listener listener) {
     this.context = context;
     this.listener = listener;
     this.spool = spool;
-    this.unparkedChanges = context.budgets().changes().openAccount();
+    this.table = new ChangeTable(context.budgets().changes());
     this.sealer = new Sealer(context, this, spool, listener);
-    this.capturer = new Capturer(context, this, spool, listener);
+    this.renamePairs = new RenamePairs(table, renames, sealer);
+    this.capturer = new Capturer(context, this, table, renamePairs, spool, listener);
     this.captures = limits.createQueue(this::captureBatch);
   }
 
@@ -125,16 +118,12 @@ public final class ChangeQueue {
    */
   public void add(
       Entry entry, @Nullable FileStat stat, @Nullable String diskName, Lane lane, Ticket ticket) {
-    Change change = changesByPath.get(entry.path());
+    Change change = table.findChange(entry.path());
     boolean isNew = change == null;
     if (change == null) {
       change = new Change(entry.path(), lane, context.getMonotonicNanos());
-      changesByPath.put(change.path, change);
-      unparkedChanges.addUsage(1);
+      table.addChange(change);
       SaveTrace.DETECTED.record(context, change.path);
-      pathsByDirectory
-          .computeIfAbsent(PathKeys.getParent(change.path), _ -> new LinkedHashSet<>())
-          .add(change.path);
       renames.noteDeparture(change.path, entry.local(), stat);
     }
     if (stat == null && listener.getAdoptionPhase(change.path) == Adoption.Phase.HASHING) {
@@ -160,7 +149,7 @@ public final class ChangeQueue {
     }
     change.ticket = Ticket.merge(change.ticket, ticket);
     if (stat != null && stat.type() == FileStat.Type.FILE) {
-      findRenameSource(change, stat);
+      renamePairs.findRenameSource(change, stat);
     }
     if (isNew && stat == null && lane == Lane.BULK && entry.local() != null) {
       // The scan is the first of the two observations that a delete needs.
@@ -173,7 +162,7 @@ public final class ChangeQueue {
 
   /** Moves the path's change to the interactive lane if it waits for a bulk capture. */
   public void promoteCapture(String path) {
-    Change change = changesByPath.get(path);
+    Change change = table.findChange(path);
     if (change != null && change.state == Change.State.QUEUED && change.lane == Lane.BULK) {
       change.lane = Lane.INTERACTIVE;
       requeue(change);
@@ -181,18 +170,18 @@ public final class ChangeQueue {
   }
 
   public boolean contains(String path) {
-    return changesByPath.containsKey(path);
+    return table.findChange(path) != null;
   }
 
   /** Returns whether new content waits to be published at {@code path}. */
   public boolean isModified(String path) {
-    Change change = changesByPath.get(path);
+    Change change = table.findChange(path);
     return change != null && (change.modification != null || spool.findOldest(path) != null);
   }
 
   /** Returns the hash of the new content at {@code path}, if it is known. */
   public @Nullable Hash findModifiedHash(String path) {
-    Change change = changesByPath.get(path);
+    Change change = table.findChange(path);
     return change == null || change.modification == null ? null : change.modification.hash();
   }
 
@@ -212,12 +201,12 @@ public final class ChangeQueue {
 
   /** Returns whether scans must pause. Changes not yet found stay in the working copy. */
   public boolean isFull() {
-    return unparkedChanges.isExhausted();
+    return table.isFull();
   }
 
   /** Returns the number of changes that are not acknowledged, excluding blocked ones. */
   public long getQueuedCount() {
-    return changesByPath.size() - blocked.getCount() + sealer.getUnacknowledgedCount();
+    return table.getCount() - blocked.getCount() + sealer.getUnacknowledgedCount();
   }
 
   public BlockedPaths getBlocked() {
@@ -232,7 +221,8 @@ public final class ChangeQueue {
   /** Returns the oldest changes that are neither acknowledged nor blocked, and the latest saves. */
   public Activity getActivity() {
     List<QueuedPath> queued = new ArrayList<>(sealer.getRecentSaves().listUnacknowledged());
-    changesByPath.values().stream()
+    table
+        .streamChanges()
         .filter(change -> !blocked.contains(change.path))
         .limit(RecentSaves.MAX_PATH_COUNT - queued.size())
         .forEach(change -> queued.add(new QueuedPath(change.path, change.getQueueReason())));
@@ -246,7 +236,8 @@ public final class ChangeQueue {
   /** Retries the changes that are stalled or have failed, if the folder can be written. */
   public void retryWaiting() {
     if (context.log().findWriteProblem().isEmpty()) {
-      changesByPath.values().stream()
+      table
+          .streamChanges()
           .filter(change ->
               change.state == Change.State.STALLED
                   || (change.state == Change.State.DELAYED && change.failureCount > 0))
@@ -256,7 +247,7 @@ public final class ChangeQueue {
 
   /** Returns the children of {@code directory} that have a change, whether indexed or not. */
   public List<String> listChildPaths(String directory) {
-    return List.copyOf(pathsByDirectory.getOrDefault(directory, Set.of()));
+    return table.listChildPaths(directory);
   }
 
   /**
@@ -276,12 +267,12 @@ public final class ChangeQueue {
     return isUnmatched;
   }
 
-  boolean hasChildChanges(String directory) {
-    return pathsByDirectory.containsKey(directory);
+  RenamePairs getRenamePairs() {
+    return renamePairs;
   }
 
   void requeue(Change change) {
-    setState(change, Change.State.QUEUED);
+    table.setState(change, Change.State.QUEUED);
     change.draft = null;
     if (change.rescanTicket != null || change.ticket == null) {
       change.ticket =
@@ -300,11 +291,11 @@ public final class ChangeQueue {
 
   /** Waits for the children of a directory. A rename's halves never wait for a parked change. */
   void park(Change change) {
-    splitRename(change);
+    renamePairs.splitRename(change);
     suspend(
         change,
         Change.State.PARKED,
-        hasChildChanges(change.path) ? null : Backoff.getDelay(change.failureCount++));
+        table.hasChildChanges(change.path) ? null : Backoff.getDelay(change.failureCount++));
   }
 
   void stall(Change change) {
@@ -314,13 +305,13 @@ public final class ChangeQueue {
   /** Retries after a failure of the grid. */
   void retry(Change change, IOException error) {
     lastFailure = Errors.describeError(error);
-    splitRename(change);
+    renamePairs.splitRename(change);
     delay(change, Backoff.getDelay(change.failureCount++));
   }
 
   /** Retries after a failure to read the path. */
   void block(Change change, String reason, boolean isReadError) {
-    splitRename(change);
+    renamePairs.splitRename(change);
     delay(change, Backoff.getDelay(change.failureCount++));
     if (++change.readFailureCount >= BLOCKED_FAILURE_COUNT
         && change.state == Change.State.DELAYED) {
@@ -335,59 +326,23 @@ public final class ChangeQueue {
     unreadable.setReason(change.path, null);
   }
 
-  /** Passes a change with a draft to the sealer, together with the other half of its rename. */
-  void submit(Change change) {
-    Change partner = change.partner;
-    if (partner == null) {
-      setState(change, Change.State.ACTIVE);
-      sealer.add(List.of(change));
-    } else if (partner.state == Change.State.AWAITING_PARTNER) {
-      setState(partner, Change.State.ACTIVE);
-      change.partner = null;
-      partner.partner = null;
-      sealer.add(List.of(change, partner));
-    } else {
-      setState(change, Change.State.AWAITING_PARTNER);
-    }
-  }
-
-  /** Lets the halves of a rename proceed independently. */
-  void splitRename(Change change) {
-    Change partner = change.partner;
-    if (partner != null) {
-      change.partner = null;
-      partner.partner = null;
-      if (partner.state == Change.State.AWAITING_PARTNER) {
-        submit(partner);
-      }
-    }
-  }
-
   /** Ends a change, once the index describes what was captured. */
   void finish(Change change) {
-    splitRename(change);
+    renamePairs.splitRename(change);
     if (spool.findOldest(change.path) != null) {
       // An orphan was queued after the capture.
       requeue(change);
       return;
     }
-    boolean mayHaveBeenFull = unparkedChanges.hasUsedReserve();
-    changesByPath.remove(change.path);
-    unparkedChanges.addUsage(-1);
-    if (changesByPath.isEmpty()) {
-      changesByPath = new LinkedHashMap<>(); // A hash table never shrinks.
-    }
+    boolean mayHaveBeenFull = table.hasUsedReserve();
+    table.removeChange(change);
     unblock(change);
     lastFailure = null;
-    String parentPath = PathKeys.getParent(change.path);
-    Set<String> siblingPaths = Objects.requireNonNull(pathsByDirectory.get(parentPath));
-    siblingPaths.remove(change.path);
-    if (siblingPaths.isEmpty()) {
-      pathsByDirectory.remove(parentPath);
-      Change parent = changesByPath.get(parentPath);
-      if (parent != null && parent.state == Change.State.PARKED) {
-        requeue(parent);
-      }
+    Change parent = table.findChange(PathKeys.getParent(change.path));
+    if (parent != null
+        && parent.state == Change.State.PARKED
+        && !table.hasChildChanges(parent.path)) {
+      requeue(parent);
     }
     if (change.rescanTicket != null) {
       listener.onRescanNeeded(change.path, change.lane, change.rescanTicket);
@@ -397,7 +352,7 @@ public final class ChangeQueue {
     if (mayHaveBeenFull && !isFull()) {
       listener.onCapacityAvailable();
     }
-    if (changesByPath.isEmpty() && !listener.isScanning()) {
+    if (table.getCount() == 0 && !listener.isScanning()) {
       renames.clear();
     }
   }
@@ -407,31 +362,8 @@ public final class ChangeQueue {
     if (snapshot.isDirectory() && (previous == null || !previous.isDirectory())) {
       listener.onRescanNeeded(change.path, change.lane, change.forkTicket());
     } else if (snapshot.isRacy()) {
-      context
-          .getScheduler()
-          .schedule(
-              WorkingCopy.getTimestampTick(snapshot.stat()).multipliedBy(2),
-              () ->
-                  listener.onRescanNeeded(
-                      change.path, change.lane, context.localWork().openTicket()));
-    }
-  }
-
-  void findRenameSource(Change change, FileStat stat) {
-    RenameTracker.Departure departure = renames.claimDeparture(stat);
-    if (departure == null) {
-      return;
-    }
-    change.renamedFrom = departure;
-    Change source = changesByPath.get(departure.path());
-    if (source != null
-        && !source.path.equals(change.path)
-        && source.partner == null
-        && change.partner == null
-        && source.draft == null
-        && source.size == 0) {
-      source.partner = change;
-      change.partner = source;
+      context.scheduleRacyRescan(
+          snapshot, ticket -> listener.onRescanNeeded(change.path, change.lane, ticket));
     }
   }
 
@@ -457,23 +389,13 @@ public final class ChangeQueue {
       requeue(change);
       return;
     }
-    setState(change, state);
+    table.setState(change, state);
+    if (state == Change.State.PARKED) {
+      listener.onCapacityAvailable();
+    }
     change.draft = null;
     if (delay != null) {
       change.timer = context.getScheduler().schedule(delay, () -> requeue(change));
-    }
-  }
-
-  void setState(Change change, Change.State state) {
-    if (change.timer != null) {
-      change.timer.cancel();
-      change.timer = null;
-    }
-    unparkedChanges.addUsage(
-        Boolean.compare(change.state == Change.State.PARKED, state == Change.State.PARKED));
-    change.state = state;
-    if (state == Change.State.PARKED) {
-      listener.onCapacityAvailable();
     }
   }
 

@@ -222,7 +222,7 @@ final class UploadBatch {
     }
     change.draft = new Draft(item, snapshot, source.diskName(), upload, source.spooled());
     SaveTrace.STORED.record(context, change.path);
-    queue.submit(change);
+    queue.getRenamePairs().submit(change);
   }
 
   /** Keeps the version's bit unless the local one changed, since some file systems have none. */

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.IndexMetadata;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.format.FormatException;
@@ -62,8 +63,8 @@ public final class ShownVersionLog {
   public CompletableFuture<ShownVersionTable> start() {
     index.setLocalObserver(this::recordChange);
     CompletableFuture<ShownVersionTable> table = new CompletableFuture<>();
-    long expectedSize = index.getShownLogSize();
-    if (index.isAdopting()) {
+    long expectedSize = index.getMetadata().getShownLogSize();
+    if (index.getMetadata().isAdopting()) {
       needsRewrite = true;
       loadTable(table, 0);
     } else {
@@ -99,7 +100,7 @@ public final class ShownVersionLog {
     ShownVersion shown = ShownVersion.fromEntry(after);
     if (!shown.hasSameRecord(ShownVersion.fromEntry(before))) {
       unwritten.add(shown);
-      index.setShownLogSize(FolderIndex.UNKNOWN_SIZE);
+      index.getMetadata().setShownLogSize(IndexMetadata.UNKNOWN_SIZE);
       scheduleStep();
     }
   }
@@ -117,7 +118,7 @@ public final class ShownVersionLog {
     unwritten = new ArrayList<>();
     long neededSize = index.getCount(Counter.PUBLISHED) * ShownVersion.RECORD_BYTES;
     needsRewrite |= size > Math.max(MAX_SMALL_LOG_BYTES, neededSize * 3 / 2);
-    if (needsRewrite && !index.isAdopting()) {
+    if (needsRewrite && !index.getMetadata().isAdopting()) {
       rewriteSlice(records);
     } else if (!records.isEmpty()) {
       runStep(Lane.INTERACTIVE, () -> file.appendRecords(records), _ -> scheduleSync());
@@ -139,7 +140,7 @@ public final class ShownVersionLog {
             .toList();
     rewriteCursor = isLast ? null : entries.getLast().path();
     needsRewrite = !isLast;
-    index.setShownLogSize(FolderIndex.UNKNOWN_SIZE);
+    index.getMetadata().setShownLogSize(IndexMetadata.UNKNOWN_SIZE);
     runStep(
         Lane.BULK,
         () -> {
@@ -170,7 +171,7 @@ public final class ShownVersionLog {
           if (isBusy || stepCount != syncedStepCount) {
             scheduleSync();
           } else if (!needsRewrite) {
-            index.setShownLogSize(size);
+            index.getMetadata().setShownLogSize(size);
           }
         },
         _ -> {
@@ -188,7 +189,7 @@ public final class ShownVersionLog {
           size = newSize;
           failureCount = 0;
           onSuccess.accept(newSize);
-          if (needsRewrite && !index.isAdopting()) {
+          if (needsRewrite && !index.getMetadata().isAdopting()) {
             advance();
           } else {
             isBusy = false;
@@ -212,7 +213,7 @@ public final class ShownVersionLog {
     needsRewrite = true;
     rewriteCursor = null;
     unwritten.clear();
-    index.setShownLogSize(FolderIndex.UNKNOWN_SIZE);
+    index.getMetadata().setShownLogSize(IndexMetadata.UNKNOWN_SIZE);
     Duration delay = Backoff.getDelay(failureCount++);
     scheduler.observe(
         Workers.run(scheduler, Lane.BULK, file::deleteRecords),

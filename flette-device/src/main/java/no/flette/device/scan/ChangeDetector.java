@@ -1,19 +1,12 @@
 package no.flette.device.scan;
 
-import java.time.Duration;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
@@ -23,12 +16,9 @@ import no.flette.device.index.Snapshot;
 import no.flette.device.publish.ChangeQueue;
 import no.flette.device.scan.ScanQueue.Request;
 import no.flette.device.scan.ScanQueue.Scope;
-import no.flette.device.work.BlockedPath;
-import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Ticket;
 import no.flette.platform.Lane;
-import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
@@ -39,27 +29,14 @@ import org.jspecify.annotations.Nullable;
  * while the installer is excluded, and only that result is published.
  */
 public final class ChangeDetector {
-  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(10);
-  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
-
   private final FolderContext context;
   private final FolderIndex index;
   private final ChangeQueue changes;
   private final Scanner scanner;
   private final LaneClassifier classifier;
   private final ApplicationSigns signs;
-
-  /** By directory, the children that cannot be synced. Each listing replaces its directory's. */
-  private final NavigableMap<String, Map<String, String>> blockedByDirectory = new TreeMap<>();
-
-  /** The subset of those paths that may hide a local change until a read error ends. */
-  private final BlockedPaths unreadable = new BlockedPaths();
-
-  /** The directories that no event reports on, because they are unreadable or have no watch. */
-  private final Set<String> polledDirectories = new TreeSet<>();
-
-  private boolean isRetryScheduled;
-  private @Nullable String watchProblem;
+  private final DirectoryPoller poller;
+  private final ScanProblems problems;
 
   ChangeDetector(
       FolderContext context, ChangeQueue changes, Scanner scanner, LaneClassifier classifier) {
@@ -69,39 +46,20 @@ public final class ChangeDetector {
     this.scanner = scanner;
     this.classifier = classifier;
     this.signs = new ApplicationSigns(context.notices()::setOpenPaths);
+    this.poller = new DirectoryPoller(context, scanner);
+    this.problems = new ScanProblems(context, poller);
   }
 
   public ApplicationSigns getSigns() {
     return signs;
   }
 
-  public long countBlocked() {
-    return blockedByDirectory.values().stream().mapToLong(Map::size).sum();
+  public ScanProblems getProblems() {
+    return problems;
   }
 
-  public Stream<BlockedPath> streamBlocked() {
-    return blockedByDirectory.values().stream()
-        .flatMap(reasons -> reasons.entrySet().stream())
-        .map(entry -> new BlockedPath(entry.getKey(), entry.getValue()));
-  }
-
-  public BlockedPaths getUnreadable() {
-    return unreadable;
-  }
-
-  public Optional<String> getWatchProblem() {
-    return Optional.ofNullable(watchProblem)
-        .map(problem ->
-            "some directories are polled every "
-                + RETRY_INTERVAL.toSeconds()
-                + " s because they cannot be watched: "
-                + problem);
-  }
-
-  /** Scans the directories whose changes the watcher cannot report. */
-  public void pollDirectories() {
-    polledDirectories.forEach(
-        directory -> scanner.scanDirectory(directory, Lane.BULK, context.localWork().openTicket()));
+  public DirectoryPoller getPoller() {
+    return poller;
   }
 
   void compare(Request request, Observation observation, Lane lane) {
@@ -117,9 +75,7 @@ public final class ChangeDetector {
             scanner.scanTree(path, lane, request.ticket().fork());
           }
         } else {
-          replaceBlocked(
-              path, Map.of(path, reason), isReported(path, true) ? Set.of(path) : Set.of());
-          startPolling(path);
+          problems.recordListingFailure(path, reason);
         }
       }
     }
@@ -128,7 +84,7 @@ public final class ChangeDetector {
 
   /** Queues the indexed children of a directory that is gone. Needs no disk access. */
   void compareMissingTree(Request request) {
-    forgetDirectory(request.path());
+    problems.forgetDirectory(request.path());
     signs.updateDirectory(request.path(), List.of());
     classifier.addTree(request.path(), context.getMonotonicNanos());
     for (Entry child : index.listChildren(request.path())) {
@@ -145,7 +101,7 @@ public final class ChangeDetector {
       return;
     }
     if (stat == null || stat.type() != FileStat.Type.DIRECTORY) {
-      forgetDirectory(path);
+      problems.forgetDirectory(path);
     }
     String parent = PathKeys.getParent(path);
     if (!index.isLocalDirectory(parent)) {
@@ -155,7 +111,7 @@ public final class ChangeDetector {
     Entry entry = index.getEntry(path);
     boolean hasOtherSpelling = entry.local() != null && entry.local().diskName() != null;
     if (hasOtherSpelling
-        || blockedByDirectory.containsKey(parent)
+        || problems.hasBlockedPaths(parent)
         || (stat != null
             && DirectoryListing.findProblem(path, stat)
                 .or(() -> findFilterProblem(entry, stat))
@@ -178,7 +134,7 @@ public final class ChangeDetector {
   private void compareListing(Request request, Observation.Listing observation) {
     String directory = request.path();
     if (!index.isLocalDirectory(directory)) {
-      forgetDirectory(directory);
+      problems.forgetDirectory(directory);
       scanner.scanPath(directory, Lane.BULK, request.ticket().fork());
       return;
     }
@@ -187,27 +143,23 @@ public final class ChangeDetector {
     DirectoryListing listing =
         DirectoryListing.classify(
             directory, observation.entries(), path -> PathKeys.getName(index.getDiskPath(path)));
+    boolean wasPolled = poller.stopPolling(directory);
     // A directory that was polled may have subdirectories that were never reached.
     boolean isRecursive =
-        request.scope() == Scope.TREE
-            || (observation.watchProblem() == null && polledDirectories.contains(directory));
-    polledDirectories.remove(directory);
+        request.scope() == Scope.TREE || (observation.watchProblem() == null && wasPolled);
     signs.updateDirectory(directory, observation.entries());
     listing
         .children()
         .forEach((path, child) ->
             findFilterProblem(entries.getOrDefault(path, Entry.ofEmpty(path)), child.stat())
                 .ifPresent(problem -> listing.blockedReasons().put(path, problem)));
-    replaceBlocked(
-        directory,
-        listing.blockedReasons(),
-        findUnreadableChildren(directory, observation.entries(), listing.blockedReasons()));
+    problems.recordListing(directory, observation.entries(), listing.blockedReasons());
     if (observation.watchProblem() != null) {
-      watchProblem = observation.watchProblem();
+      poller.setWatchProblem(observation.watchProblem());
     }
     if (observation.watchProblem() != null
         || listing.unknownPaths().stream().anyMatch(entries::containsKey)) {
-      startPolling(directory);
+      poller.startPolling(directory);
     }
     for (Entry entry : entries.values()) {
       if (entry.local() != null
@@ -306,83 +258,5 @@ public final class ChangeDetector {
             || context.filter().classify(entry.path(), isDirectory) == PathFilter.Verdict.IGNORED
         ? Optional.empty()
         : context.filter().findPublishProblem(entry.path(), isDirectory);
-  }
-
-  /** Returns the entries whose metadata is unreadable, and those that wait for the ignore file. */
-  private Set<String> findUnreadableChildren(
-      String directory, List<DirectoryEntry> entries, Map<String, String> blockedReasons) {
-    if (blockedReasons.isEmpty()) {
-      return Set.of();
-    }
-    Set<String> paths = new HashSet<>();
-    for (DirectoryEntry entry : entries) {
-      String path = PathKeys.join(directory, entry.name());
-      if (blockedReasons.containsKey(path) && entry.stat() == null && isValidName(entry.name())) {
-        if (isReported(path, false)) {
-          paths.add(path);
-        }
-        startPolling(directory);
-      }
-    }
-    String filterProblem = context.filter().getProblem().orElse(null);
-    blockedReasons.forEach((path, reason) -> {
-      if (reason.equals(filterProblem)) {
-        paths.add(path);
-      }
-    });
-    return paths;
-  }
-
-  /** A listing shows the invalid bytes of a name as replacement characters. */
-  private boolean isValidName(String name) {
-    return name.indexOf(REPLACEMENT_CHARACTER) < 0
-        && context.getFileSystem().findNameProblem(name).isEmpty();
-  }
-
-  private boolean isReported(String path, boolean isDirectory) {
-    return path.isEmpty()
-        || context.filter().classify(path, isDirectory) != PathFilter.Verdict.IGNORED;
-  }
-
-  /**
-   * A path that stays unreadable is not cleared in between, which waits would take for a recovery.
-   */
-  private void replaceBlocked(
-      String directory, Map<String, String> reasons, Set<String> unreadablePaths) {
-    Map<String, String> previous =
-        reasons.isEmpty()
-            ? blockedByDirectory.remove(directory)
-            : blockedByDirectory.put(directory, reasons);
-    if (previous != null) {
-      previous.keySet().stream()
-          .filter(path -> !unreadablePaths.contains(path))
-          .forEach(path -> unreadable.setReason(path, null));
-    }
-    reasons.forEach((path, reason) -> {
-      if (unreadablePaths.contains(path)) {
-        unreadable.setReason(path, reason);
-      }
-    });
-  }
-
-  private void forgetDirectory(String directory) {
-    replaceBlocked(directory, Map.of(), Set.of());
-    polledDirectories.remove(directory);
-  }
-
-  private void startPolling(String directory) {
-    polledDirectories.add(directory);
-    if (!isRetryScheduled) {
-      isRetryScheduled = true;
-      context
-          .getScheduler()
-          .schedule(
-              RETRY_INTERVAL,
-              () -> {
-                isRetryScheduled = false;
-                watchProblem = polledDirectories.isEmpty() ? null : watchProblem;
-                pollDirectories();
-              });
-    }
   }
 }

@@ -193,7 +193,7 @@ public final class ChangeMonitor implements Closeable {
     CompletableFuture<Void> flushed = cookies.remove(cookie);
     if (flushed != null) {
       scanWrittenFiles();
-      scanner.getDetector().pollDirectories();
+      scanner.getDetector().getPoller().pollDirectories();
       flushed.complete(null);
     }
   }

@@ -11,6 +11,7 @@ import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.Snapshot;
 import no.flette.grid.client.OpenNotices;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.log.FolderLog;
@@ -64,6 +65,17 @@ public record FolderContext(
   /** Runs {@code onDurable} once the index is on disk. A failure of the index stops the device. */
   public void syncIndex(Lane lane, Runnable onDurable) {
     getScheduler().observe(index.getTransactions().sync(lane), _ -> onDurable.run());
+  }
+
+  /**
+   * Passes a new local ticket to {@code rescan} once a write would change the timestamps of {@code
+   * snapshot}.
+   */
+  public void scheduleRacyRescan(Snapshot snapshot, Consumer<Ticket> rescan) {
+    getScheduler()
+        .schedule(
+            WorkingCopy.getTimestampTick(snapshot.stat()).multipliedBy(2),
+            () -> rescan.accept(localWork.openTicket()));
   }
 
   /** Deletes private files in the background. No durable row may refer to them. */

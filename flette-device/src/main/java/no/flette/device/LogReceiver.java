@@ -1,0 +1,106 @@
+package no.flette.device;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.CommittedSegment;
+import no.flette.core.DotSet;
+import no.flette.core.Segment;
+import no.flette.device.checkpoint.CheckpointMerger;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.install.Installer;
+import no.flette.device.publish.ChangeQueue;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.SaveTrace;
+import no.flette.device.work.Ticket;
+import no.flette.grid.checkpoint.CheckpointReader;
+import no.flette.grid.log.FolderLog;
+import no.flette.platform.Lane;
+
+/** Merges the log's segments and checkpoints into the index, and requests their installs. */
+final class LogReceiver implements FolderLog.Listener {
+
+  private final FolderContext context;
+  private final ChangeQueue changes;
+  private final Installer installer;
+  private final AdoptionRun adoption;
+  private final FolderIndex index;
+  private final PostponedInstalls postponed;
+  private final CheckpointMerger merger;
+
+  LogReceiver(
+      FolderContext context, ChangeQueue changes, Installer installer, AdoptionRun adoption) {
+    this.context = context;
+    this.changes = changes;
+    this.installer = installer;
+    this.adoption = adoption;
+    this.index = context.index();
+    this.postponed = new PostponedInstalls(context, installer);
+    this.merger = new CheckpointMerger(context, adoption::matchEntry, this::installCheckpoint);
+  }
+
+  @Override
+  public DotSet getKnowledge() {
+    return index.getKnowledge();
+  }
+
+  @Override
+  public void onSegment(CommittedSegment committed, boolean isLive) {
+    Segment segment = committed.segment();
+    if (merger.isApplying(segment.getDots())) {
+      return;
+    }
+    boolean isSave = segment.records().size() <= FolderLog.MAX_SAVE_RECORD_COUNT;
+    boolean isUrgent = isSave && (isLive || installer.hasSpareInteractiveCapacity());
+    adoption.matchSegment(committed, isSave ? Lane.INTERACTIVE : Lane.BULK, isLive);
+    if (!isSave && !isLive && postponed.tryPostpone(segment)) {
+      index.merge(committed, _ -> {});
+      return;
+    }
+    index.merge(
+        committed, path -> installer.request(path, isUrgent ? Lane.INTERACTIVE : Lane.BULK));
+    installer.linkRenames(segment);
+    segment.records().forEach(record -> SaveTrace.MERGED.record(context, record.path()));
+  }
+
+  @Override
+  public CompletableFuture<Void> mergeCheckpoint(CheckpointReader checkpoint) {
+    return merger.mergeCheckpoint(checkpoint);
+  }
+
+  @Override
+  public Optional<CompletableFuture<DotSet>> resumeCheckpointMerge() {
+    return merger.resumeMerge();
+  }
+
+  @Override
+  public ByteString loadBaseVector() {
+    return index.getKnowledgeTable().getBaseVector();
+  }
+
+  @Override
+  public void saveBaseVector(ByteString bytes) {
+    index.getKnowledgeTable().setBaseVector(bytes);
+  }
+
+  @Override
+  public void onConnectivityChange() {
+    changes.retryWaiting();
+    installer.retryAll();
+  }
+
+  CheckpointMerger getMerger() {
+    return merger;
+  }
+
+  private void installCheckpoint(List<String> savedPaths) {
+    for (String path : savedPaths) {
+      Lane lane = installer.hasSpareInteractiveCapacity() ? Lane.INTERACTIVE : Lane.BULK;
+      installer.request(path, lane);
+      adoption.addMergedSave(path);
+    }
+    Ticket ticket = context.remoteWork().openTicket();
+    context.budgets().merges().finishMerge(() -> installer.requestAll(ticket));
+  }
+}

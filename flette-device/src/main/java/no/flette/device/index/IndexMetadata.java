@@ -1,0 +1,122 @@
+package no.flette.device.index;
+
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import no.flette.device.proto.MetadataProto;
+import no.flette.platform.store.KeyValueStore;
+
+/** The metadata row of a folder index: its format version, counters and adoption state. */
+public final class IndexMetadata {
+  public static final long UNKNOWN_SIZE = -1;
+
+  private static final int FORMAT_VERSION = 6;
+
+  private static final List<Counter> COUNTERS = List.of(Counter.values());
+
+  private final KeyValueStore store;
+  private final Transactions transactions;
+  private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
+  private long shownLogSize = UNKNOWN_SIZE;
+  private List<String> rootMarkers = List.of();
+  private boolean isAdopting = true;
+  private boolean isHashing = true;
+
+  IndexMetadata(KeyValueStore store, Transactions transactions) throws IOException {
+    this.store = store;
+    this.transactions = transactions;
+    byte[] metadataBytes = store.get(Table.METADATA.getStartKey());
+    if (metadataBytes != null) {
+      MetadataProto metadata = MetadataProto.parseFrom(metadataBytes);
+      if (metadata.getFormatVersion() != FORMAT_VERSION) {
+        throw new IOException(
+            "the folder index has format version "
+                + metadata.getFormatVersion()
+                + ", but this release reads version "
+                + FORMAT_VERSION);
+      }
+      rootMarkers = metadata.getRootMarkersList();
+      isAdopting = metadata.getIsAdopting();
+      isHashing = metadata.getIsHashing();
+      shownLogSize = metadata.getShownLogSize();
+      COUNTERS.forEach(
+          counter -> counts.put(counter, metadata.getCountersOrDefault(counter.name(), 0)));
+    }
+  }
+
+  /** Returns the size at which the log of shown versions is complete, or {@link #UNKNOWN_SIZE}. */
+  public long getShownLogSize() {
+    return shownLogSize;
+  }
+
+  public void setShownLogSize(long size) {
+    if (size != shownLogSize) {
+      shownLogSize = size;
+      transactions.markDirty();
+    }
+  }
+
+  /** Returns the names of the root markers that this index describes; none if it is new. */
+  public List<String> getRootMarkers() {
+    return rootMarkers;
+  }
+
+  public void setRootMarkers(List<String> names) {
+    rootMarkers = names;
+    transactions.markDirty();
+  }
+
+  /** Returns whether files that predate this index are still being matched against the grid. */
+  public boolean isAdopting() {
+    return isAdopting;
+  }
+
+  /** Returns whether some files that predate this index may not be in it yet. */
+  public boolean isHashing() {
+    return isHashing;
+  }
+
+  public void finishHashing() {
+    isHashing = false;
+    transactions.markDirty();
+  }
+
+  public void finishAdoption() {
+    isAdopting = false;
+    transactions.markDirty();
+  }
+
+  long getCount(Counter counter) {
+    return counts.getOrDefault(counter, 0L);
+  }
+
+  void updateCounts(Entry before, Entry after) {
+    for (Counter counter : COUNTERS) {
+      long delta = Boolean.compare(counter.includes(after), counter.includes(before));
+      if (delta != 0) {
+        counts.merge(counter, delta, Long::sum);
+      }
+    }
+  }
+
+  void resetValues() {
+    counts.clear();
+    shownLogSize = UNKNOWN_SIZE;
+    isAdopting = true;
+    isHashing = true;
+    setRootMarkers(List.of());
+  }
+
+  void writeRow() {
+    MetadataProto.Builder metadata =
+        MetadataProto.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .addAllRootMarkers(rootMarkers)
+            .setIsAdopting(isAdopting)
+            .setIsHashing(isHashing)
+            .setShownLogSize(shownLogSize);
+    COUNTERS.forEach(counter -> metadata.putCounters(counter.name(), getCount(counter)));
+    store.put(Table.METADATA.getStartKey(), metadata.build().toByteArray());
+  }
+}

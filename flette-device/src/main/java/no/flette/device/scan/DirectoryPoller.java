@@ -1,0 +1,67 @@
+package no.flette.device.scan;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rescans the directories that no event reports on, because they are unreadable or have no watch.
+ */
+public final class DirectoryPoller {
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(10);
+
+  private final FolderContext context;
+  private final Scanner scanner;
+  private final Set<String> polledDirectories = new TreeSet<>();
+  private boolean isRetryScheduled;
+  private @Nullable String watchProblem;
+
+  DirectoryPoller(FolderContext context, Scanner scanner) {
+    this.context = context;
+    this.scanner = scanner;
+  }
+
+  public Optional<String> getWatchProblem() {
+    return Optional.ofNullable(watchProblem)
+        .map(problem ->
+            "some directories are polled every "
+                + RETRY_INTERVAL.toSeconds()
+                + " s because they cannot be watched: "
+                + problem);
+  }
+
+  /** Scans the directories whose changes the watcher cannot report. */
+  public void pollDirectories() {
+    polledDirectories.forEach(
+        directory -> scanner.scanDirectory(directory, Lane.BULK, context.localWork().openTicket()));
+  }
+
+  void startPolling(String directory) {
+    polledDirectories.add(directory);
+    if (!isRetryScheduled) {
+      isRetryScheduled = true;
+      context
+          .getScheduler()
+          .schedule(
+              RETRY_INTERVAL,
+              () -> {
+                isRetryScheduled = false;
+                watchProblem = polledDirectories.isEmpty() ? null : watchProblem;
+                pollDirectories();
+              });
+    }
+  }
+
+  /** Returns whether {@code directory} was polled. */
+  boolean stopPolling(String directory) {
+    return polledDirectories.remove(directory);
+  }
+
+  void setWatchProblem(String problem) {
+    watchProblem = problem;
+  }
+}
