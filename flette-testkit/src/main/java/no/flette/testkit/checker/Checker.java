@@ -77,8 +77,7 @@ final class Checker {
     }
     report.addChecks(Promise.STABILITY, 1);
     for (Event.NodeCrashed crash : node.listEvents(Event.NodeCrashed.class)) {
-      if (plan.listDevices().contains(node.name) && node.isDiskFull(crash.timeMillis())) {
-        // A device that cannot write its index exits by design: docs/recovery.md.
+      if (isFullDiskExit(node, crash)) {
         report.countFault("device exit on a full disk");
       } else {
         report.addViolation(
@@ -109,6 +108,18 @@ final class Checker {
         && node.listEvents(Event.Finished.class).isEmpty()) {
       report.addViolation(Promise.CONVERGENCE, node.name + " did not finish the healed phase");
     }
+  }
+
+  /**
+   * A device that cannot write its index exits with code 1 by design: docs/recovery.md. Only a
+   * defect ends the log with a stack trace.
+   */
+  private boolean isFullDiskExit(NodeHistory node, Event.NodeCrashed crash) {
+    List<String> lines = crash.message().lines().toList();
+    return plan.listDevices().contains(node.name)
+        && node.hasFullDisk(crash.timeMillis(), crash.timeMillis())
+        && lines.getFirst().endsWith("exited with code 1:")
+        && !lines.getLast().startsWith("\t");
   }
 
   private void checkBurst(Burst burst) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,6 +18,7 @@ import no.flette.cli.api.Deadline;
 import no.flette.cli.api.DeviceClient;
 import no.flette.cli.api.WaitCondition;
 import no.flette.device.DeviceApi.Conflict;
+import no.flette.device.DeviceApi.FolderStatus;
 import no.flette.device.DeviceApi.Status;
 import no.flette.testkit.checker.Event.OperationEnded;
 import no.flette.testkit.checker.Event.OperationStarted;
@@ -263,19 +265,24 @@ final class DeviceRecorder {
 
   private boolean recordWait(WaitCondition condition, Duration timeout) throws IOException {
     long startMillis = clock.getMillis();
+    Optional<Status> status;
     try {
-      Optional<Status> status = client.waitForStatus(condition, timeout);
-      if (status.isEmpty()
-          || (condition == WaitCondition.SYNCED && reportsFullDisk(status.get()))) {
-        return false;
-      }
+      status = client.waitForStatus(condition, timeout);
     } catch (IOException _) {
       // A response that a kill cuts short is an error, and promises nothing.
       return false;
     }
+    if (status.isEmpty()) {
+      return false;
+    }
+    Collection<FolderStatus> folders = status.get().folders().values();
     record.append(
         condition == WaitCondition.SYNCED
-            ? new Event.Synced(startMillis, clock.getMillis())
+            ? new Event.Synced(
+                startMillis,
+                clock.getMillis(),
+                folders.stream().flatMap(folder -> folder.blocked().stream()).toList(),
+                folders.stream().mapToLong(FolderStatus::blockedCount).sum())
             : new Event.Acknowledged(startMillis, clock.getMillis()));
     return true;
   }
@@ -325,13 +332,6 @@ final class DeviceRecorder {
 
   private <T> Stream<T> streamPrevious(Class<T> type) {
     return record.getPreviousEvents().stream().filter(type::isInstance).map(type::cast);
-  }
-
-  /** A wait does not cover the downloads that it reports as blocked. */
-  private static boolean reportsFullDisk(Status status) {
-    return status.folders().values().stream()
-        .flatMap(folder -> folder.blocked().stream())
-        .anyMatch(path -> path.reason().contains("No space left on device"));
   }
 
   private static boolean isArchived(String file) {

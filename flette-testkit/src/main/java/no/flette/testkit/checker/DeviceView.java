@@ -78,7 +78,8 @@ final class DeviceView {
   /**
    * Returns the first scan that must reflect a change to {@code path} that was acknowledged at
    * {@code acknowledgedMillis}: the one after the next {@code wait --until synced}. A wait does not
-   * count if the device worked on the path meanwhile, because open files are not awaited.
+   * count if the device worked on the path meanwhile or a full disk blocked the path, because
+   * neither open files nor blocked downloads are awaited.
    */
   int findBindingScan(String path, long acknowledgedMillis) {
     int firstIndex =
@@ -86,7 +87,7 @@ final class DeviceView {
             barriers,
             wait -> wait.startMillis() - Ancestry.CLOCK_TOLERANCE_MILLIS > acknowledgedMillis);
     for (Synced barrier : barriers.subList(firstIndex, barriers.size())) {
-      if (!isPathInUse(path, barrier)) {
+      if (!isPathInUse(path, barrier) && !isBlockedByFullDisk(path, barrier)) {
         return NodeHistory.findFirst(scans, scan -> scan.startMillis() > barrier.timeMillis());
       }
     }
@@ -120,6 +121,15 @@ final class DeviceView {
     return operations.subList(firstIndex, operations.size()).stream()
         .takeWhile(operation -> operation.getStartMillis() <= barrier.timeMillis())
         .anyMatch(operation -> FileNames.isWithin(path, operation.start().path()));
+  }
+
+  /** A truncated list can hide any path. A blocked download has the P5 limit for its retry. */
+  private boolean isBlockedByFullDisk(String path, Synced barrier) {
+    boolean isTruncated = barrier.blockedCount() > barrier.blocked().size();
+    return history.hasFullDisk(barrier.timeMillis() - Delivery.LIMIT_MILLIS, barrier.timeMillis())
+        && barrier.blocked().stream()
+            .filter(blocked -> blocked.reason().contains("No space left on device"))
+            .anyMatch(blocked -> isTruncated || FileNames.isWithin(path, blocked.path()));
   }
 
   private void closeSpan(String file, OpenSpan span, int endIndex) {

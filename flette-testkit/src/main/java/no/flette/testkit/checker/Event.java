@@ -2,6 +2,7 @@ package no.flette.testkit.checker;
 
 import java.util.List;
 import java.util.Map;
+import no.flette.device.DeviceApi.BlockedPath;
 import no.flette.device.DeviceApi.Conflict;
 
 /** One line of a node's record. File names are relative to the folder root. */
@@ -56,7 +57,13 @@ sealed interface Event {
 
   record Acknowledged(long startMillis, long timeMillis) implements Barrier {}
 
-  record Synced(long startMillis, long timeMillis) implements Barrier {}
+  /**
+   * A successful {@code wait --until synced}.
+   *
+   * @param blocked the first of the {@code blockedCount} paths that it reported and did not await
+   */
+  record Synced(long startMillis, long timeMillis, List<BlockedPath> blocked, long blockedCount)
+      implements Barrier {}
 
   /** How the working copy, without bursts, differs from the previous scan. */
   record Scanned(

@@ -12,13 +12,20 @@ import no.flette.testkit.checker.Event.OperationStarted;
 /** The record of one node, indexed for the checks. */
 final class NodeHistory {
   /** A time span that includes its start and excludes its end. */
-  record Interval(long startMillis, long endMillis) {}
+  record Interval(long startMillis, long endMillis) {
+    boolean touchesSpan(long spanStartMillis, long spanEndMillis) {
+      return spanStartMillis <= endMillis && spanEndMillis >= startMillis;
+    }
+  }
 
   final String name;
   final List<Operation> operations = new ArrayList<>();
 
-  /** When the daemon was down, suspended or paused, in order. */
+  /** When the daemon was down, suspended, paused or on a full disk, in order. */
   final List<Interval> outages = new ArrayList<>();
+
+  /** The subset of {@link #outages} that began with a full disk. */
+  final List<Interval> fullDiskOutages;
 
   private final List<Event> events;
   private final List<Interval> indexLosses;
@@ -30,6 +37,11 @@ final class NodeHistory {
     // Two threads wait, so starts can be out of order. Leaving out a wait only delays the bound.
     this.acknowledgements = keepAscendingStarts(listEvents(Event.Acknowledged.class));
     addOutages();
+    this.fullDiskOutages =
+        listEvents(Event.NodeDown.class).stream()
+            .filter(down -> down.kind() == Fault.Kind.FULL_DISK)
+            .map(this::findOutage)
+            .toList();
     this.indexLosses = listIndexLosses();
     addOperations();
   }
@@ -48,15 +60,12 @@ final class NodeHistory {
 
   /** Returns whether the device lost or was rebuilding its index between the two times. */
   boolean hasIndexLoss(long startMillis, long endMillis) {
-    return indexLosses.stream()
-        .anyMatch(loss -> startMillis <= loss.endMillis() && endMillis >= loss.startMillis());
+    return indexLosses.stream().anyMatch(loss -> loss.touchesSpan(startMillis, endMillis));
   }
 
-  /** Returns whether {@code timeMillis} is in an outage that began with a full disk. */
-  boolean isDiskFull(long timeMillis) {
-    return listEvents(Event.NodeDown.class).stream()
-        .filter(down -> down.kind() == Fault.Kind.FULL_DISK && down.timeMillis() <= timeMillis)
-        .anyMatch(down -> timeMillis <= findOutage(down).endMillis());
+  /** Returns whether the node's disk was full at some time between the two times. */
+  boolean hasFullDisk(long startMillis, long endMillis) {
+    return fullDiskOutages.stream().anyMatch(outage -> outage.touchesSpan(startMillis, endMillis));
   }
 
   /** Returns the first index at which the monotonic {@code predicate} holds, or the size. */

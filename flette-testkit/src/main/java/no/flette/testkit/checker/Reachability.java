@@ -19,6 +19,8 @@ final class Reachability {
     addOutages(countChanges, device.outages, Plan.TOLERATED_SERVER_COUNT + 1);
     for (NodeHistory server : servers) {
       List<Interval> outages = new ArrayList<>(server.outages);
+      // A full server must still serve reads.
+      outages.removeAll(server.fullDiskOutages);
       server.listEvents(Event.NodeDown.class).stream()
           .filter(down -> down.kind().isDataLoss())
           .forEach(down -> outages.add(new Interval(down.timeMillis(), Long.MAX_VALUE)));

@@ -8,11 +8,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import no.flette.device.DeviceApi.BlockedPath;
 import no.flette.device.DeviceApi.Conflict;
 import no.flette.device.DeviceApi.ConflictVersion;
 import no.flette.testkit.checker.Plan.Burst;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Feeds the checker correct and incorrect histories of two devices and the reader. */
 class CheckerTest {
@@ -21,6 +25,8 @@ class CheckerTest {
   private static final String READER = "d002";
   private static final String PATH = "shared/plan.dwg";
   private static final String COPY = "shared/plan.conflict-d001-20270107-101500-3fa9c1.dwg";
+  private static final String NO_SPACE = "No space left on device";
+  private static final String FULL_DISK_EXIT = "exited with code 1:\nstopping: " + NO_SPACE;
   private static final long RETENTION_MILLIS = 60_000;
   private static final List<String> SERVERS = Plan.listNames('s', 10);
 
@@ -253,18 +259,64 @@ class CheckerTest {
 
   @Test
   void acceptsAnExitOnlyOfADeviceWhileItsDiskIsFull() {
-    crashOnFullDisk(SECOND);
+    crashOnFullDisk(SECOND, FULL_DISK_EXIT);
     assertThat(finishWith(Map.of(PATH, "v1"))).isEmpty();
 
-    addEvent(SECOND, new Event.NodeCrashed(advanceTime(), "exited with code 1"));
+    addEvent(SECOND, new Event.NodeCrashed(advanceTime(), FULL_DISK_EXIT));
     assertThat(listViolations()).containsExactly(Promise.STABILITY);
   }
 
   @Test
   void rejectsAnExitOfAServerWithAFullDisk() {
-    crashOnFullDisk(SERVERS.getFirst());
+    crashOnFullDisk(SERVERS.getFirst(), FULL_DISK_EXIT);
 
     assertThat(finishWith(Map.of(PATH, "v1"))).containsExactly(Promise.STABILITY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"exited with code 134:", "exited with code 1:\nError\n\tat Main.main"})
+  void rejectsADefectOfADeviceWithAFullDisk(String message) {
+    crashOnFullDisk(SECOND, message);
+
+    assertThat(finishWith(Map.of(PATH, "v1"))).containsExactly(Promise.STABILITY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "shared/plan.dwg, No space left on device, 1, true",
+    "shared/other.dwg, No space left on device, 2, true",
+    "shared/other.dwg, No space left on device, 1, false",
+    "shared/plan.dwg, Permission denied, 1, false"
+  })
+  void excusesOnlyPathsThatAFullDiskBlocks(
+      String path, String reason, long blockedCount, boolean isExcused) {
+    addEvent(FIRST, new Event.NodeDown(advanceTime(), Fault.Kind.FULL_DISK));
+    syncWithBlockedPath(new BlockedPath(path, reason), blockedCount);
+    addEvent(FIRST, new Event.NodeUp(advanceTime()));
+
+    assertThat(finishWith(Map.of(PATH, "v2")))
+        .isEqualTo(isExcused ? List.of() : List.of(Promise.P2));
+  }
+
+  @Test
+  void rejectsAPathThatIsBlockedAMinuteAfterTheDiskHasSpace() {
+    addEvent(FIRST, new Event.NodeDown(advanceTime(), Fault.Kind.FULL_DISK));
+    addEvent(FIRST, new Event.NodeUp(advanceTime()));
+    nowMillis += 61_000;
+    syncWithBlockedPath(new BlockedPath(PATH, NO_SPACE), 1);
+
+    assertThat(finishWith(Map.of(PATH, "v2"))).containsExactly(Promise.P2);
+  }
+
+  @Test
+  void rejectsALateVersionWhileServersAreFull() {
+    saveFile(SECOND, "v2", "v1");
+    SERVERS.forEach(
+        server -> addEvent(server, new Event.NodeDown(nowMillis, Fault.Kind.FULL_DISK)));
+    nowMillis += 61_000;
+    SERVERS.forEach(server -> addEvent(server, new Event.NodeUp(nowMillis)));
+
+    assertThat(finishWith(Map.of(PATH, "v2"))).containsExactly(Promise.P5);
   }
 
   @Test
@@ -284,9 +336,16 @@ class CheckerTest {
         .doesNotContain("other.dwg");
   }
 
-  private void crashOnFullDisk(String node) {
+  /** Lets {@code FIRST} show a replaced version after a wait that reports {@code blocked}. */
+  private void syncWithBlockedPath(BlockedPath blocked, long blockedCount) {
+    saveFile(SECOND, "v2", "v1");
+    addEvent(FIRST, new Event.Synced(advanceTime(), advanceTime(), List.of(blocked), blockedCount));
+    scanFiles(FIRST, Map.of(PATH, "v1"));
+  }
+
+  private void crashOnFullDisk(String node, String message) {
     addEvent(node, new Event.NodeDown(advanceTime(), Fault.Kind.FULL_DISK));
-    addEvent(node, new Event.NodeCrashed(advanceTime(), "exited with code 1"));
+    addEvent(node, new Event.NodeCrashed(advanceTime(), message));
     addEvent(node, new Event.NodeUp(advanceTime()));
   }
 
@@ -334,7 +393,7 @@ class CheckerTest {
 
   private void syncDevices(Map<String, String> files, String... devices) {
     for (String device : devices) {
-      addEvent(device, new Event.Synced(advanceTime(), advanceTime()));
+      addEvent(device, new Event.Synced(advanceTime(), advanceTime(), List.of(), 0));
       scanFiles(device, files);
       scanFiles(device, files);
     }
