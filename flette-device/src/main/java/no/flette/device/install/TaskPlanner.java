@@ -81,6 +81,9 @@ final class TaskPlanner {
     resumeSkippedChildren(task);
     Entry entry = getSelectedEntry(task.path);
     List<Operation> operations = listOperations(entry, Hold.NONE, null);
+    // Unsynced children hold only a removal, which a later version of the directory cancels.
+    task.hasUnsyncedChildren =
+        task.hasUnsyncedChildren && operations.stream().anyMatch(Operation::removesDirectory);
     if ((operations.isEmpty() && (entry.getMain() != null || !entry.exists()))
         || context.filter().classify(entry) == PathFilter.Verdict.IGNORED) {
       finishTask(task);

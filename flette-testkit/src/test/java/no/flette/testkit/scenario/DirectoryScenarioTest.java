@@ -98,6 +98,35 @@ class DirectoryScenarioTest extends BaseScenarioTest {
     waitUntil(() -> beta.listEntries().isEmpty());
   }
 
+  @Test
+  void deleteOfARetainedDirectoryRemovesItsLaterVersion() throws IOException {
+    writeAndSync(alpha, "d/f", "f");
+    beta.writeText("d/rescue.sv$", "only copy");
+    alpha.getDisk().deleteRecursively("d");
+    cluster.awaitSynced();
+    writeAndSync(alpha, "d/g", "g");
+
+    beta.getDisk().deleteRecursively("d");
+
+    assertEverywhere(Map.of());
+    assertThat(alpha.listEntries()).isEmpty();
+  }
+
+  @Test
+  void skippedChildIsInstalledWhileTheTaskOfItsDirectoryStaysSuspended() throws IOException {
+    beta.getDisk().setUsableBytes(0);
+    alpha.writeText("d/f", "child");
+    waitUntil(() -> beta.getFolderStatus().blockedCount() == 1);
+    // With 9 servers the local directory stays unpublished, which holds its install task.
+    cluster.getServers().subList(9, SERVER_COUNT).forEach(server -> server.getNode().crash());
+    runFor(5);
+
+    beta.getDisk().setUsableBytes(Long.MAX_VALUE / 2);
+    beta.getDisk().createDirectory("d");
+
+    waitUntil(() -> containsText(beta, "child"));
+  }
+
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, 60);
   }
