@@ -1,5 +1,6 @@
 package no.flette.testkit.scenario;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -353,49 +354,44 @@ class RaceScenarioTest extends BaseScenarioTest {
 
   @Test
   void failedWaitCoversChangeThatRecoversWhileAnotherStaysUnreadable() throws IOException {
-    for (String path : List.of("plan.dwg", "locked.dwg")) {
-      alpha.writeText(path, "original");
-      alpha.getDisk().makeUnreadable(path);
-    }
-    waitUntil(() -> alpha.getFolderStatus().blockedCount() == 2);
-    CompletableFuture<Void> wait;
-    try (FileHandle first = alpha.getDisk().open("open.txt", OpenMode.CREATE_NEW)) {
-      first.write(0, ByteBuffer.wrap("keeps the wait pending".getBytes(UTF_8)));
-      wait = alpha.getProgram().awaitAcknowledged();
-      runFor(1);
-      alpha.getDisk().makeAllReadable();
-      alpha.getDisk().makeUnreadable("locked.dwg");
-      try (FileHandle second = alpha.getDisk().open("plan.dwg", OpenMode.READ_WRITE)) {
-        second.write(0, ByteBuffer.wrap("replaced".getBytes(UTF_8)));
-        waitUntil(wait::isDone);
-      }
-    }
-    assertThat(wait.exceptionNow()).hasMessageContaining("locked.dwg");
-    alpha.setIsolated(true);
-    beta.awaitSynced();
-    assertThat(beta.readAllTexts()).containsKey("plan.dwg");
+    assertThat(assertWaitCoversRecoveredChange(List.of("locked.dwg")).exceptionNow())
+        .hasMessageContaining("locked.dwg");
   }
 
   @Test
   void acknowledgementCoversChangeThatRecoversDuringTheWait() throws IOException {
-    alpha.writeText("plan.dwg", "original");
-    alpha.getDisk().makeUnreadable("plan.dwg");
-    waitUntil(() -> alpha.getFolderStatus().blockedCount() == 1);
+    assertThat(assertWaitCoversRecoveredChange(List.of())).isCompleted();
+  }
+
+  /**
+   * Makes a blocked change of {@code alpha} readable during a wait for acknowledgement, asserts that
+   * it is on the grid when the wait ends, and returns the wait.
+   */
+  private CompletableFuture<Void> assertWaitCoversRecoveredChange(List<String> unreadablePaths)
+      throws IOException {
+    for (String path : Stream.concat(Stream.of("plan.dwg"), unreadablePaths.stream()).toList()) {
+      alpha.writeText(path, "original");
+      alpha.getDisk().makeUnreadable(path);
+    }
+    waitUntil(() -> alpha.getFolderStatus().blockedCount() == 1 + unreadablePaths.size());
     CompletableFuture<Void> wait;
     try (FileHandle first = alpha.getDisk().open("open.txt", OpenMode.CREATE_NEW)) {
       first.write(0, ByteBuffer.wrap("keeps the wait pending".getBytes(UTF_8)));
       wait = alpha.getProgram().awaitAcknowledged();
       runFor(1);
       alpha.getDisk().makeAllReadable();
+      for (String path : unreadablePaths) {
+        alpha.getDisk().makeUnreadable(path);
+      }
       try (FileHandle second = alpha.getDisk().open("plan.dwg", OpenMode.READ_WRITE)) {
         second.write(0, ByteBuffer.wrap("replaced".getBytes(UTF_8)));
         waitUntil(wait::isDone);
       }
     }
-    assertThat(wait).isCompleted();
     alpha.setIsolated(true);
     beta.awaitSynced();
     assertThat(beta.readAllTexts()).containsKey("plan.dwg");
+    return wait;
   }
 
   @Test
