@@ -1,5 +1,6 @@
 package no.flette.device.publish;
 
+import no.flette.core.Hash;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -86,12 +87,7 @@ public final class Spool {
 
   /** Copies the save that {@code capture} describes, if it is new and the budget allows. */
   CompletableFuture<Void> copySave(Change change, Capture.Present capture, Lane lane) {
-    Deque<SpooledFile> files = filesByPath.get(change.path);
-    boolean isSpooled =
-        files != null
-            && files.getLast().snapshot().matches(capture.stat())
-            && (capture.hash() == null || files.getLast().snapshot().hash().equals(capture.hash()));
-    if (isSpooled
+    if (isLastCopy(change.path, capture.stat(), capture.hash())
         || totalBytes + capture.stat().size() > MAX_BYTES
         || fileCount >= MAX_FILE_COUNT) {
       return CompletableFuture.completedFuture(null);
@@ -104,11 +100,30 @@ public final class Spool {
         context
             .getScheduler()
             .offload(lane, () -> copyFile(diskPath, spoolPath, capture))
-            .thenAccept(snapshot ->
-                add(
-                    new SpooledFile(
-                        nextSequence, change.path, spoolPath, snapshot, diskName, null))),
+            .thenAccept(snapshot -> {
+              // Only the copying has computed the hash of a large file.
+              if (isLastCopy(change.path, snapshot.stat(), snapshot.hash())) {
+                context.discardFiles(List.of(spoolPath));
+              } else {
+                add(new SpooledFile(nextSequence, change.path, spoolPath, snapshot, diskName, null));
+              }
+            }),
         _ -> context.discardFiles(List.of(spoolPath)));
+  }
+
+  /**
+   * Returns whether the newest copy of {@code path} is this save. The inode and the ctime stand in
+   * only for an unknown {@code hash}, because they change when the device's disk is copied.
+   */
+  private boolean isLastCopy(String path, FileStat stat, @Nullable Hash hash) {
+    Deque<SpooledFile> files = filesByPath.get(path);
+    if (files == null) {
+      return false;
+    }
+    Snapshot last = files.getLast().snapshot();
+    return hash == null
+        ? last.matches(stat)
+        : last.hash().equals(hash) && Capture.hasAttributesOf(last.stat(), stat);
   }
 
   private Snapshot copyFile(String diskPath, String spoolPath, Capture.Present capture)

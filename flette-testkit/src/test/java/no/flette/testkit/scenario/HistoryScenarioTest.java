@@ -1,5 +1,11 @@
 package no.flette.testkit.scenario;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.platform.fs.FileHandle;
+import no.flette.simulation.SimulatedDisk;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -45,6 +51,32 @@ class HistoryScenarioTest extends BaseHistoryScenarioTest {
     History limited = gamma.await(() -> getHistory(gamma).readHistory("", 2));
     assertThat(limited.versions()).isEqualTo(listVersions(gamma, "").subList(0, 2));
     assertThat(limited.omittedCount()).isEqualTo(4);
+  }
+
+  /** The capture of a file above 1 MiB has no hash. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 2 << 20})
+  void spooledSaveWhoseInodeChangesIsListedOnce(int size) throws IOException {
+    byte[] content = createRandomBytes(size, 1);
+    SimulatedDisk disk = alpha.getDisk();
+    setPaused(alpha, true);
+    disk.writeFile("plan.dwg", content);
+    runFor(5);
+    alpha.getNode().crash();
+    // A copy to another disk preserves the modification time, but not the inode or the ctime.
+    disk.writeFile("copy", content);
+    try (FileHandle copy = disk.open("copy", OpenMode.READ_WRITE)) {
+      copy.setAttributes(Objects.requireNonNull(disk.stat("plan.dwg")).modifiedNanos(), false);
+    }
+    disk.renameReplacing("copy", "plan.dwg");
+    alpha.start();
+    runFor(5);
+
+    setPaused(alpha, false);
+    cluster.awaitSynced();
+
+    assertThat(listVersions(beta, "plan.dwg")).hasSize(1);
+    assertThat(beta.getDisk().readFile("plan.dwg")).isEqualTo(content);
   }
 
   @Test
