@@ -71,13 +71,12 @@ final class JobRunner {
   /** Finds out whether an open file is still open, or a directory still occupied, and continues. */
   void recheckHold(Task task, Runnable continuation) {
     tasks.setState(task, Task.State.RUNNING);
-    task.hasProgress = false;
     String diskPath = index.getDiskPath(task.path);
     boolean isDirectory = task.hasUnsyncedChildren;
     FileSystem fileSystem = context.getFileSystem();
     Consumer<Boolean> update =
         isHeld -> {
-          if (isHeld && task.hasProgress) {
+          if (isHeld && task.isRequestedAgain) {
             tasks.enqueue(task); // The answer may predate the change that requested the task again.
             return;
           }
@@ -196,7 +195,7 @@ final class JobRunner {
     Outcome failure = task.failure;
     boolean revealsHold =
         failure != null && (failure.kind() == Kind.OPEN || failure.kind() == Kind.NOT_EMPTY);
-    if (failure == null || (task.hasProgress && !revealsHold)) {
+    if (failure == null || ((task.hasProgress || task.isRequestedAgain) && !revealsHold)) {
       tasks.enqueue(task);
     } else {
       onFailure.accept(task, failure);

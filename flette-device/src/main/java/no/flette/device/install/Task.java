@@ -34,6 +34,8 @@ final class Task {
   boolean isExpedited;
 
   boolean isOpen;
+
+  /** Whether this directory is to be removed, and has entries that prevent that. */
   boolean hasUnsyncedChildren;
 
   /** Whether tasks of children ended because this directory could not be created. */
@@ -57,7 +59,13 @@ final class Task {
   Job.@Nullable StagedFile staged;
 
   int runningJobCount;
+
+  /** Whether one of the current jobs was applied. */
   boolean hasProgress;
+
+  /** Whether the path was requested since the task last entered {@link State#RUNNING}. */
+  boolean isRequestedAgain;
+
   @Nullable Outcome failure;
 
   Task(String path, Lane lane) {

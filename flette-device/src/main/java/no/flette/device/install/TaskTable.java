@@ -124,7 +124,7 @@ final class TaskTable {
     task.lane = isPromoted ? lane : task.lane;
     task.renameTarget = null;
     if (task.state == Task.State.RUNNING) {
-      task.hasProgress = true;
+      task.isRequestedAgain = true;
     } else if (task.state == Task.State.WAITING || isPromoted) {
       enqueue(task);
     }
@@ -218,6 +218,7 @@ final class TaskTable {
           (_, tasks) -> tasks.remove(task) && tasks.isEmpty() ? null : tasks);
     }
     task.state = state;
+    task.isRequestedAgain = false;
   }
 
   void changeJobCount(Lane lane, int delta) {

@@ -1,6 +1,5 @@
 package no.flette.device.publish;
 
-import no.flette.core.Hash;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import no.flette.core.DotSet;
+import no.flette.core.Hash;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.Snapshot;
@@ -105,7 +105,9 @@ public final class Spool {
               if (isLastCopy(change.path, snapshot.stat(), snapshot.hash())) {
                 context.discardFiles(List.of(spoolPath));
               } else {
-                add(new SpooledFile(nextSequence, change.path, spoolPath, snapshot, diskName, null));
+                add(
+                    new SpooledFile(
+                        nextSequence, change.path, spoolPath, snapshot, diskName, null));
               }
             }),
         _ -> context.discardFiles(List.of(spoolPath)));

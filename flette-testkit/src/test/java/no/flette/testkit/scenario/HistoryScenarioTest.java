@@ -1,11 +1,5 @@
 package no.flette.testkit.scenario;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import no.flette.platform.fs.FileSystem.OpenMode;
-import no.flette.platform.fs.FileHandle;
-import no.flette.simulation.SimulatedDisk;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -16,12 +10,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.History;
 import no.flette.device.history.HistoryApi.HistoryEntry;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the history lists. */
 class HistoryScenarioTest extends BaseHistoryScenarioTest {

@@ -1,6 +1,5 @@
 package no.flette.testkit.scenario;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import no.flette.device.DeviceConfig;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
@@ -364,8 +364,8 @@ class RaceScenarioTest extends BaseScenarioTest {
   }
 
   /**
-   * Makes a blocked change of {@code alpha} readable during a wait for acknowledgement, asserts that
-   * it is on the grid when the wait ends, and returns the wait.
+   * Makes a blocked change of {@code alpha} readable during a wait for acknowledgement, asserts
+   * that it is on the grid when the wait ends, and returns the wait.
    */
   private CompletableFuture<Void> assertWaitCoversRecoveredChange(List<String> unreadablePaths)
       throws IOException {
