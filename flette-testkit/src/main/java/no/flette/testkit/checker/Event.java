@@ -2,8 +2,8 @@ package no.flette.testkit.checker;
 
 import java.util.List;
 import java.util.Map;
-import no.flette.device.DeviceApi.BlockedPath;
 import no.flette.device.DeviceApi.Conflict;
+import no.flette.device.work.BlockedPath;
 
 /** One line of a node's record. File names are relative to the folder root. */
 sealed interface Event {
