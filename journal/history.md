@@ -69,3 +69,20 @@ Each small file was downloaded by its own requests. They now pass through a `Bat
 | Batched | 11.7, 12.3, 15.5 | 20.4, 18.2, 19.9 |
 
 Each file still has its own sync and four worker tasks, which a restore into the working copy shares among a batch.
+
+## Failing servers
+
+3 of 1,553 restores in a fault run ended with a closed or silent connection, although the device reached enough servers. The
+logs of that run are gone, so the causes come from reading the code:
+
+| Phase | Cause | Fix |
+|---|---|---|
+| Base header | It was requested from one server only, so that server's failure ended the query. | Each server that reported the base is asked in turn. |
+| Listing of bases | It used the subscribed feeds, which lag behind the connections after a reconnect. | It uses the connections. |
+| Every phase | Each asks only the servers that are connected at that moment. Sync retries such a read; a restore did not. | One `RetryPolicy` around the whole query, and around each file. It replaces three loops: for a replaced base, a truncated log and a busy path. |
+
+A retry inside `ChunkFetch` was rejected: sync shares it, and a waiting read holds transfer budget that readable files need.
+A partial result is repeated only while connections change, because a search of a whole folder takes up to 20 s. A restore
+stops retrying after the first file that used all its retries; otherwise 50,000 unreadable files would wait 12 s per window.
+
+`RestoreFaultScenarioTest` resets or stalls one or all connections at the start of each phase.

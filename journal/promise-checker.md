@@ -94,7 +94,8 @@ adoption gave the stale row the new version's dot, and the delete removed that v
 found the same bug minutes before, once the simulator lost indexes under every retention. Fixed in 792cdc8.
 
 **Restores fail when a server does.** The new history check found 13 failed restores in three runs on 927f6ce. Ten met a base
-checkpoint that was replaced during the search, which is now retried. Three met a closed or silent connection, which is open.
+checkpoint that was replaced during the search, which is now retried. Three met a closed or silent connection; [history.md](history.md) has
+the cause and the fix.
 
 **The checker was wrong about a full disk.** One run reported 9 violations of P2-P4, all in scans of a device whose disk was
 full, after a successful wait. A wait reports blocked downloads and does not await them, but the record lacked that report, so

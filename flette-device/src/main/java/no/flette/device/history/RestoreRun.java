@@ -18,6 +18,8 @@ import no.flette.device.history.HistoryApi.SkippedPath;
 import no.flette.device.index.Entry;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Errors;
+import no.flette.grid.content.ContentUnavailableException;
+import no.flette.grid.pool.ServerPool;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,10 @@ final class RestoreRun implements HistoryApi.Restore {
   private NavigableMap<String, List<Version>> remaining = new TreeMap<>();
   private CompletableFuture<Void> pageDone = completedFuture(null);
   private boolean isSliceScheduled;
+
+  /** Set once a download has used all its retries, so that a large restore waits only once. */
+  private boolean hasUnavailableContent;
+
   private int runningCount;
   private long totalCount;
   private long restoredCount;
@@ -148,6 +154,7 @@ final class RestoreRun implements HistoryApi.Restore {
   }
 
   private void skipPath(String path, IOException error) {
+    hasUnavailableContent |= error instanceof ContentUnavailableException;
     if (skippedCount++ < MAX_REPORTED_PATH_COUNT) {
       skipped.add(new SkippedPath(path, Errors.describeError(error)));
     }
@@ -176,10 +183,17 @@ final class RestoreRun implements HistoryApi.Restore {
           new RestorePlanner.Step(step.path(), step.version(), step.mayReplace() && !isMissingOnly);
       isChanged =
           ensureDirectory(PathKeys.getParent(step.path()))
-              .thenCompose(_ -> destination.writeFile(allowed, getLane()))
+              .thenCompose(_ -> writeFile(allowed))
               .thenCombine(isChanged, Boolean::logicalOr);
     }
     return isChanged;
+  }
+
+  private CompletableFuture<Boolean> writeFile(RestorePlanner.Step step) {
+    return ServerPool.READ_RETRY_POLICY.runOperation(
+        context.getScheduler(),
+        () -> destination.writeFile(step, getLane()),
+        error -> error instanceof ContentUnavailableException && !hasUnavailableContent);
   }
 
   private CompletableFuture<Boolean> ensureDirectory(String path) {

@@ -1,24 +1,25 @@
 package no.flette.device.history;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import no.flette.device.index.Entry;
 import no.flette.device.install.Restorations;
 import no.flette.device.work.FolderContext;
-import no.flette.platform.Futures;
 import no.flette.platform.Lane;
+import no.flette.platform.RetryPolicy;
+import no.flette.platform.RetryTimer;
 
 /** Restores into the working copy, from which the files are published like saves. */
 final class WorkingCopyDestination implements Destination {
   /** Enough to fill the installer's download and swap batches. */
   private static final int WINDOW_SIZE = 4096;
 
-  /** A path that is being published or updated usually becomes free within these retries. */
-  private static final int MAX_RETRY_COUNT = 10;
-
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  /** A path that is being published or updated usually becomes free within these retries. */
+  private static final RetryPolicy BUSY_RETRY_POLICY =
+      new RetryPolicy(new RetryTimer.Delays(RETRY_DELAY, RETRY_DELAY), 10);
 
   private final FolderContext context;
   private final Restorations restorations;
@@ -40,13 +41,13 @@ final class WorkingCopyDestination implements Destination {
 
   @Override
   public CompletableFuture<Boolean> createDirectory(String path, Lane lane) {
-    return retryWhileBusy(() -> restorations.restorePath(path, null, false, lane), 0);
+    return retryWhileBusy(() -> restorations.restorePath(path, null, false, lane));
   }
 
   @Override
   public CompletableFuture<Boolean> writeFile(RestorePlanner.Step step, Lane lane) {
     return retryWhileBusy(
-        () -> restorations.restorePath(step.path(), step.version(), step.mayReplace(), lane), 0);
+        () -> restorations.restorePath(step.path(), step.version(), step.mayReplace(), lane));
   }
 
   @Override
@@ -56,18 +57,8 @@ final class WorkingCopyDestination implements Destination {
     return synced;
   }
 
-  private CompletableFuture<Boolean> retryWhileBusy(
-      Supplier<CompletableFuture<Boolean>> attempt, int retryCount) {
-    return attempt
-        .get()
-        .exceptionallyCompose(error -> {
-          IOException failure = Futures.requireIoException(error);
-          if (!(failure instanceof Restorations.BusyException) || retryCount == MAX_RETRY_COUNT) {
-            return CompletableFuture.failedFuture(failure);
-          }
-          CompletableFuture<Void> delay = new CompletableFuture<>();
-          context.getScheduler().schedule(RETRY_DELAY, () -> delay.complete(null));
-          return delay.thenCompose(_ -> retryWhileBusy(attempt, retryCount + 1));
-        });
+  private CompletableFuture<Boolean> retryWhileBusy(Supplier<CompletableFuture<Boolean>> attempt) {
+    return BUSY_RETRY_POLICY.runOperation(
+        context.getScheduler(), attempt, Restorations.BusyException.class::isInstance);
   }
 }

@@ -13,6 +13,7 @@ import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.work.FolderContext;
+import no.flette.grid.content.ContentUnavailableException;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
@@ -145,6 +146,8 @@ public final class Restorations {
                       : outcome.reason()));
       case OBSOLETE ->
           result.completeExceptionally(new BusyException("the path changed during the restore"));
+      case UNAVAILABLE ->
+          result.completeExceptionally(new ContentUnavailableException(outcome.reason(), null));
       default -> result.completeExceptionally(new IOException(outcome.reason()));
     }
   }

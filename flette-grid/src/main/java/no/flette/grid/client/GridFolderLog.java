@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import no.flette.core.DotSet;
 import no.flette.core.LogRecord;
+import no.flette.grid.checkpoint.BaseCheckpoints;
 import no.flette.grid.checkpoint.CheckpointCatalog;
 import no.flette.grid.checkpoint.CheckpointReader;
 import no.flette.grid.checkpoint.CheckpointSource;
@@ -22,7 +23,6 @@ import no.flette.grid.pool.GridServer;
 import no.flette.grid.pool.ServerPool;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.reader.Barriers;
-import no.flette.grid.reader.BaseCheckpoints;
 import no.flette.grid.reader.CheckpointFollower;
 import no.flette.grid.reader.FeedSet;
 import no.flette.grid.reader.GapRepair;
@@ -56,6 +56,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   private final CommitPublisher publisher;
   private final Identity identity;
   private final CheckpointCatalog catalog;
+  private final BaseCheckpoints baseCheckpoints;
   private @Nullable Reader reader;
   private @Nullable CheckpointWriter checkpointWriter;
   private @Nullable LostCommitDetector lostCommitDetector;
@@ -71,6 +72,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
     this.identity = identity;
     this.catalog =
         new CheckpointCatalog(pool.getEnvironment(), permissions, this::reportNewCheckpoint);
+    this.baseCheckpoints = new BaseCheckpoints(pool, permissions.getFolderId(), catalog);
     this.publisher = new CommitPublisher(pool, transfer);
   }
 
@@ -97,6 +99,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             permissions.getFolderId(),
             transfer,
             catalog,
+            baseCheckpoints,
             listener,
             inbox,
             onGap,
@@ -164,8 +167,8 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   @Override
   public CompletableFuture<List<CheckpointReader>> listBaseCheckpoints() {
     Scheduler scheduler = pool.getEnvironment().scheduler();
-    return BaseCheckpoints.listBases(
-            reader == null ? List.of() : reader.feeds().listSubscribedFeeds(), catalog)
+    return baseCheckpoints
+        .listBases()
         .thenApply(bases ->
             bases.stream().map(base -> new CheckpointReader(scheduler, transfer, base)).toList());
   }

@@ -1,6 +1,7 @@
 package no.flette.grid.client;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -85,12 +86,6 @@ final class SegmentSearch implements SegmentLoader.Listener {
     }
   }
 
-  static IOException createNoAnswerError(ServerPool pool) {
-    return new IOException(
-        "the history is stored on the grid, and none of its %d servers answered"
-            .formatted(pool.getServerCount()));
-  }
-
   @Override
   public void onLoaded(AnnouncedSegment announced, FactoredSegment segment) {
     Match match = Objects.requireNonNull(loading.remove(announced));
@@ -113,7 +108,7 @@ final class SegmentSearch implements SegmentLoader.Listener {
 
   private void advance() {
     if (visitor.isCancelled()) {
-      result.completeExceptionally(new IOException("the search was cancelled"));
+      result.completeExceptionally(new InterruptedIOException("the search was cancelled"));
     }
     while (!result.isDone()
         && openCommitCount <= MAX_OPEN_COMMIT_COUNT - MAX_BATCH_COMMIT_COUNT
@@ -138,7 +133,7 @@ final class SegmentSearch implements SegmentLoader.Listener {
 
   private void finishSearch() {
     if (!listing.hasAnswer()) {
-      result.completeExceptionally(createNoAnswerError(pool));
+      result.completeExceptionally(pool.createNoAnswerError());
       return;
     }
     List<String> problems = new ArrayList<>(listing.listProblems());

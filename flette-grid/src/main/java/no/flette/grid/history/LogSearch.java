@@ -2,6 +2,8 @@ package no.flette.grid.history;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
@@ -22,6 +24,13 @@ public interface LogSearch {
     /** Receives a verified segment. Its holders are the servers that hold it now. */
     void onSegment(CommittedSegment segment);
   }
+
+  /**
+   * Runs {@code query}, and repeats it a bounded number of times while it fails or {@code
+   * isPartial} holds, and the cause may be transient.
+   */
+  <T> CompletableFuture<T> runWithRetries(
+      Supplier<CompletableFuture<T>> query, Predicate<T> isPartial);
 
   /** Returns the checkpoints to which the reachable servers have truncated their logs. */
   CompletableFuture<List<ParsedCheckpoint>> listBases();

@@ -158,10 +158,7 @@ public final class PointInTime implements LogSearch.Visitor {
   }
 
   private CompletableFuture<Page> computePage() {
-    if (timeMillis < baseTimeMillis) {
-      history.addProblem(
-          "changes before " + Instant.ofEpochMilli(baseTimeMillis) + " have expired");
-    }
+
     return history
         .readBaseEntries(root, this::addBaseEntry)
         .thenCompose(_ -> history.searchSegments(root, this))
@@ -214,6 +211,10 @@ public final class PointInTime implements LogSearch.Visitor {
         versionsByPath.put(path, versions);
       }
     });
-    return new Page(versionsByPath, nextPath, history.listProblems());
+    List<String> problems = new ArrayList<>(history.listProblems());
+    if (timeMillis < baseTimeMillis) {
+      problems.addFirst("changes before " + Instant.ofEpochMilli(baseTimeMillis) + " have expired");
+    }
+    return new Page(versionsByPath, nextPath, problems);
   }
 }

@@ -18,7 +18,7 @@ import no.flette.platform.Futures;
  * truncation, and there are several while servers have truncated to concurrent checkpoints.
  */
 final class RetainedHistory {
-  private static final int MAX_ATTEMPT_COUNT = 5;
+  private record Attempt<T>(T result, boolean isPartial) {}
 
   private final LogSearch search;
   private final List<ParsedCheckpoint> bases;
@@ -34,10 +34,19 @@ final class RetainedHistory {
     this.baseVector = getUnion(bases);
   }
 
-  /** Runs {@code query}, and runs it again if a server has truncated its log meanwhile. */
+  /**
+   * Runs {@code query}, and runs it again if servers have failed or truncated their logs meanwhile.
+   */
   static <T> CompletableFuture<T> runQuery(
       LogSearch search, Function<RetainedHistory, CompletableFuture<T>> query) {
-    return search.listBases().thenCompose(bases -> runAttempt(search, bases, query, 1));
+    return search
+        .runWithRetries(
+            () ->
+                search
+                    .listBases()
+                    .thenCompose(bases -> new RetainedHistory(search, bases).runAttempt(query)),
+            Attempt::isPartial)
+        .thenApply(Attempt::result);
   }
 
   List<ParsedCheckpoint> getBases() {
@@ -52,10 +61,6 @@ final class RetainedHistory {
   /** Returns the reasons why the reads so far may have missed changes. */
   List<String> listProblems() {
     return problems.stream().distinct().toList();
-  }
-
-  void addProblem(String problem) {
-    problems.add(problem);
   }
 
   /** Reads the entries at and below {@code path}, of one base after the other. */
@@ -78,28 +83,19 @@ final class RetainedHistory {
     return search.searchSegments(path, visitor).thenAccept(problems::addAll);
   }
 
-  private static <T> CompletableFuture<T> runAttempt(
-      LogSearch search,
-      List<ParsedCheckpoint> bases,
-      Function<RetainedHistory, CompletableFuture<T>> query,
-      int attemptNumber) {
-    RetainedHistory history = new RetainedHistory(search, bases);
+  private <T> CompletableFuture<Attempt<T>> runAttempt(
+      Function<RetainedHistory, CompletableFuture<T>> query) {
     return query
-        .apply(history)
+        .apply(this)
         .thenCompose(result ->
             search
                 .listBases()
-                .thenCompose(current -> {
-                  if (history.isInBase(getUnion(current))) {
-                    return completedFuture(result);
-                  }
-                  return attemptNumber < MAX_ATTEMPT_COUNT
-                      ? runAttempt(search, current, query, attemptNumber + 1)
-                      : CompletableFuture.failedFuture(
-                          new IOException(
-                              "the log was truncated during each of %d attempts to read it"
-                                  .formatted(MAX_ATTEMPT_COUNT)));
-                }));
+                .thenCompose(current ->
+                    isInBase(getUnion(current))
+                        ? completedFuture(new Attempt<>(result, !problems.isEmpty()))
+                        : CompletableFuture.failedFuture(
+                            new IOException(
+                                "a server truncated the log while it was being read"))));
   }
 
   private static DotSet getUnion(List<ParsedCheckpoint> checkpoints) {

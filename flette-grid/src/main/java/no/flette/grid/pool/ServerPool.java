@@ -2,6 +2,7 @@ package no.flette.grid.pool;
 
 import static no.flette.grid.placement.Placement.HOLDER_COUNT;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +21,7 @@ import no.flette.grid.trust.MembershipStore;
 import no.flette.grid.trust.ServerInfo;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
+import no.flette.platform.RetryPolicy;
 import no.flette.platform.RetryTimer;
 import no.flette.platform.net.Fingerprint;
 import no.flette.platform.net.Network;
@@ -28,6 +30,10 @@ import no.flette.platform.net.Network;
 public final class ServerPool {
   public static final RetryTimer.Delays RETRY_DELAYS =
       new RetryTimer.Delays(Duration.ofMillis(100), Duration.ofSeconds(20));
+
+  /** Spans about 12 s, several times the longest delay between a link's connection attempts. */
+  public static final RetryPolicy READ_RETRY_POLICY =
+      new RetryPolicy(new RetryTimer.Delays(Duration.ofMillis(250), Duration.ofSeconds(4)), 6);
 
   /** Receives the pool's events on the event loop. */
   public interface Listener {
@@ -55,6 +61,7 @@ public final class ServerPool {
   private boolean isOnline;
   private boolean isChangePending;
   private long connectionCount;
+  private long lastChangeNanos = Long.MIN_VALUE;
   private long nextProbeNanos = Long.MIN_VALUE;
 
   public ServerPool(
@@ -102,6 +109,17 @@ public final class ServerPool {
 
   public List<GridServer> listReachableServers() {
     return servers.values().stream().filter(GridServer::isReachable).toList();
+  }
+
+  /** Returns whether the pool is online and has reported a change since {@code monotonicNanos}. */
+  public boolean hasChangedSince(long monotonicNanos) {
+    return isOnline && lastChangeNanos >= monotonicNanos;
+  }
+
+  public IOException createNoAnswerError() {
+    return new IOException(
+        "the history is stored on the grid, and none of its %d servers answered"
+            .formatted(servers.size()));
   }
 
   public Optional<String> findRefusal() {
@@ -185,6 +203,7 @@ public final class ServerPool {
 
   /** Notifies the listeners in a later task, once for a burst of changes. */
   void reportChange() {
+    lastChangeNanos = environment.clock().getMonotonicNanos();
     if (!isChangePending) {
       isChangePending = true;
       environment

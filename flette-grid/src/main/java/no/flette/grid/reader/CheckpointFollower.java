@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import no.flette.core.DotSet;
 import no.flette.grid.FolderId;
+import no.flette.grid.checkpoint.BaseCheckpoints;
 import no.flette.grid.checkpoint.CheckpointCatalog;
 import no.flette.grid.checkpoint.CheckpointPolicy;
 import no.flette.grid.checkpoint.CheckpointReader;
@@ -42,6 +43,7 @@ public final class CheckpointFollower {
   private final FolderId folderId;
   private final ShareTransfer transfer;
   private final CheckpointCatalog catalog;
+  private final BaseCheckpoints baseCheckpoints;
   private final FolderLog.Listener listener;
   private final SegmentInbox inbox;
   private final Consumer<DotSet> onGap;
@@ -60,6 +62,7 @@ public final class CheckpointFollower {
       FolderId folderId,
       ShareTransfer transfer,
       CheckpointCatalog catalog,
+      BaseCheckpoints baseCheckpoints,
       FolderLog.Listener listener,
       SegmentInbox inbox,
       Consumer<DotSet> onGap,
@@ -68,6 +71,7 @@ public final class CheckpointFollower {
     this.folderId = folderId;
     this.transfer = transfer;
     this.catalog = catalog;
+    this.baseCheckpoints = baseCheckpoints;
     this.listener = listener;
     this.inbox = inbox;
     this.onGap = onGap;
@@ -213,7 +217,8 @@ public final class CheckpointFollower {
     if (!hasFailed) {
       return CompletableFuture.completedFuture(checkpoint);
     }
-    return BaseCheckpoints.listFallbacks(feeds.get().listSubscribedFeeds(), catalog, checkpoint)
+    return baseCheckpoints
+        .listFallbacks(checkpoint)
         .thenApply(bases ->
             bases.reversed().stream()
                 .filter(base -> !listener.getKnowledge().containsAll(base.vector()))

@@ -15,6 +15,7 @@ import no.flette.grid.coding.ChunkDecoder;
 import no.flette.grid.coding.CorruptChunkException;
 import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.content.ChunkStore.ChunkRead;
+import no.flette.grid.content.ContentUnavailableException;
 import no.flette.grid.format.ShareMessages;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.pool.AttemptGroup;
@@ -254,7 +255,7 @@ final class ChunkFetch {
 
   private static IOException describeFailure(Target target) {
     ChunkRef chunk = target.read.chunk();
-    return new IOException(
+    return new ContentUnavailableException(
         "cannot read the chunk at offset %d of pack %s: %d of %d servers asked returned a share, and 3 intact shares are required%s"
             .formatted(
                 chunk.range().offset(),

@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import no.flette.core.Causality;
 import no.flette.core.CheckpointEntry;
@@ -151,6 +153,12 @@ class PointInTimeTest {
           new ParsedCheckpoint(
               signed, state.knowledge, List.of(), Collections.nCopies(pages.size(), List.of())),
           pages);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> runWithRetries(
+        Supplier<CompletableFuture<T>> query, Predicate<T> isPartial) {
+      return query.get();
     }
 
     @Override

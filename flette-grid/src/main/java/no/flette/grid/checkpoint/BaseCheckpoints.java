@@ -1,0 +1,133 @@
+package no.flette.grid.checkpoint;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.Hash;
+import no.flette.grid.FolderId;
+import no.flette.grid.checkpoint.CheckpointCatalog.Sender;
+import no.flette.grid.coding.ReedSolomon;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.grid.format.SignedCheckpoint;
+import no.flette.grid.pool.GridServer;
+import no.flette.grid.pool.ServerPool;
+import no.flette.grid.proto.CheckpointStatus;
+import no.flette.grid.trust.Checkpoints;
+import no.flette.platform.Futures;
+import no.flette.platform.Lane;
+
+/** Finds the checkpoints at which the servers' retained logs of one folder start. */
+public final class BaseCheckpoints {
+  private record Report(SignedCheckpoint checkpoint, CheckpointStatus status, Sender server) {}
+
+  private final ServerPool pool;
+  private final FolderId folderId;
+  private final CheckpointCatalog catalog;
+
+  public BaseCheckpoints(ServerPool pool, FolderId folderId, CheckpointCatalog catalog) {
+    this.pool = pool;
+    this.folderId = folderId;
+    this.catalog = catalog;
+  }
+
+  /**
+   * Returns the distinct bases of the servers that answer, oldest first. Fails if none answers, or
+   * if no server that reported a base returns its header.
+   */
+  public CompletableFuture<List<ParsedCheckpoint>> listBases() {
+    return collectReports().thenCompose(this::fetchBases);
+  }
+
+  /**
+   * Returns the bases to merge instead of {@code checkpoint}, oldest first. The result is empty if
+   * 3 servers have its pages, so a failed download of a readable checkpoint resumes instead.
+   */
+  public CompletableFuture<List<ParsedCheckpoint>> listFallbacks(ParsedCheckpoint checkpoint) {
+    return collectReports()
+        .thenCompose(reports ->
+            isReadable(checkpoint.getId(), reports)
+                ? CompletableFuture.completedFuture(List.of())
+                : fetchBases(
+                    reports.stream()
+                        .filter(report -> isReadable(report.checkpoint().id(), reports))
+                        .toList()));
+  }
+
+  private static boolean isReadable(Hash checkpointId, List<Report> reports) {
+    return reports.stream()
+            .filter(report ->
+                report.status().getHasPages() && report.checkpoint().id().equals(checkpointId))
+            .count()
+        >= ReedSolomon.FRAGMENT_COUNT;
+  }
+
+  private CompletableFuture<List<Report>> collectReports() {
+    List<List<Report>> responses = new ArrayList<>();
+    CompletableFuture<?>[] queries =
+        pool.listReachableServers().stream()
+            .map(server ->
+                requestReports(server)
+                    .thenAccept(responses::add)
+                    .exceptionally(error -> {
+                      var _ = Futures.requireIoException(error);
+                      return null;
+                    }))
+            .toArray(CompletableFuture<?>[]::new);
+    return CompletableFuture.allOf(queries)
+        .thenCompose(_ ->
+            responses.isEmpty()
+                ? CompletableFuture.failedFuture(pool.createNoAnswerError())
+                : CompletableFuture.completedFuture(
+                    responses.stream().flatMap(List::stream).toList()));
+  }
+
+  private CompletableFuture<List<Report>> requestReports(GridServer server) {
+    Sender sender =
+        request -> server.send(Lane.INTERACTIVE, request.setFolderId(folderId.value()).build());
+    return CheckpointCatalog.listCheckpoints(sender)
+        .thenApply(
+            statuses -> statuses.stream().map(status -> parseReport(status, sender)).toList());
+  }
+
+  private static Report parseReport(CheckpointStatus status, Sender server) {
+    try {
+      return new Report(Checkpoints.parse(status.getCheckpoint()), status, server);
+    } catch (FormatException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Requests each header from one of the servers that reported it after the other. */
+  private CompletableFuture<List<ParsedCheckpoint>> fetchBases(List<Report> reports) {
+    List<Report> bases =
+        reports.stream()
+            .filter(report -> report.status().getIsBase())
+            .sorted(
+                Comparator.comparingLong((Report report) -> report.status().getAgeMillis())
+                    .reversed())
+            .toList();
+    Map<Hash, CompletableFuture<ParsedCheckpoint>> headers = new LinkedHashMap<>();
+    for (Report report : bases) {
+      headers.compute(
+          report.checkpoint().id(),
+          (_, previous) ->
+              previous == null
+                  ? fetchHeader(report)
+                  : previous.exceptionallyCompose(error -> {
+                    var _ = Futures.requireIoException(error);
+                    return fetchHeader(report);
+                  }));
+    }
+    return CompletableFuture.allOf(headers.values().toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> headers.values().stream().map(CompletableFuture::resultNow).toList());
+  }
+
+  private CompletableFuture<ParsedCheckpoint> fetchHeader(Report report) {
+    return catalog.fetchHeader(report.checkpoint(), report.server());
+  }
+}
