@@ -17,9 +17,9 @@ import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.device.history.HistoryApi.SkippedPath;
 import no.flette.device.index.Entry;
 import no.flette.device.work.FolderContext;
-import no.flette.platform.Errors;
 import no.flette.grid.content.ContentUnavailableException;
 import no.flette.grid.pool.ServerPool;
+import no.flette.platform.Errors;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
