@@ -48,7 +48,7 @@ By themselves, the two fixes do not speed up a small edit (`bin/bench s5 --serve
 Such an edit still reads and chunks the whole file on one thread of the writer, and the reader writes a whole new copy.
 
 On the writer, chunking is the one sequential stage. It took 1.2 s in the first upload of a process and 0.3 s in the second,
-so the start-up warm-up now covers it. Its effect was not measured by itself.
+so the start-up warm-up now covers it. By itself it [showed no gain](single-changes.md).
 
 These gained nothing (S4 with 10 servers, *loaded*, against 4.8 s; each row includes the first). That machine's disk roofline
 was 3.3 s, so more data in flight only queued. The idle machine's was 1.7 s, and larger windows were not tried there.

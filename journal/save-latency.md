@@ -45,7 +45,7 @@ the writer's event loop samples. Comparing by identity halved the loop's samples
 
 ## Lanes
 
-These came from reading the code and the worst cases, and were not measured one by one:
+These came from reading the code and the worst cases. Only the second was [measured by itself](single-changes.md):
 
 - A reader's own installs raise watch events, which counted as saves. They are now bulk.
 - Small bulk segments looked like saves to readers. Bulk changes now accumulate for 100 ms before they are sealed.
@@ -97,7 +97,7 @@ Inheriting priorities from task to task was rejected: it reorders tasks that the
 a worker's result is always legal, so the second queue needed no change to any caller.
 
 The first four rows and the anti-entropy interval together took S1 from a p99 of 2.0 s to 0.73 s, in one run each on a
-loaded machine. **They were not timed one by one.**
+loaded machine. [single-changes.md](single-changes.md) times them one by one.
 
 ## Collector and thread priorities
 
