@@ -1,5 +1,6 @@
 package no.flette.device;
 
+import no.flette.device.publish.FileMatcher;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +63,7 @@ final class AdoptionRun {
   private final CompletableFuture<Void> adopted = new CompletableFuture<>();
 
   private final LateAdoption late;
+  private final FileMatcher matcher;
 
   private CompletableFuture<ShownVersionTable> shownVersions = new CompletableFuture<>();
 
@@ -96,6 +98,12 @@ final class AdoptionRun {
     this.shownLog = new ShownVersionLog(context);
     this.late =
         new LateAdoption(context, changes, scanner, () -> matchRemainingFiles(true), adopted);
+    this.matcher =
+        new FileMatcher(
+            context,
+            () -> shownVersions.getNow(ShownVersionTable.EMPTY),
+            path -> installer.request(path, Lane.BULK),
+            late::addRoot);
     this.phase =
         !index.getMetadata().isAdopting()
             ? Phase.DONE
@@ -151,7 +159,7 @@ final class AdoptionRun {
   /** Matches the versions of a segment that is about to be merged. */
   void matchSegment(CommittedSegment committed, Lane lane, boolean isLive) {
     if (phase != Phase.DONE) {
-      Adoption.matchSegment(index, committed, _ -> {});
+      matcher.matchSegment(committed);
       recentPaths.addSegment(committed, lane, isLive);
       notifyMatching();
     }
@@ -160,7 +168,7 @@ final class AdoptionRun {
   /** Matches the versions of a checkpoint entry that is about to be merged. */
   void matchEntry(CheckpointEntry entry) {
     if (phase != Phase.DONE) {
-      Adoption.matchEntry(index, entry, this::requestBulkInstall);
+      matcher.matchVersions(entry.path(), entry.state().live());
       notifyMatching();
     }
   }
@@ -180,8 +188,8 @@ final class AdoptionRun {
   /** Matches a file that was just hashed against the merged versions that are still at hand. */
   void matchPath(String path) {
     if (phase == Phase.HASHING && isSubscribed) {
-      Adoption.matchVersions(index, path, index.getEntry(path).getLive());
-      Adoption.matchVersions(index, path, recentPaths.listVersions(path));
+      matcher.matchVersions(path, index.getEntry(path).getLive());
+      matcher.matchVersions(path, recentPaths.listVersions(path));
       recentPaths.requestInstall(path);
     }
   }
@@ -248,18 +256,16 @@ final class AdoptionRun {
         .log()
         .awaitBarrier()
         .thenCompose(_ -> shownVersions)
-        .thenCompose(
-            shown -> ShownVersionMatcher.matchIndex(context, shown, this::requestBulkInstall))
-        .thenCompose(_ ->
-            HistoryMatcher.matchHistory(
-                context, search, hasUnmatchedSegments, this::requestBulkInstall));
+        .thenCompose(shown ->
+            matcher.awaitMatches().thenCompose(_ -> ShownVersionMatcher.matchIndex(context, shown, matcher)))
+        .thenCompose(_ -> HistoryMatcher.matchHistory(context, search, hasUnmatchedSegments, matcher))
+        .thenCompose(_ -> matcher.awaitMatches());
   }
 
   /** Lets a recent version replace or delete the file before the replay reaches the file's own. */
   private void matchShownVersion(String path) {
     if (!CopyNames.hasMarker(PathKeys.getName(path))) {
-      Adoption.matchShownVersion(
-          index, index.getEntry(path), shownVersions.getNow(ShownVersionTable.EMPTY));
+      matcher.matchShownVersion(index.getEntry(path));
     }
   }
 
@@ -320,9 +326,5 @@ final class AdoptionRun {
     }
     // A power loss must not repeat the adoption, which cannot tell later deletes and edits.
     context.syncIndex(Lane.INTERACTIVE, () -> adopted.complete(null));
-  }
-
-  private void requestBulkInstall(String path) {
-    installer.request(path, Lane.BULK);
   }
 }

@@ -276,7 +276,7 @@ final class Capturer {
       change.renamedFrom = null;
       renamePairs.splitRename(change);
     }
-    if (local == null || queue.forgetUnmatchedFile(change.path)) {
+    if (local == null) {
       finishUnlessSpooled(change);
       return false;
     }

@@ -126,10 +126,6 @@ public final class ChangeQueue {
       SaveTrace.DETECTED.record(context, change.path);
       renames.noteDeparture(change.path, entry.local(), stat);
     }
-    if (stat == null && listener.getAdoptionPhase(change.path) == Adoption.Phase.HASHING) {
-      // The capture may wait for a merge. If the observation is stale, it hashes the file again.
-      forgetUnmatchedFile(change.path);
-    }
     if (stat != null) {
       change.size = stat.size();
       change.diskName = diskName;
@@ -248,23 +244,6 @@ public final class ChangeQueue {
   /** Returns the children of {@code directory} that have a change, whether indexed or not. */
   public List<String> listChildPaths(String directory) {
     return table.listChildPaths(directory);
-  }
-
-  /**
-   * Forgets an absent file that an adoption has not matched, and returns whether it did. A later
-   * match could be a version that the file never was, which its delete would then remove (P4).
-   */
-  boolean forgetUnmatchedFile(String path) {
-    LocalFile local = context.index().getEntry(path).local();
-    boolean isUnmatched =
-        local != null
-            && !local.isDirectory()
-            && local.isUnexplained()
-            && listener.getAdoptionPhase(path) != Adoption.Phase.DONE;
-    if (isUnmatched) {
-      context.index().setLocal(path, null);
-    }
-    return isUnmatched;
   }
 
   RenamePairs getRenamePairs() {

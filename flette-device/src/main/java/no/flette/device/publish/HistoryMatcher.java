@@ -26,33 +26,32 @@ public final class HistoryMatcher {
   private final FolderIndex index;
   private final LogSearch search;
   private final boolean hasUnmatchedSegments;
-  private final Consumer<String> onMatch;
+  private final FileMatcher files;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
 
   private HistoryMatcher(
       FolderContext context,
       LogSearch search,
       boolean hasUnmatchedSegments,
-      Consumer<String> onMatch) {
+      FileMatcher files) {
     this.hasUnmatchedSegments = hasUnmatchedSegments;
     this.context = context;
     this.index = context.index();
     this.search = search;
-    this.onMatch = onMatch;
+    this.files = files;
   }
 
   /**
    * Completes after a barrier, once every retained version was compared.
    *
    * @param hasUnmatchedSegments whether segments were merged before every file was hashed
-   * @param onMatch receives each path whose working copy got a base
    */
   public static CompletableFuture<Void> matchHistory(
       FolderContext context,
       LogSearch search,
       boolean hasUnmatchedSegments,
-      Consumer<String> onMatch) {
-    HistoryMatcher matcher = new HistoryMatcher(context, search, hasUnmatchedSegments, onMatch);
+      FileMatcher files) {
+    HistoryMatcher matcher = new HistoryMatcher(context, search, hasUnmatchedSegments, files);
     matcher.startAttempt(0);
     return matcher.result;
   }
@@ -64,7 +63,7 @@ public final class HistoryMatcher {
             context
                 .log()
                 .awaitBarrier()
-                .thenCompose(_ -> matchLog())
+                .thenCompose(_ -> matchLog()).thenCompose(_ -> files.awaitMatches())
                 .thenCompose(_ -> matchBases()),
             result::complete,
             error -> {
@@ -103,7 +102,7 @@ public final class HistoryMatcher {
           public void onSegment(CommittedSegment segment) {
             // A base must be merged. Newer segments are matched when the feeds deliver them.
             if (index.getKnowledge().containsAll(segment.segment().getDots())) {
-              Adoption.matchSegment(index, segment, onMatch);
+              files.matchSegment(segment);
             }
           }
         };
@@ -133,6 +132,6 @@ public final class HistoryMatcher {
   }
 
   private void matchPage(CheckpointReader.Page page) {
-    page.entries().forEach(entry -> Adoption.matchEntry(index, entry, onMatch));
+    page.entries().forEach(entry -> files.matchVersions(entry.path(), entry.state().live()));
   }
 }

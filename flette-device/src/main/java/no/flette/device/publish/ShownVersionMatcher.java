@@ -20,30 +20,29 @@ public final class ShownVersionMatcher {
   private final FolderContext context;
   private final FolderIndex index;
   private final ShownVersionTable shown;
-  private final Consumer<String> onMatch;
+  private final FileMatcher files;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
 
   private ShownVersionMatcher(
-      FolderContext context, ShownVersionTable shown, Consumer<String> onMatch) {
+      FolderContext context, ShownVersionTable shown, FileMatcher files) {
     this.context = context;
     this.index = context.index();
     this.shown = shown;
-    this.onMatch = onMatch;
+    this.files = files;
   }
 
   /**
    * Requires the whole log to be merged.
    *
-   * @param onMatch receives each path whose working copy got a base
    */
   public static CompletableFuture<Void> matchIndex(
-      FolderContext context, ShownVersionTable shown, Consumer<String> onMatch) {
+      FolderContext context, ShownVersionTable shown, FileMatcher files) {
     FolderIndex index = context.index();
     // A conflict copy's version is not live at the copy's own path, and would look replaced.
     for (String path : index.listConflictPaths("", Integer.MAX_VALUE)) {
-      Adoption.matchEntry(index, new CheckpointEntry(path, index.getEntry(path).state()), onMatch);
+      files.matchVersions(path, index.getEntry(path).getLive());
     }
-    ShownVersionMatcher matcher = new ShownVersionMatcher(context, shown, onMatch);
+    ShownVersionMatcher matcher = new ShownVersionMatcher(context, shown, files);
     matcher.matchSlice("");
     return matcher.result;
   }
@@ -53,11 +52,7 @@ public final class ShownVersionMatcher {
         shown.isEmpty() || index.getCount(Counter.UNPUBLISHED) == 0
             ? List.of()
             : index.listEntriesAfter(afterPath, SLICE_ENTRY_COUNT);
-    for (Entry entry : entries) {
-      if (Adoption.matchShownVersion(index, entry, shown)) {
-        onMatch.accept(entry.path());
-      }
-    }
+    entries.forEach(files::matchShownVersion);
     if (entries.isEmpty()) {
       result.complete(null);
     } else {

@@ -1,5 +1,8 @@
 package no.flette.testkit.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import no.flette.simulation.WatcherFaults;
 import java.io.IOException;
 import java.util.Map;
 import no.flette.simulation.FileSystemProfile;
@@ -7,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A file that an adoption has hashed is gone before or after it is matched. */
+/** A file that an adoption has hashed changes before or after it is matched. */
 class AdoptedFileScenarioTest extends BaseScenarioTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -40,5 +43,86 @@ class AdoptedFileScenarioTest extends BaseScenarioTest {
     gamma.setIsolated(false);
 
     assertEverywhere(Map.of("file", "text"));
+  }
+
+  @Test
+  void undetectedDeleteSparesALaterVersionWithTheSameBytes() throws IOException {
+    gamma.getNode().wipe();
+    gamma.writeText("file", "text");
+    gamma.getDisk().createDirectory("empty");
+    hashWithoutEvents();
+    gamma.getDisk().deleteFile("file");
+    gamma.getDisk().deleteDirectory("empty");
+    alpha.writeText("file", "text");
+    alpha.getDisk().createDirectory("empty");
+
+    finishAdoptionAndRescan();
+
+    assertEverywhere(Map.of("file", "text"));
+    assertThat(gamma.listEntries()).containsKey("empty");
+  }
+
+  @Test
+  void undetectedEditConflictsWithALaterVersionOfTheOldBytes() throws IOException {
+    gamma.getNode().wipe();
+    gamma.writeText("file", "text");
+    hashWithoutEvents();
+    gamma.writeText("file", "edit");
+    alpha.writeText("file", "text");
+
+    finishAdoptionAndRescan();
+
+    assertConflictEverywhere("file", "text", "edit");
+  }
+
+  @Test
+  void changesBeforeTheMatchReplaceTheVersionsThatWereShown() throws IOException {
+    alpha.writeText("deleted", "text");
+    writeAndSync(alpha, "edited", "text");
+    runFor(5);
+    gamma.getNode().wipeStores();
+    hashWithoutEvents();
+    gamma.getDisk().deleteFile("deleted");
+    gamma.writeText("edited", "edit");
+
+    finishAdoptionAndRescan();
+
+    assertEverywhere(Map.of("edited", "edit"));
+  }
+
+  @Test
+  void staleFileThatIsUnreadableAtItsMatchIsMatchedLater() throws IOException {
+    gamma.getNode().wipe();
+    gamma.writeText("d/file", "stale");
+    alpha.writeText("d/file", "stale");
+    alpha.awaitAcknowledged();
+    alpha.writeText("d/file", "current");
+    hashWithoutEvents();
+    gamma.getDisk().makeUnreadable("d");
+
+    gamma.setIsolated(false);
+    waitUntil(() -> !gamma.isAdopting());
+    gamma.getDisk().makeAllReadable();
+
+    assertEverywhere(Map.of("d/file", "current"));
+  }
+
+  /** Lets {@code gamma} hash its files while it is isolated, and drops its later watch events. */
+  private void hashWithoutEvents() throws IOException {
+    gamma.setIsolated(true);
+    gamma.start();
+    runFor(5);
+    gamma
+        .getDisk()
+        .setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 1, Integer.MAX_VALUE));
+  }
+
+  private void finishAdoptionAndRescan() throws IOException {
+    alpha.awaitAcknowledged();
+    gamma.setIsolated(false);
+    waitUntil(() -> !gamma.isAdopting());
+    runFor(1);
+    gamma.getDisk().setWatcherFaults(WatcherFaults.NONE);
+    gamma.restart();
   }
 }
