@@ -1,6 +1,5 @@
 package no.flette.device;
 
-import no.flette.device.publish.FileMatcher;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +15,7 @@ import no.flette.device.install.Installer;
 import no.flette.device.publish.Adoption;
 import no.flette.device.publish.Adoption.Phase;
 import no.flette.device.publish.ChangeQueue;
+import no.flette.device.publish.FileMatcher;
 import no.flette.device.publish.HistoryMatcher;
 import no.flette.device.publish.ShownVersionMatcher;
 import no.flette.device.recovery.ShownVersionLog;
@@ -257,8 +257,11 @@ final class AdoptionRun {
         .awaitBarrier()
         .thenCompose(_ -> shownVersions)
         .thenCompose(shown ->
-            matcher.awaitMatches().thenCompose(_ -> ShownVersionMatcher.matchIndex(context, shown, matcher)))
-        .thenCompose(_ -> HistoryMatcher.matchHistory(context, search, hasUnmatchedSegments, matcher))
+            matcher
+                .awaitMatches()
+                .thenCompose(_ -> ShownVersionMatcher.matchIndex(context, shown, matcher)))
+        .thenCompose(
+            _ -> HistoryMatcher.matchHistory(context, search, hasUnmatchedSegments, matcher))
         .thenCompose(_ -> matcher.awaitMatches());
   }
 

@@ -13,6 +13,7 @@ import no.flette.cli.api.ApiMessages.Empty;
 import no.flette.cli.api.ApiMessages.WaitResult;
 import no.flette.cli.api.LocalApiClient.UnavailableException;
 import no.flette.cli.home.DaemonInfo;
+import no.flette.cli.home.DiskSpace;
 import no.flette.cli.home.Home;
 import no.flette.cli.home.HomeLock;
 import no.flette.cli.home.Json;
@@ -123,12 +124,17 @@ public final class DeviceClient {
     return reached.stream().findFirst();
   }
 
-  /** Sends a request to any route. A daemon that is starting gets time to become ready. */
+  /**
+   * Sends a request to any route. A daemon that is starting gets time, unless it waits for disk
+   * space.
+   */
   public <T> T sendRequest(
       String method, String path, Map<String, String> parameters, Class<T> responseType)
       throws IOException {
     new Deadline(RESPONSE_TIMEOUT)
-        .pollUntil(() -> HomeLock.findDaemon(home).map(DaemonInfo::isReady).orElse(true));
+        .pollUntil(() ->
+            HomeLock.findDaemon(home).map(DaemonInfo::isReady).orElse(true)
+                || DiskSpace.isDiskFull(home));
     return findApi().sendRequest(method, path, parameters, RESPONSE_TIMEOUT, responseType);
   }
 

@@ -16,6 +16,7 @@ import java.util.StringJoiner;
 import no.flette.cli.api.ApiMessages.Failure;
 import no.flette.cli.home.DaemonInfo;
 import no.flette.cli.home.DaemonInfo.ApiEndpoint;
+import no.flette.cli.home.DiskSpace;
 import no.flette.cli.home.Home;
 import no.flette.cli.home.HomeLock;
 import no.flette.cli.home.Json;
@@ -53,6 +54,9 @@ public final class LocalApiClient {
               .formatted(home, LastFailure.findFailure(home).orElse(remedy)));
     }
     ApiEndpoint endpoint = daemon.get().api();
+    if (endpoint == null && DiskSpace.isDiskFull(home)) {
+      throw new UnavailableException(DiskSpace.describeFullDisk(home));
+    }
     if (endpoint == null) {
       throw new UnavailableException(
           Files.exists(home.getRequestFile())

@@ -40,18 +40,28 @@ public final class Daemon implements Closeable {
 
   private final Home home;
   private final HomeLock lock;
+  private final FullDiskRecovery fullDisk;
   private String summary = "";
+  private volatile boolean isStopping;
 
   private Daemon(Home home) throws IOException {
     this.home = home;
     this.lock = HomeLock.lockHome(home);
+    this.fullDisk = new FullDiskRecovery(home);
   }
 
   /** Runs {@code node} until a signal or a failure ends the process. Returns only by throwing. */
   public static void runNode(Home home, Node node, Consumer<String> output) throws IOException {
-    Thread.setDefaultUncaughtExceptionHandler((_, defect) -> haltAfterFailure(home, defect));
+    Daemon daemon = new Daemon(home);
+    Thread.setDefaultUncaughtExceptionHandler((_, defect) -> daemon.handleFailure(defect));
     HeapTrimmer.startThread();
-    Daemon daemon = startDaemon(home, node);
+    daemon.fullDisk.waitForSpace();
+    try {
+      daemon.startNode(node);
+    } catch (IOException error) {
+      daemon.fullDisk.restartIfDiskFull(error);
+      throw error;
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(daemon::stopProcess, "shutdown"));
     for (Node current = node; ; current = daemon.replaceNode(current.awaitSuccessor().join())) {
       output.accept("ready: " + daemon.summary);
@@ -67,6 +77,7 @@ public final class Daemon implements Closeable {
 
   @Override
   public void close() throws IOException {
+    isStopping = true;
     stopNode();
     LastFailure.clearFailure(home);
     lock.close();
@@ -75,8 +86,7 @@ public final class Daemon implements Closeable {
   private void startNode(Node node) throws IOException {
     FileSystem homeFiles = FileSystems.open(home.directory());
     Identity identity = Identity.load(homeFiles);
-    EventLoop eventLoop =
-        addResource(new EventLoop("flette", failure -> haltAfterFailure(home, failure)));
+    EventLoop eventLoop = addResource(new EventLoop("flette", this::handleFailure));
     LoopBridge loop = new LoopBridge(eventLoop);
     Node.Context context =
         new Node.Context(
@@ -113,7 +123,7 @@ public final class Daemon implements Closeable {
       startNode(node);
       return node;
     } catch (IOException error) {
-      haltAfterFailure(home, new UncheckedIOException(error));
+      handleFailure(new UncheckedIOException(error));
       throw new UncheckedIOException(error);
     }
   }
@@ -153,13 +163,16 @@ public final class Daemon implements Closeable {
   }
 
   /**
-   * Skips the orderly stop, so that state that may be wrong never reaches the disk. An I/O error is
-   * no defect, so it gets no stack trace.
+   * Halts or restarts the process without an orderly stop, so that state that may be wrong never
+   * reaches the disk. An I/O error is no defect, so it gets no stack trace.
    */
-  private static void haltAfterFailure(Home home, Throwable failure) {
+  private void handleFailure(Throwable failure) {
     try {
       if (failure instanceof UncheckedIOException
           && failure.getCause() instanceof IOException error) {
+        if (!isStopping) {
+          fullDisk.restartIfDiskFull(error);
+        }
         String message =
             Errors.describeError(error)
                 + "; correct that, or free space if the disk is full, and start the daemon again";

@@ -6,8 +6,10 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -48,7 +50,7 @@ public final class HomeLock implements Closeable {
                 + findDaemon(home).map(info -> " (process " + info.processId() + ")").orElse(""));
       }
       HomeLock lock = new HomeLock(home, channel);
-      lock.writeInfo(false, null);
+      lock.overwriteInfo();
       var _ = channel.lock(PUBLISHED_OFFSET, 1, false);
       return lock;
     } catch (IOException error) {
@@ -102,20 +104,32 @@ public final class HomeLock implements Closeable {
     }
   }
 
+  /** Reuses the file's block, so that a full disk allows it. No client reads the file yet. */
+  private void overwriteInfo() throws IOException {
+    try (FileChannel file = FileChannel.open(getInfoFile(home), CREATE, WRITE)) {
+      Channels.newOutputStream(file)
+          .write(formatInfo(false, null).getBytes(StandardCharsets.UTF_8));
+      file.truncate(file.position());
+    }
+  }
+
   private void writeInfo(boolean isReady, @Nullable ApiEndpoint api) throws IOException {
-    ProcessHandle process = ProcessHandle.current();
-    DaemonInfo info =
-        new DaemonInfo(
-            DaemonInfo.VERSION, process.pid(), DaemonInfo.getStartMillis(process), isReady, api);
     // A temporary file has mode 0600 from its creation, which protects the token.
     Path temporaryFile = Files.createTempFile(home.getRunDirectory(), "daemon", ".tmp");
     try {
-      Files.writeString(temporaryFile, Json.format(info));
+      Files.writeString(temporaryFile, formatInfo(isReady, api));
       Files.move(temporaryFile, getInfoFile(home), StandardCopyOption.ATOMIC_MOVE);
     } finally {
       // On a full disk, a service manager repeats this every few seconds.
       Files.deleteIfExists(temporaryFile);
     }
+  }
+
+  private static String formatInfo(boolean isReady, @Nullable ApiEndpoint api) {
+    ProcessHandle process = ProcessHandle.current();
+    return Json.format(
+        new DaemonInfo(
+            DaemonInfo.VERSION, process.pid(), DaemonInfo.getStartMillis(process), isReady, api));
   }
 
   private static Path getLockFile(Home home) {

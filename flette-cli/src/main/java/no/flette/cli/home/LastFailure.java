@@ -8,9 +8,6 @@ import org.slf4j.LoggerFactory;
 
 /** Why a daemon stopped, for the user of a service whose log is out of sight. */
 public final class LastFailure {
-  /** Below this, the daemon could neither write its index nor record that. */
-  private static final long MIN_USABLE_BYTES = 1 << 20;
-
   private LastFailure() {}
 
   /** Never throws, because the caller is already reporting a failure. */
@@ -28,7 +25,7 @@ public final class LastFailure {
 
   /** Returns the failure since the daemon was last ready, if there was one. */
   public static Optional<String> findFailure(Home home) throws IOException {
-    if (Files.getFileStore(home.directory()).getUsableSpace() < MIN_USABLE_BYTES) {
+    if (DiskSpace.isDiskFull(home)) {
       return Optional.of("its disk is full, so free some space");
     }
     return Files.exists(getFile(home))

@@ -1,6 +1,5 @@
 package no.flette.device.publish;
 
-
 /**
  * Matches files that predate the index against the log, so that a device that joins with a copy of
  * the files, or lost its index, publishes neither stale nor deleted files. What no version explains

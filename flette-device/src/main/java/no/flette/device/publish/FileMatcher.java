@@ -1,25 +1,25 @@
 package no.flette.device.publish;
 
-import no.flette.platform.fs.FileStat;
-import no.flette.core.PathKeys;
-import no.flette.core.Item;
-import no.flette.device.index.Counter;
-import no.flette.core.DotSet;
-import no.flette.core.Dot;
-import no.flette.device.index.LocalFile;
-import no.flette.device.index.Entry;
-import no.flette.core.Version;
-import no.flette.core.LogRecord;
-import no.flette.core.SegmentMerge;
-import no.flette.core.CommittedSegment;
-import no.flette.device.work.FolderContext;
-import no.flette.device.recovery.ShownVersionTable;
-import no.flette.device.index.FolderIndex;
-import no.flette.platform.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import no.flette.core.CommittedSegment;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.core.PathKeys;
+import no.flette.core.SegmentMerge;
+import no.flette.core.Version;
+import no.flette.device.index.Counter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.recovery.ShownVersionTable;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /**

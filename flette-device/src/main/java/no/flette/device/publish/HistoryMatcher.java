@@ -2,7 +2,6 @@ package no.flette.device.publish;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.device.index.Counter;
@@ -30,10 +29,7 @@ public final class HistoryMatcher {
   private final CompletableFuture<Void> result = new CompletableFuture<>();
 
   private HistoryMatcher(
-      FolderContext context,
-      LogSearch search,
-      boolean hasUnmatchedSegments,
-      FileMatcher files) {
+      FolderContext context, LogSearch search, boolean hasUnmatchedSegments, FileMatcher files) {
     this.hasUnmatchedSegments = hasUnmatchedSegments;
     this.context = context;
     this.index = context.index();
@@ -47,10 +43,7 @@ public final class HistoryMatcher {
    * @param hasUnmatchedSegments whether segments were merged before every file was hashed
    */
   public static CompletableFuture<Void> matchHistory(
-      FolderContext context,
-      LogSearch search,
-      boolean hasUnmatchedSegments,
-      FileMatcher files) {
+      FolderContext context, LogSearch search, boolean hasUnmatchedSegments, FileMatcher files) {
     HistoryMatcher matcher = new HistoryMatcher(context, search, hasUnmatchedSegments, files);
     matcher.startAttempt(0);
     return matcher.result;
@@ -63,7 +56,8 @@ public final class HistoryMatcher {
             context
                 .log()
                 .awaitBarrier()
-                .thenCompose(_ -> matchLog()).thenCompose(_ -> files.awaitMatches())
+                .thenCompose(_ -> matchLog())
+                .thenCompose(_ -> files.awaitMatches())
                 .thenCompose(_ -> matchBases()),
             result::complete,
             error -> {

@@ -2,8 +2,6 @@ package no.flette.device.publish;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import no.flette.core.CheckpointEntry;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -23,18 +21,14 @@ public final class ShownVersionMatcher {
   private final FileMatcher files;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
 
-  private ShownVersionMatcher(
-      FolderContext context, ShownVersionTable shown, FileMatcher files) {
+  private ShownVersionMatcher(FolderContext context, ShownVersionTable shown, FileMatcher files) {
     this.context = context;
     this.index = context.index();
     this.shown = shown;
     this.files = files;
   }
 
-  /**
-   * Requires the whole log to be merged.
-   *
-   */
+  /** Requires the whole log to be merged. */
   public static CompletableFuture<Void> matchIndex(
       FolderContext context, ShownVersionTable shown, FileMatcher files) {
     FolderIndex index = context.index();

@@ -1,20 +1,20 @@
 package no.flette.device.publish;
 
-import no.flette.device.work.Backoff;
-import no.flette.platform.Lane;
-import no.flette.platform.fs.FileStat;
-import no.flette.device.work.Permits;
-import no.flette.device.work.BatchQueue;
-import no.flette.device.work.WorkTracker;
-import no.flette.device.work.Ticket;
-import no.flette.device.work.Slices;
-import no.flette.device.work.FolderContext;
-import no.flette.platform.Scheduler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import no.flette.device.work.Backoff;
+import no.flette.device.work.BatchQueue;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Permits;
+import no.flette.device.work.Slices;
+import no.flette.device.work.Ticket;
+import no.flette.device.work.WorkTracker;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileStat;
 
 /** Reads the metadata of indexed paths in batches. Each read begins after its request. */
 final class StatQueue {

@@ -2,10 +2,10 @@ package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import no.flette.simulation.WatcherFaults;
 import java.io.IOException;
 import java.util.Map;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.WatcherFaults;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

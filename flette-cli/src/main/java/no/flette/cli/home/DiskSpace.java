@@ -1,0 +1,27 @@
+package no.flette.cli.home;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The free space that a device needs in its home. The daemon and its clients measure it alike. */
+public final class DiskSpace {
+  private static final long MIN_USABLE_MEBIBYTES = 16;
+
+  private DiskSpace() {}
+
+  public static boolean isDiskFull(Home home) throws IOException {
+    return Files.getFileStore(getMeasuredDirectory(home)).getUsableSpace()
+        < MIN_USABLE_MEBIBYTES << 20;
+  }
+
+  public static String describeFullDisk(Home home) {
+    return "the disk of %s is full; syncing resumes when %d MiB are free"
+        .formatted(getMeasuredDirectory(home), MIN_USABLE_MEBIBYTES);
+  }
+
+  /** The state directory can be a link to another file system. */
+  private static Path getMeasuredDirectory(Home home) {
+    return Files.exists(home.getStateDirectory()) ? home.getStateDirectory() : home.directory();
+  }
+}
