@@ -52,7 +52,7 @@ found by reading the code or the oracle's exemptions, not by a seed.
 | 25 | A failed wait neither covered nor named a path (P1). | It was not repeated after a recovery while another path stayed unreadable, because each poll of that path counted as a recovery. | Polls no longer count, and the wait always repeats. |
 | 26 | A rescued orphan was never published (first version of 22). | It was queued while a change of its path was uploading, and that change ended without looking at the spool. | A change with spooled files is queued again. |
 | 27 | A rebuilding device published a deleted file again (P2; seed 17767 on `927f6ce`). | A power loss tore the last append to `shown-v1`, and any damage voided the whole log. | A torn append is removed, since the power loss could as well have undone it. Other damage still voids the log. The log is synced when it is loaded. See `CollectedVersionScenarioTest`. |
-| 28 | Two devices showed an unacknowledged file, and a third did not (P5; seed 24412 on `927f6ce`). | The writer lost its outbox after reaching one server, which announced the commit and lost its disk before a peer copied it. Only the next regular checkpoint, up to 90 hours later, would have spread it. | `LostCommitDetector` makes a checkpoint due; see `LostCommitScenarioTest`. Faster anti-entropy was rejected: it only shortens the window. Looking up every commit beyond the checkpoint was rejected for its cost, so a lost commit whose successor survived still waits for the regular checkpoint, as does one that only read-only devices merged. |
+| 28 | Two devices showed an unacknowledged file, and a third did not (P5; seed 24412 on `927f6ce`). | The writer lost its outbox after reaching one server, which announced the commit and lost its disk before a peer copied it. Only the next regular checkpoint, up to 90 hours later, would have spread it. | `LostCommitRepair` makes a checkpoint due; see `LostCommitScenarioTest`. Faster anti-entropy was rejected: it only shortens the window. The first fix left gaps: see [Lost commits](#lost-commits). |
 | 29 | A device published the old bytes of a file as an edit of the current version (P3; seeds 40096 and 74053 on `927f6ce`). | It crashed between a swap and the directory sync, and lost its index. The adoption gave the new file a base without a sync, and a later power loss undid the swap. An undone delete brought a file back in the same way. | The hashing syncs each entry and its directory (`792cdc8`). |
 | 30 | A rebuilding device deleted an acknowledged version everywhere (P1; seed 92807 on `927f6ce`, and once on real processes). | Its user had removed a hashed file. Before that delete was sealed, a new version with the same bytes was matched to the stale row. | An unmatched file is forgotten as soon as it is seen to be absent (`792cdc8`). |
 | 31 | A conflict copy was never installed (P3; seed 76493 on `5508b1d`). | Its task was skipped while the index had a file at the parent's path. Skipped children resumed only when the parent's task ended, and that stayed suspended. | They resume as soon as the directory is indexed. There is no seed-independent test yet, and why the parent stays suspended was not traced. |
@@ -114,3 +114,19 @@ messages and index rows. Caching identities and memberships across runs, and ver
 there from the start and were not measured separately. A later profile, at about 0.4 CPU-seconds per seed on a machine
 with a load of 40-100, was as flat: the in-memory store's scan had 5% of the samples, and garbage collection took 3 CPU-seconds
 in a 196 s recording. Nothing was changed.
+
+## Lost commits
+
+The first fix of row 28 looked up only each replica's last commit. Reading it again showed four gaps; no seed had found them.
+Each has a case in `LostCommitScenarioTest`.
+
+| Gap | Fix |
+|---|---|
+| A lost commit whose successor survived was not looked up. | Every commit beyond the checkpoints is looked up, on the bulk lane. That had been rejected for its cost. But a server loses data only across a restart, so `CommitLookup` caches each answer until its connection closes: a device reads each such commit once more per connection, not once per check. |
+| A read-only device cannot write a checkpoint, so a commit that only it had merged never spread. Row 28 wrongly expected the regular checkpoint to cover this. | It stores the signed commits in its index, and resends a lost one. The other 9 holders keep the prepared segment for at least 30 days. |
+| A device that received the announcement but failed to read the segment waited for it in every barrier, until a restart. | It stores and resends that commit too. Dropping the dots from the barrier was rejected: a mistake there would report a sync without an acknowledged version, whereas a resend is always safe. |
+| Under load, peers learned of the commit only after up to 10 s. | The end of a writer's connection overrides the throttling. |
+
+Resending from every device would make the checkpoint unnecessary. It was rejected because servers refuse the commit once its
+author is revoked, which is likely after a lost laptop, and because it adds an index row to every merge. So one case remains:
+only read-only devices merged the commit, and its author lost write access, or its segment was aborted, before the resend.

@@ -136,6 +136,10 @@ public final class DotSet {
     return builder.build();
   }
 
+  public DotSet intersect(DotSet other) {
+    return minus(minus(other));
+  }
+
   /** Returns the dots of one replica. */
   public DotSet restrictTo(long replicaId) {
     int start = findFirstNotBefore(replicaId, 0);

@@ -15,6 +15,7 @@ import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Ticket;
 import no.flette.grid.checkpoint.CheckpointReader;
+import no.flette.grid.log.CommitStore;
 import no.flette.grid.log.FolderLog;
 import no.flette.platform.Lane;
 
@@ -82,6 +83,11 @@ final class LogReceiver implements FolderLog.Listener {
   @Override
   public void saveBaseVector(ByteString bytes) {
     index.getKnowledgeTable().setBaseVector(bytes);
+  }
+
+  @Override
+  public CommitStore getCommitStore() {
+    return index.getCommitStore();
   }
 
   @Override

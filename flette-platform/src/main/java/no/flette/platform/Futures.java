@@ -53,6 +53,16 @@ public final class Futures {
     return result;
   }
 
+  /** Completes when {@code future} has succeeded, or has failed with an I/O failure. */
+  public static CompletableFuture<Void> ignoreIoFailure(CompletableFuture<?> future) {
+    return future
+        .thenRun(() -> {})
+        .exceptionally(error -> {
+          var _ = requireIoException(error);
+          return null;
+        });
+  }
+
   /**
    * Returns the I/O failure inside {@code error}.
    *

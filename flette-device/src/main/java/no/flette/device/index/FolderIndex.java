@@ -16,6 +16,7 @@ import no.flette.core.PathState;
 import no.flette.core.SegmentMerge;
 import no.flette.core.SharedBudget;
 import no.flette.grid.checkpoint.CheckpointSource;
+import no.flette.grid.log.CommitStore;
 import no.flette.platform.Scheduler;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,10 @@ public final class FolderIndex implements Closeable {
 
   public IndexMetadata getMetadata() {
     return metadata;
+  }
+
+  public CommitStore getCommitStore() {
+    return new CommitTable(store, transactions);
   }
 
   public KnowledgeTable getKnowledgeTable() {

@@ -23,6 +23,7 @@ enum Table {
   UNEXPLAINED_COPIES('x'),
   INTENTS('i'),
   OUTBOX('o'),
+  SIGNED_COMMITS('l'),
   SPOOL('s'),
   UNREAD_ROOTS('u');
 
@@ -71,6 +72,10 @@ enum Table {
 
   static long readNumber(byte[] key) {
     return ByteBuffer.wrap(key).getLong(1);
+  }
+
+  static Dot readDot(byte[] key) {
+    return new Dot(readNumber(key), ByteBuffer.wrap(key).getLong(1 + Long.BYTES));
   }
 
   static String readText(byte[] key, int offset) {

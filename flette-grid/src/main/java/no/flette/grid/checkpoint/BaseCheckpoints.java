@@ -68,17 +68,12 @@ public final class BaseCheckpoints {
 
   private CompletableFuture<List<Report>> collectReports() {
     List<List<Report>> responses = new ArrayList<>();
-    CompletableFuture<?>[] queries =
+    List<CompletableFuture<Void>> queries =
         pool.listReachableServers().stream()
             .map(server ->
-                requestReports(server)
-                    .thenAccept(responses::add)
-                    .exceptionally(error -> {
-                      var _ = Futures.requireIoException(error);
-                      return null;
-                    }))
-            .toArray(CompletableFuture<?>[]::new);
-    return CompletableFuture.allOf(queries)
+                Futures.ignoreIoFailure(requestReports(server).thenAccept(responses::add)))
+            .toList();
+    return Futures.awaitAll(queries)
         .thenCompose(_ ->
             responses.isEmpty()
                 ? CompletableFuture.failedFuture(pool.createNoAnswerError())

@@ -12,6 +12,7 @@ import no.flette.grid.trust.DeviceInfo;
 import no.flette.grid.trust.FolderPermissions;
 import no.flette.grid.trust.Membership;
 import no.flette.platform.Environment;
+import no.flette.platform.RetryTimer;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class CheckpointWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointWriter.class);
-  private static final int MAX_BACKOFF_EXPONENT = 5;
+  private static final int MAX_BACKOFF_TURN_COUNT = 32;
 
   /** Starts the upload of the current state. */
   public interface Uploader {
@@ -68,10 +69,9 @@ public final class CheckpointWriter {
     if (!isBusy && permissions.findWriteProblem().isEmpty()) {
       isBusy = true;
       Duration turn = getPolicy().getTurn();
-      planTimer =
-          scheduler.schedule(
-              turn.multipliedBy(1L << Math.min(failureCount, MAX_BACKOFF_EXPONENT)),
-              this::awaitTurn);
+      RetryTimer.Delays delays =
+          new RetryTimer.Delays(turn, turn.multipliedBy(MAX_BACKOFF_TURN_COUNT));
+      planTimer = scheduler.schedule(delays.getDelay(failureCount), this::awaitTurn);
     }
   }
 
@@ -91,7 +91,7 @@ public final class CheckpointWriter {
   /** Reports merged {@code dots} that no server has, which makes a checkpoint due at once. */
   public void notifyLostDots(DotSet dots) {
     LOGGER.warn(
-        "folder {}: no reachable server has the commits of {}; a checkpoint will replace them",
+        "folder {}: no reachable server has the commits of {}; a checkpoint must replace them",
         permissions.getFolderId(),
         dots);
     lostDots = dots;

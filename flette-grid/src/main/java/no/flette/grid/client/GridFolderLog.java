@@ -26,7 +26,7 @@ import no.flette.grid.reader.Barriers;
 import no.flette.grid.reader.CheckpointFollower;
 import no.flette.grid.reader.FeedSet;
 import no.flette.grid.reader.GapRepair;
-import no.flette.grid.reader.LostCommitDetector;
+import no.flette.grid.reader.LostCommitRepair;
 import no.flette.grid.reader.SegmentInbox;
 import no.flette.grid.transfer.ShareTransfer;
 import no.flette.grid.trust.FolderPermissions;
@@ -59,7 +59,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   private final BaseCheckpoints baseCheckpoints;
   private @Nullable Reader reader;
   private @Nullable CheckpointWriter checkpointWriter;
-  private @Nullable LostCommitDetector lostCommitDetector;
+  private @Nullable LostCommitRepair lostCommitRepair;
 
   GridFolderLog(
       ServerPool pool, Identity identity, FolderPermissions permissions, ShareTransfer transfer) {
@@ -139,15 +139,17 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
     checkpointWriter.notifyChange();
     Supplier<CompletableFuture<Void>> commitBarrier =
         () -> source.awaitCommits().thenCompose(_ -> awaitBarrier());
-    lostCommitDetector =
-        new LostCommitDetector(
-            environment.scheduler(),
-            getReader().feeds(),
+    lostCommitRepair =
+        new LostCommitRepair(
+            pool,
+            permissions.getFolderId(),
             catalog,
-            knowledge,
+            getReader().inbox(),
+            getReader().barriers(),
+            getReader().listener().getCommitStore(),
             commitBarrier,
             checkpointWriter::notifyLostDots);
-    lostCommitDetector.requestCheck();
+    lostCommitRepair.requestCheck();
     new AbandonedSegments(
             pool,
             permissions,
@@ -217,8 +219,8 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
       notifyCheckpointWriter();
       current.listener().onConnectivityChange();
     }
-    if (lostCommitDetector != null) {
-      lostCommitDetector.requestCheck();
+    if (lostCommitRepair != null) {
+      lostCommitRepair.requestCheck();
     }
   }
 
@@ -236,6 +238,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   }
 
   private void reportNewCheckpoint() {
+    getReader().listener().getCommitStore().deleteCommits(catalog.getCoveredDots());
     if (checkpointWriter != null) {
       checkpointWriter.notifyCheckpoint();
     }

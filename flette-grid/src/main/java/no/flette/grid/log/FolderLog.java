@@ -48,6 +48,8 @@ public interface FolderLog {
     /** Keeps {@code bytes} for the next run. Losing them costs one more base vector. */
     void saveBaseVector(ByteString bytes);
 
+    CommitStore getCommitStore();
+
     /** Reports that the set of reachable servers, or the device's access, changed. */
     void onConnectivityChange();
   }

@@ -116,6 +116,10 @@ public final class SegmentInbox implements SegmentLoader.Listener {
     return listener.getKnowledge();
   }
 
+  DotSet getFailedDots() {
+    return failedDots;
+  }
+
   boolean isCatchingUp() {
     return isAwaitingCheckpoint || entries.size() > MAX_STEADY_STATE_COUNT;
   }
@@ -209,6 +213,9 @@ public final class SegmentInbox implements SegmentLoader.Listener {
     Runnable merge =
         () -> {
           if (!getKnowledge().containsAll(dots)) {
+            if (permissions.findWriteProblem().isPresent()) {
+              saveCommit(commit);
+            }
             listener.onSegment(
                 new CommittedSegment(segment.toSegment(), commit.device(), commit.holders()),
                 announced.isLive());
@@ -235,6 +242,9 @@ public final class SegmentInbox implements SegmentLoader.Listener {
       // One message per outage: a lost connection fails thousands of segments at once.
       logProblem("segment " + commit.firstDot() + " is unreadable and will be retried", error);
     }
+    if (!failedDots.containsAll(dots)) {
+      saveCommit(commit);
+    }
     failedDots = failedDots.union(dots);
     for (MergeWaiter waiter : waiters) {
       if (!waiter.skipsUnreadable && waiter.unsettled.contains(announced)) {
@@ -243,6 +253,11 @@ public final class SegmentInbox implements SegmentLoader.Listener {
     }
     onGap.accept(dots);
     settleEntry(announced);
+  }
+
+  /** Keeps a commit that this device cannot put in a checkpoint, for {@link LostCommitRepair}. */
+  private void saveCommit(SignedCommit commit) {
+    listener.getCommitStore().saveCommit(commit.firstDot(), commit.signed().toByteString());
   }
 
   private Optional<SignedCommit> parseIfNew(int serverNumber, Announcement announcement) {

@@ -41,6 +41,14 @@ public final class LogNotifier {
     channels.remove(channel);
   }
 
+  /** Overrides the throttling, because a writer may have failed before it reached the peers. */
+  public void reportWriterDisconnect() {
+    if (hasUnreportedCommit) {
+      hasUnreportedCommit = false;
+      reportChange();
+    }
+  }
+
   void reportCommit() {
     hasUnreportedCommit = isThrottled;
     if (!isThrottled) {

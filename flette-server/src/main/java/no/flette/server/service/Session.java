@@ -54,6 +54,7 @@ public final class Session implements RpcChannel.Handler {
   // Completed by the end of recovery or of this session, so that no barrier outlives either.
   private final CompletableFuture<Void> recovered = new CompletableFuture<>();
   private final Runnable recoveryListener = this::releaseBarriers;
+  private boolean hasReceivedCommit;
 
   public Session(ServerContext context, Member peer, RpcChannel channel) {
     this.context = context;
@@ -72,6 +73,7 @@ public final class Session implements RpcChannel.Handler {
   public CompletableFuture<Response> onRequest(Request request) {
     try {
       authorizeRequest(request);
+      hasReceivedCommit |= request.hasPutCommit();
       return dispatchRequest(new FolderId(request.getFolderId()), request)
           .exceptionallyCompose(error -> refuseRequest(Futures.requireIoException(error)));
     } catch (IOException failure) {
@@ -100,6 +102,9 @@ public final class Session implements RpcChannel.Handler {
     context.notices().removeChannel(channel);
     context.healing().getRecovery().removeListener(recoveryListener);
     context.healing().getNotifier().removeChannel(channel);
+    if (hasReceivedCommit) {
+      context.healing().getNotifier().reportWriterDisconnect();
+    }
     recovered.completeExceptionally(cause);
     subscriptions.values().forEach(subscription -> subscription.close(cause));
     subscriptions.clear();

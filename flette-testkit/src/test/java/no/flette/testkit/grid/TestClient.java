@@ -7,11 +7,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import no.flette.core.CommittedSegment;
+import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.Item;
@@ -22,6 +25,7 @@ import no.flette.grid.checkpoint.CheckpointReader;
 import no.flette.grid.client.GridClient;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.content.Upload;
+import no.flette.grid.log.CommitStore;
 import no.flette.grid.log.FolderLog;
 import no.flette.grid.log.FolderLog.PreparedSegment;
 import no.flette.platform.Lane;
@@ -30,7 +34,7 @@ import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 
 /** One run of a grid client on a simulated device, with a listener in place of the index. */
-final class TestClient implements FolderLog.Listener {
+final class TestClient implements FolderLog.Listener, CommitStore {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   final SimulatedDevice host;
@@ -40,6 +44,7 @@ final class TestClient implements FolderLog.Listener {
   final List<CommittedSegment> delivered = new ArrayList<>();
   int outOfOrderCount;
 
+  private final Map<Dot, ByteString> savedCommits = new TreeMap<>();
   private final SimulatedWorld world;
   private DotSet knowledge = DotSet.EMPTY;
 
@@ -120,6 +125,26 @@ final class TestClient implements FolderLog.Listener {
 
   @Override
   public void saveBaseVector(ByteString bytes) {}
+
+  @Override
+  public CommitStore getCommitStore() {
+    return this;
+  }
+
+  @Override
+  public void saveCommit(Dot firstDot, ByteString signedCommit) {
+    savedCommits.put(firstDot, signedCommit);
+  }
+
+  @Override
+  public List<ByteString> listCommits(DotSet dots) {
+    return savedCommits.keySet().stream().filter(dots::contains).map(savedCommits::get).toList();
+  }
+
+  @Override
+  public void deleteCommits(DotSet dots) {
+    savedCommits.keySet().removeIf(dots::contains);
+  }
 
   @Override
   public void onConnectivityChange() {}

@@ -11,11 +11,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import no.flette.device.DeviceApi;
+import no.flette.grid.FolderId;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
+import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.BeforeEach;
 
 /** Three synced devices on a simulated grid, and the actions and checks that scenarios share. */
@@ -63,6 +65,16 @@ abstract class BaseScenarioTest {
     assertThat(cluster.getWorld().runUntil(condition, Duration.ofSeconds(60)))
         .as("condition within 60 s")
         .isTrue();
+  }
+
+  final void changeMembership(SimulatedCluster.MembershipChange change) throws IOException {
+    SimulatedServer host = cluster.getServer(0);
+    host.await(() -> cluster.changeMembership(host, change).thenApply(_ -> true));
+    runFor(1);
+  }
+
+  final FolderId getFolderId() {
+    return cluster.getInitialMembership().listFolders().getFirst().id();
   }
 
   static void setPaused(SimulatedDevice device, boolean isPaused) throws IOException {

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.device.DeviceConfig;
 import no.flette.device.filter.Selection;
-import no.flette.grid.FolderId;
 import no.flette.grid.proto.Frame;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
@@ -332,15 +331,5 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
     assertThat(readVersion(beta, listVersions(beta, path).getLast()))
         .asString()
         .isEqualTo(expectedText);
-  }
-
-  private void changeMembership(SimulatedCluster.MembershipChange change) throws IOException {
-    SimulatedServer host = cluster.getServer(0);
-    host.await(() -> cluster.changeMembership(host, change).thenApply(_ -> true));
-    runFor(1);
-  }
-
-  private FolderId getFolderId() {
-    return cluster.getInitialMembership().listFolders().getFirst().id();
   }
 }

@@ -6,14 +6,18 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import no.flette.grid.proto.Frame;
+import no.flette.grid.proto.PutCommit;
+import no.flette.grid.proto.Request;
 import no.flette.simulation.SimulatedNetwork;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code beta} merges a commit that then vanishes from its writer and from every server. */
 class LostCommitScenarioTest extends BaseScenarioTest {
@@ -24,8 +28,10 @@ class LostCommitScenarioTest extends BaseScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void commitThatOnlyOneDeviceHasReachesTheOthers(boolean isRestarted) throws IOException {
+  @CsvSource({"false,true", "true,true", "false,false", "true,false"})
+  void commitThatOnlyOneDeviceHasReachesTheOthers(boolean isRestarted, boolean canWrite)
+      throws IOException {
+    changeMembership(edit -> edit.grantAccess(beta.getDeviceName(), getFolderId(), canWrite));
     gamma.getNode().crash();
     SimulatedServer holder = commitToOneServer();
     waitUntil(() -> containsText(beta, "new"));
@@ -46,6 +52,65 @@ class LostCommitScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void commitWhoseSuccessorSurvivesReachesTheOthers() throws IOException {
+    gamma.getNode().crash();
+    List<SimulatedServer> holders = corruptFirstCommitAfterOneServer();
+    alpha.writeText("lost", "lost");
+    waitUntil(() -> containsText(beta, "lost"));
+    alpha.writeText("successor", "successor");
+    waitUntil(() -> containsText(beta, "successor"));
+    runFor(1);
+    alpha.getNode().wipe();
+    holders.getFirst().getNode().wipe();
+    cluster.getWorld().getNetwork().heal();
+    cluster.startAll();
+
+    waitUntil(() -> containsText(gamma, "lost"));
+
+    assertEverywhere(Map.of("old", "old", "lost", "lost", "successor", "successor"));
+  }
+
+  @Test
+  void commitThatWasAnnouncedButNotReadDoesNotBlockTheSync() throws IOException {
+    gamma.getNode().crash();
+    SimulatedNetwork network = cluster.getWorld().getNetwork();
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    network.addFrameObserver((sender, _, _, message) -> {
+      if (sender.equals(beta.getNode())
+          && ((Frame) message).getRequest().hasGetShares()
+          && !hasFailed.getAndSet(true)) {
+        beta.setIsolated(true);
+      }
+    });
+    SimulatedServer holder = commitToOneServer();
+    waitUntil(hasFailed::get);
+    holder.getNode().wipe();
+    runFor(60);
+    network.heal();
+    cluster.startAll();
+
+    waitUntil(() -> containsText(beta, "new"));
+
+    assertEverywhere(Map.of("old", "old", "new", "new"));
+  }
+
+  @Test
+  void peersCopyTheCommitOfADisconnectedWriterDespiteTheThrottling() throws IOException {
+    writeAndSync(alpha, "old", "starts the throttling");
+    runFor(2);
+    beta.getNode().crash();
+    gamma.getNode().crash();
+    SimulatedServer holder = commitToOneServer();
+    cluster.getWorld().getNetwork().heal();
+
+    runFor(2);
+    holder.getNode().wipe();
+    cluster.startAll();
+
+    assertEverywhere(Map.of("old", "starts the throttling", "new", "new"));
+  }
+
+  @Test
   void wipeOfOneOfManyHoldersCausesNoCheckpoint() throws IOException {
     writeAndSync(alpha, "new", "new");
     List<Frame> frames = new ArrayList<>();
@@ -62,21 +127,47 @@ class LostCommitScenarioTest extends BaseScenarioTest {
     assertThat(frames).noneMatch(frame -> frame.getRequest().hasPutCheckpoint());
   }
 
-  /** Wipes {@code alpha} after it sent its commit to one server, whose peers cannot copy it. */
-  private SimulatedServer commitToOneServer() throws IOException {
+  /** Returns a list that receives the only server with the next commit. The others refuse it. */
+  private List<SimulatedServer> corruptFirstCommitAfterOneServer() {
     SimulatedNetwork network = cluster.getWorld().getNetwork();
-    List<SimulatedNode> receivers = new ArrayList<>();
+    List<SimulatedServer> holders = new ArrayList<>();
     network.addFrameObserver((_, receiver, _, message) -> {
-      if (receivers.size() < 2 && ((Frame) message).getRequest().hasPutCommit()) {
-        receivers.add(receiver);
-        if (receivers.size() == 2) {
-          alpha.getNode().wipe();
-        }
+      if (holders.isEmpty() && ((Frame) message).getRequest().hasPutCommit()) {
+        holders.add(partitionFromPeers(receiver));
       }
     });
+    AtomicReference<PutCommit> firstCommit = new AtomicReference<>();
+    network.setFrameRewriter((sender, message, bytes) -> {
+      Request request = ((Frame) message).getRequest();
+      boolean isRepetition =
+          sender.equals(alpha.getNode())
+              && request.hasPutCommit()
+              && request
+                  .getPutCommit()
+                  .equals(firstCommit.compareAndExchange(null, request.getPutCommit()));
+      return isRepetition
+          ? ((Frame) message)
+              .toBuilder()
+                  .setRequest(request.toBuilder().setPutCommit(PutCommit.getDefaultInstance()))
+                  .build()
+                  .toByteArray()
+          : bytes;
+    });
+    return holders;
+  }
+
+  /** Wipes {@code alpha} after it sent its commit to one server, whose peers cannot copy it. */
+  private SimulatedServer commitToOneServer() throws IOException {
+    List<SimulatedServer> holders = corruptFirstCommitAfterOneServer();
     alpha.writeText("new", "new");
-    waitUntil(() -> receivers.size() == 2);
-    SimulatedNode holder = receivers.getFirst();
+    waitUntil(() -> !holders.isEmpty());
+    runFor(1);
+    alpha.getNode().wipe();
+    return holders.getFirst();
+  }
+
+  private SimulatedServer partitionFromPeers(SimulatedNode holder) {
+    SimulatedNetwork network = cluster.getWorld().getNetwork();
     cluster.getServers().forEach(server -> network.partition(holder, server.getNode()));
     return cluster.getServers().stream()
         .filter(server -> server.getNode().equals(holder))

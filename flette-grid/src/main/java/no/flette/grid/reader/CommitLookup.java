@@ -1,0 +1,75 @@
+package no.flette.grid.reader;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.DotSet;
+import no.flette.grid.FolderId;
+import no.flette.grid.format.FeedBatches;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.pool.GridServer;
+import no.flette.grid.pool.ServerPool;
+import no.flette.grid.proto.GetCommits;
+import no.flette.grid.proto.Request;
+import no.flette.platform.Lane;
+
+/**
+ * Finds the dots of one folder for which no reachable server has a commit. A server loses a commit
+ * only across a restart, so a confirmation is cached until that server's connection closes.
+ */
+final class CommitLookup {
+  private final ServerPool pool;
+  private final FolderId folderId;
+  private final Map<Long, DotSet> storedDotsByConnection = new LinkedHashMap<>();
+
+  CommitLookup(ServerPool pool, FolderId folderId) {
+    this.pool = pool;
+    this.folderId = folderId;
+  }
+
+  /** Fails if a request fails. Drops the cached confirmations outside {@code dots}. */
+  CompletableFuture<DotSet> findAbsentDots(DotSet dots) {
+    List<GridServer> servers = pool.rankForReading(Lane.BULK);
+    storedDotsByConnection
+        .keySet()
+        .retainAll(servers.stream().map(GridServer::getConnectionNumber).toList());
+    storedDotsByConnection.replaceAll((_, stored) -> stored.intersect(dots));
+    DotSet unconfirmed = dots;
+    for (DotSet stored : storedDotsByConnection.values()) {
+      unconfirmed = unconfirmed.minus(stored);
+    }
+    // One server at a time, so that each commit is transferred once.
+    CompletableFuture<DotSet> absent = CompletableFuture.completedFuture(unconfirmed);
+    for (GridServer server : servers) {
+      absent = absent.thenCompose(remaining -> queryServer(server, remaining, remaining));
+    }
+    return absent;
+  }
+
+  /** Returns {@code absent} without those of {@code unqueried} that {@code server} has. */
+  private CompletableFuture<DotSet> queryServer(
+      GridServer server, DotSet absent, DotSet unqueried) {
+    if (unqueried.isEmpty()) {
+      return CompletableFuture.completedFuture(absent);
+    }
+    DotSet page =
+        DotSet.ofIntervals(
+            unqueried.listIntervals().stream().limit(FeedBatches.MAX_ANNOUNCEMENT_COUNT).toList());
+    long connectionNumber = server.getConnectionNumber();
+    Request request =
+        Request.newBuilder()
+            .setFolderId(folderId.value())
+            .setGetCommits(GetCommits.newBuilder().setDots(WireTypes.toProto(page)))
+            .build();
+    return server
+        .send(Lane.BULK, request)
+        .thenCompose(response -> {
+          DotSet stored = page.intersect(AnnouncedSegment.collectDots(response.getCommits()));
+          storedDotsByConnection.merge(connectionNumber, stored, DotSet::union);
+          // A response has a size limit, so only an empty one ends the page.
+          return queryServer(
+              server, absent.minus(stored), unqueried.minus(stored.isEmpty() ? page : stored));
+        });
+  }
+}
