@@ -2,6 +2,8 @@ package no.flette.bench.row;
 
 import java.io.IOException;
 import java.util.List;
+import java.time.Duration;
+import no.flette.cli.cluster.ClusterSpec;
 import no.flette.bench.workload.Trial;
 
 /** The benchmarks. docs/performance.md defines each one. */
@@ -12,6 +14,7 @@ public enum Row {
   S1U,
   S1S,
   S1R,
+  S1G,
   S1C,
   S2,
   S2E,
@@ -34,16 +37,20 @@ public enum Row {
 
   public List<String> listFolders() {
     return switch (this) {
-      case S1, S1F, S1P, S1U, S1S, S1R, S1C -> List.of(MAIN_FOLDER, "b");
+      case S1, S1F, S1P, S1U, S1S, S1R, S1G, S1C -> List.of(MAIN_FOLDER, "b");
       case M3F -> FirmRow.FOLDERS;
       case S7 -> List.of(MAIN_FOLDER, "b", "c");
       default -> List.of(MAIN_FOLDER);
     };
   }
 
+  public Duration getRetention() {
+    return this == S1G ? CompactionRow.RETENTION : ClusterSpec.DEFAULT_RETENTION;
+  }
+
   public int getDefaultReaderCount() {
     return switch (this) {
-      case S1, S1F, S1P, S1S, S1R, S1C, S2, S2E, S3 -> 3;
+      case S1, S1F, S1P, S1S, S1R, S1G, S1C, S2, S2E, S3 -> 3;
       default -> 1;
     };
   }
@@ -60,7 +67,7 @@ public enum Row {
   /** Returns whether a system without servers can run this row. */
   public boolean supportsPeer() {
     return switch (this) {
-      case S1F, S1P, S1S, S1R, S2H, M3F, C1, C2, ROOFLINE -> false;
+      case S1F, S1P, S1S, S1R, S1G, S2H, M3F, C1, C2, ROOFLINE -> false;
       default -> true;
     };
   }
@@ -81,6 +88,7 @@ public enum Row {
       case S1U -> TailLatencyRows.measureDuringUpload(trial, options);
       case S1S -> TailLatencyRows.measureWithSlowServers(trial, options);
       case S1R -> TailLatencyRows.measureDuringRepair(trial, options);
+      case S1G -> CompactionRow.measureDuringCompaction(trial, options);
       case S1C -> TailLatencyRows.measureAfterColdStart(trial, options);
       case S2 -> SaveRows.measureInLargeFolder(trial, options);
       case S2E -> SaveRows.measureInSmallFolder(trial, options);

@@ -34,6 +34,7 @@ public final class FletteSystem implements SyncSystem {
             "--servers=" + spec.serverCount(),
             "--devices=" + spec.deviceCount(),
             "--folders=" + String.join(",", spec.folderNames()),
+            "--retention=" + topology.retention().toSeconds() + "s",
             "--base-port=" + spec.basePort(),
             "--server-hosts=localhost")
         .requireSuccess();

@@ -1,6 +1,7 @@
 package no.flette.bench.system;
 
 import java.util.List;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ public record Topology(
     int serverCount,
     int deviceCount,
     List<String> folders,
+    Duration retention,
     @Nullable LinkProxy proxy,
     int proxiedDevice) {
   boolean isProxied(int device) {

@@ -139,6 +139,11 @@ public final class Trial {
     return expectFile(device, folder, path);
   }
 
+  public void deleteFile(int device, String folder, String path) throws IOException {
+    Files.delete(system.getRoot(device, folder).resolve(path));
+    getDescriptions(folder).remove(path);
+  }
+
   /** Makes the file that was just written on {@code device} the expected version. Thread-safe. */
   public FileStamp expectFile(int device, String folder, String path) throws IOException {
     Path root = system.getRoot(device, folder);
