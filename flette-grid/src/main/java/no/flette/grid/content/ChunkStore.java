@@ -24,6 +24,9 @@ public interface ChunkStore {
   /** Returns 10 usable servers, as many as possible from {@code preferred}, or throws. */
   ServerSet choosePlacement(ServerSet preferred) throws IOException;
 
+  /** Returns the largest share that may travel to {@code placement} inside a Prepare request. */
+  int getMaxDeferredShareBytes(ServerSet placement);
+
   /** Stores {@code pack} on {@code placement} or substitutes, and returns the 10 holders. */
   CompletableFuture<ServerSet> storePack(Lane lane, Pack pack, ServerSet placement);
 

@@ -132,9 +132,10 @@ public final class GridFolderContent implements FolderContent {
     try {
       FolderKeys keys = store.getKeys();
       ServerSet placement = store.choosePlacement(ServerSet.EMPTY);
+      int maxDeferredBytes = store.getMaxDeferredShareBytes(placement);
       return scheduler
           .offload(lane, () -> encodeBatch(keys, files, totalSize))
-          .thenCompose(batch -> storeBatch(lane, batch, placement));
+          .thenCompose(batch -> storeBatch(lane, batch, placement, maxDeferredBytes));
     } catch (IOException e) {
       return failedFuture(e);
     }
@@ -162,13 +163,13 @@ public final class GridFolderContent implements FolderContent {
     return new EncodedBatch(builder.build(), contents);
   }
 
-  private CompletableFuture<Upload> storeBatch(Lane lane, EncodedBatch batch, ServerSet placement) {
+  private CompletableFuture<Upload> storeBatch(Lane lane, EncodedBatch batch, ServerSet placement, int maxDeferredBytes) {
     List<Content> contents = batch.contents();
     if (contents.isEmpty()) {
       return completedFuture(new PackUpload(contents, placement, List.of()));
     }
     if (lane == Lane.INTERACTIVE
-        && batch.pack().getRange().length() <= PackUpload.MAX_DEFERRED_SHARE_BYTES) {
+        && batch.pack().getRange().length() <= maxDeferredBytes) {
       return completedFuture(new PackUpload(contents, ServerSet.EMPTY, List.of(batch.pack())));
     }
     return store

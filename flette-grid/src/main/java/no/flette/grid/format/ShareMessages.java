@@ -21,6 +21,19 @@ public final class ShareMessages {
         .build();
   }
 
+  /** Returns {@code length} bytes of {@code share}, starting at {@code offset} in its data. */
+  public static Share sliceShare(Share share, int offset, int length) {
+    ByteString data = share.getData().substring(offset, offset + length);
+    return Share.newBuilder()
+        .setRange(
+            share.getRange().toBuilder()
+                .setOffset(share.getRange().getOffset() + offset)
+                .setLength(length))
+        .setData(data)
+        .setCrc32C(computeChecksum(data))
+        .build();
+  }
+
   /** Returns whether {@code share} has the length of {@code range} and a matching checksum. */
   public static boolean isIntact(Share share, PackRange range) {
     return share.getData().size() == range.length()

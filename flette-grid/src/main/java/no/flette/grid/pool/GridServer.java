@@ -16,10 +16,14 @@ import no.flette.grid.rpc.ServerLink;
 import no.flette.grid.trust.ServerInfo;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
+import no.flette.grid.proto.Ping;
 import no.flette.platform.net.Fingerprint;
 
 /** A device's two connections to one server, and that server's health. */
-public final class GridServer {
+public final class GridServer implements CongestionWindow.Destination {
+  private static final Request PING =
+      Request.newBuilder().setPing(Ping.getDefaultInstance()).build();
+
   /**
    * An Abort that is dropped beyond this limit leaves a prepared segment, which only costs space.
    */
@@ -104,6 +108,19 @@ public final class GridServer {
               result.completeExceptionally(error);
             });
     return result;
+  }
+
+  @Override
+  public CompletableFuture<Response> sendPing(Lane lane) {
+    return send(lane, PING);
+  }
+
+  /** Returns 0 while a connection is down. */
+  @Override
+  public long getMinRoundTripNanos() {
+    return Math.min(
+        findChannel(Lane.INTERACTIVE).map(RpcChannel::getMinRoundTripNanos).orElse(0L),
+        findChannel(Lane.BULK).map(RpcChannel::getMinRoundTripNanos).orElse(0L));
   }
 
   /** Sends a request that nothing waits for, again after a reconnect unless the server answers. */

@@ -43,8 +43,6 @@ public final class ServerPool {
     void onNotification(GridServer server, Notification notification);
   }
 
-  private static final Request PING =
-      Request.newBuilder().setPing(Ping.getDefaultInstance()).build();
   private static final Duration MIN_PROBE_INTERVAL = Duration.ofMillis(250);
   private static final Duration MIN_PROBE_TIMEOUT = Duration.ofMillis(40);
 
@@ -55,6 +53,7 @@ public final class ServerPool {
   private final Network network;
   private final Fingerprint self;
   private final MembershipStore store;
+  private final CongestionWindow congestionWindow;
   private final Runnable membershipListener = this::applyMembership;
   private final NavigableMap<Integer, GridServer> servers = new TreeMap<>();
   private final List<Listener> listeners = new ArrayList<>();
@@ -70,6 +69,11 @@ public final class ServerPool {
     this.network = network;
     this.self = self;
     this.store = store;
+    this.congestionWindow = new CongestionWindow(environment);
+  }
+
+  public CongestionWindow getCongestionWindow() {
+    return congestionWindow;
   }
 
   public Environment getEnvironment() {
@@ -179,7 +183,7 @@ public final class ServerPool {
         environment
             .scheduler()
             .observe(
-                server.send(server.chooseProbeLane(), PING),
+                server.sendPing(server.chooseProbeLane()),
                 _ -> {
                   server.getHealth().finishProbe();
                   answered.add(server);

@@ -18,6 +18,7 @@ import no.flette.platform.Scheduler;
 import no.flette.platform.net.Connection;
 import no.flette.platform.net.Fingerprint;
 import no.flette.platform.net.Network;
+import no.flette.platform.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,18 +50,23 @@ public final class RpcChannel {
     void onClose(IOException cause);
   }
 
+  private record PendingRequest(CompletableFuture<Response> result, long startNanos) {}
+
   private final Scheduler scheduler;
+  private final Clock clock;
   private final Connection connection;
   private final Handler handler;
   private final InboundRequests inbound;
   private final StallDetector stallDetector;
-  private final Map<Long, CompletableFuture<Response>> pendingRequests = new LinkedHashMap<>();
+  private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
   private long nextRequestId = 1;
+  private long minRoundTripNanos = Long.MAX_VALUE;
   private boolean isRequestAnnounced;
   private @Nullable IOException closeCause;
 
   public RpcChannel(Environment environment, Connection connection, Handler handler) {
     this.scheduler = environment.scheduler();
+    this.clock = environment.clock();
     this.connection = connection;
     this.handler = handler;
     this.inbound = new InboundRequests(scheduler, connection, handler);
@@ -108,7 +114,7 @@ public final class RpcChannel {
     }
     long requestId = nextRequestId++;
     CompletableFuture<Response> result = new CompletableFuture<>();
-    pendingRequests.put(requestId, result);
+    pendingRequests.put(requestId, new PendingRequest(result, clock.getMonotonicNanos()));
     stallDetector.markBusy();
     if (size > LARGE_REQUEST_BYTES) {
       // On a slow link the request can take longer to arrive than the response timeout.
@@ -144,6 +150,11 @@ public final class RpcChannel {
     return connection.getReceivedBytes();
   }
 
+  /** Returns the shortest time that the peer has taken to answer a request. */
+  public long getMinRoundTripNanos() {
+    return minRoundTripNanos;
+  }
+
   public int getPendingRequestCount() {
     return pendingRequests.size();
   }
@@ -159,7 +170,7 @@ public final class RpcChannel {
     connection.close();
     scheduler.execute(() -> {
       handler.onClose(cause);
-      pendingRequests.values().forEach(result -> result.completeExceptionally(cause));
+      pendingRequests.values().forEach(request -> request.result().completeExceptionally(cause));
       pendingRequests.clear();
     });
   }
@@ -196,13 +207,16 @@ public final class RpcChannel {
   }
 
   private void receiveResponse(long requestId, Response response) {
-    CompletableFuture<Response> result = pendingRequests.remove(requestId);
-    if (result == null) {
+    PendingRequest request = pendingRequests.remove(requestId);
+    if (request == null) {
       close(new IOException("peer answered request " + requestId + ", which is not pending"));
-    } else if (response.hasFailure()) {
-      result.completeExceptionally(RemoteException.fromFailure(response.getFailure()));
+      return;
+    }
+    minRoundTripNanos = Math.min(minRoundTripNanos, clock.getMonotonicNanos() - request.startNanos());
+    if (response.hasFailure()) {
+      request.result().completeExceptionally(RemoteException.fromFailure(response.getFailure()));
     } else {
-      result.complete(response);
+      request.result().complete(response);
     }
   }
 

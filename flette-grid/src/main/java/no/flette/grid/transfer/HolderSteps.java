@@ -28,6 +28,8 @@ import no.flette.grid.proto.Share;
 import no.flette.grid.proto.Signed;
 import no.flette.grid.rpc.RemoteException;
 import no.flette.platform.Futures;
+import no.flette.grid.pool.CongestionWindow;
+import no.flette.grid.format.ShareMessages;
 import no.flette.platform.Lane;
 
 /**
@@ -48,8 +50,17 @@ public record HolderSteps(
   /** A longer replication would delay other interactive requests at the server. */
   private static final int MAX_INTERACTIVE_REPLICATION_BYTES = 1 << 20;
 
-  CompletableFuture<Void> putShares(List<Share> shares) {
-    return putShareBatches(partitionShares(shares));
+  /** Stores {@code share}, in slices within {@code window} if the server is remote. */
+  CompletableFuture<Void> putShare(Share share, CongestionWindow window) {
+    if (!CongestionWindow.isRemote(attempt.getServer())) {
+      return putShareBatches(List.of(List.of(share)));
+    }
+    return window.sendInSlices(
+        attempt.getServer(),
+        lane,
+        share.getData().size(),
+        (offset, length) ->
+            putShareBatches(List.of(List.of(ShareMessages.sliceShare(share, offset, length)))));
   }
 
   /** Makes the server compute its share of the {@code ranges} that it lacks. */

@@ -33,6 +33,8 @@ import no.flette.grid.proto.Share;
 import no.flette.grid.transfer.ChunkFetch.Target;
 import no.flette.grid.trust.FolderPermissions;
 import no.flette.platform.Environment;
+import no.flette.grid.pool.CongestionWindow;
+import no.flette.grid.content.PackUpload;
 import no.flette.platform.Lane;
 
 /** Places, stores and reads the shares of one folder. Confined to the event loop. */
@@ -99,7 +101,15 @@ public final class ShareTransfer implements ChunkStore {
         attempt ->
             shares
                 .apply(attempt.getServer().getNumber())
-                .thenCompose(createSteps(attempt, lane, placement)::putShares));
+                .thenCompose(packShares -> createSteps(attempt, lane, placement).putShare(packShares.getFirst(), pool.getCongestionWindow())));
+  }
+
+  /** On a slow link, a large Prepare would delay every later save in the folder. */
+  @Override
+  public int getMaxDeferredShareBytes(ServerSet placement) {
+    return placement.numbers().stream().map(pool::getServer).allMatch(CongestionWindow::isRemote)
+        ? CongestionWindow.MIN_SLICE_BYTES
+        : PackUpload.MAX_DEFERRED_SHARE_BYTES;
   }
 
   @Override

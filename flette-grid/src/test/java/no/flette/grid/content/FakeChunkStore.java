@@ -81,6 +81,11 @@ final class FakeChunkStore implements ChunkStore {
     return result;
   }
 
+  @Override
+  public int getMaxDeferredShareBytes(ServerSet placement) {
+    return PackUpload.MAX_DEFERRED_SHARE_BYTES;
+  }
+
   void addPack(Pack pack, ServerSet holders) {
     sharesByPack.put(pack.getId(), pack.encodeShares(List.of(0, 1, 2)));
     holdersByPack.put(pack.getId(), holders);
