@@ -74,6 +74,7 @@ public final class CongestionWindow {
 
   private int windowBytes = MIN_WINDOW_BYTES;
   private int inTransitBytes;
+  private boolean isPacing;
 
   CongestionWindow(Environment environment) {
     this.environment = environment;
@@ -90,8 +91,7 @@ public final class CongestionWindow {
       Destination destination, Lane lane, int byteCount, SliceSender sender) {
     Upload upload = new Upload(sender, byteCount);
     getUploads(lane).computeIfAbsent(destination, _ -> new ArrayDeque<>()).add(upload);
-    // A later task lets the uploads to the other holders join before the first one takes the window.
-    scheduler.execute(this::fillWindow);
+    fillWindow();
     return upload.result;
   }
 
@@ -100,8 +100,13 @@ public final class CongestionWindow {
   }
 
   private void fillWindow() {
-    while (inTransitBytes < windowBytes
-        && (advanceUpload(Lane.INTERACTIVE) || advanceUpload(Lane.BULK))) {}
+    if (isPacing || inTransitBytes >= windowBytes) {
+      return;
+    }
+    boolean hasUpload = true;
+    while (hasUpload && !isPacing) {
+      hasUpload = advanceUpload(Lane.INTERACTIVE) || advanceUpload(Lane.BULK);
+    }
     if (inTransitBytes == 0) {
       windowBytes = MIN_WINDOW_BYTES; // The next upload may run on another link.
     }
@@ -149,6 +154,14 @@ public final class CongestionWindow {
         upload.result::completeExceptionally);
     upload.sentBytes += length;
     inTransitBytes += length;
+    // Slices that start together would share a fair link, end together, and leave it idle.
+    isPacing = true;
+    scheduler.schedule(
+        Duration.ofNanos(destination.getMinRoundTripNanos() * length / windowBytes),
+        () -> {
+          isPacing = false;
+          fillWindow();
+        });
     Slice slice = new Slice(destination, length);
     scheduler.observe(
         destination.sendPing(lane),
@@ -179,7 +192,7 @@ public final class CongestionWindow {
     void adjustWindow() {
       long roundTripNanos = Math.max(1, environment.clock().getMonotonicNanos() - startNanos);
       double growth = Math.min(1, (double) computeTargetNanos() / roundTripNanos - 1) / 2;
-      if (growth < 0 || inTransitBytes >= windowBytes) {
+      if (growth < 0 || !bulkUploads.isEmpty() || !interactiveUploads.isEmpty()) {
         windowBytes =
             Math.clamp(windowBytes + (long) (growth * length), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
       }
