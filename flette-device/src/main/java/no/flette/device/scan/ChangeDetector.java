@@ -248,7 +248,11 @@ public final class ChangeDetector {
         || local.isUnpublished()
         || !local.snapshot().isCurrent(child.stat())
         || changes.contains(path)) {
-      changes.add(entry, child.stat(), child.diskName(), getLane.get(), ticket.fork());
+      Lane lane = getLane.get();
+      if (local == null && !changes.contains(path)) {
+        lane = classifier.classifyNewFile(path, child.stat().size(), lane, context.getMonotonicNanos());
+      }
+      changes.add(entry, child.stat(), child.diskName(), lane, ticket.fork());
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.PathKeys;
+import no.flette.core.Content;
 import no.flette.platform.Lane;
 
 /**
@@ -15,6 +16,8 @@ import no.flette.platform.Lane;
 final class LaneClassifier {
   private static final double BURST_TOKENS = 48;
   private static final double TOKENS_PER_SECOND = 48;
+  private static final double BURST_NEW_BYTES = 2 << 20;
+  private static final double NEW_BYTES_PER_SECOND = 512 << 10;
   private static final long NEW_TREE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MAX_DIRECTORY_COUNT = 16_384;
 
@@ -22,6 +25,7 @@ final class LaneClassifier {
     double tokens = BURST_TOKENS;
     long refillNanos;
     long newTreeEndNanos;
+    double newBytes;
 
     /** Once empty, a bucket must refill completely, so a long import gets no steady share. */
     boolean isExhausted;
@@ -41,10 +45,29 @@ final class LaneClassifier {
         Math.min(
             BURST_TOKENS,
             bucket.tokens + (nowNanos - bucket.refillNanos) * TOKENS_PER_SECOND / 1e9);
+    bucket.newBytes =
+        Math.max(0, bucket.newBytes - (nowNanos - bucket.refillNanos) * NEW_BYTES_PER_SECOND / 1e9);
     bucket.refillNanos = nowNanos;
     bucket.isExhausted = bucket.tokens < (bucket.isExhausted ? BURST_TOKENS : 1);
     bucket.tokens = Math.max(0, bucket.tokens - 1);
     return bucket.isExhausted ? Lane.BULK : Lane.INTERACTIVE;
+  }
+
+  /**
+   * Counts the bytes of a new file that {@link #classify} has put in {@code lane}, and returns its
+   * final lane. The count alone would let an import occupy a slow link for a minute.
+   */
+  Lane classifyNewFile(String path, long size, Lane lane, long nowNanos) {
+    // The content of a larger file never travels in the interactive lane.
+    if (lane == Lane.BULK || size > Content.MAX_CHUNK_BYTES) {
+      return lane;
+    }
+    Bucket bucket = getBucket(PathKeys.getParent(path), nowNanos);
+    if (bucket.newBytes > BURST_NEW_BYTES) {
+      return Lane.BULK;
+    }
+    bucket.newBytes += size;
+    return Lane.INTERACTIVE;
   }
 
   /** Notes a directory that appeared or disappeared as a whole. */

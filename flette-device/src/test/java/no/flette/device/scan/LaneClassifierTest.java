@@ -6,6 +6,7 @@ import java.time.Duration;
 import no.flette.platform.Lane;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LaneClassifierTest {
@@ -29,6 +30,15 @@ class LaneClassifierTest {
   }
 
   @Test
+  void newFilesBeyondTheByteLimitAreBulk() {
+    assertThat(IntStream.range(0, 4).mapToObj(index -> addNewFile("import/f" + index, 0)))
+        .containsExactly(Lane.INTERACTIVE, Lane.INTERACTIVE, Lane.INTERACTIVE, Lane.BULK);
+    assertThat(classifier.classify("import/existing", 0)).isEqualTo(Lane.INTERACTIVE);
+    assertThat(addNewFile("other/f", 0)).isEqualTo(Lane.INTERACTIVE);
+    assertThat(addNewFile("import/later", Duration.ofSeconds(2).toNanos())).isEqualTo(Lane.INTERACTIVE);
+  }
+
+  @Test
   void directoriesOfANewTreeShareOneBucket() {
     classifier.addTree("import", 0);
     for (int index = 0; index < 48; index++) {
@@ -37,5 +47,9 @@ class LaneClassifierTest {
     }
     assertThat(classifier.classify("import/d0/next", 0)).isEqualTo(Lane.BULK);
     assertThat(classifier.classify("save", 0)).isEqualTo(Lane.INTERACTIVE);
+  }
+
+  private Lane addNewFile(String path, long nowNanos) {
+    return classifier.classifyNewFile(path, 1 << 20, classifier.classify(path, nowNanos), nowNanos);
   }
 }
