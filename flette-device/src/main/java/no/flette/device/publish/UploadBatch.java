@@ -121,7 +121,7 @@ final class UploadBatch {
                       Objects.requireNonNull(capture.bytes()),
                       Objects.requireNonNull(capture.hash())))
               .toList();
-      futures.add(submitWhenStored(smallFiles, content.uploadBatch(lane, files), synced));
+      futures.add(submitSmallFiles(content.uploadBatch(lane, files), synced));
     }
     reusesByHolders.forEach((holders, reuses) -> {
       // If the grid has lost the content, the retry sends it again.
@@ -135,6 +135,24 @@ final class UploadBatch {
     largeFiles.forEach(
         source -> futures.add(submitWhenStored(List.of(source), uploadLargeFile(source), synced)));
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /**
+   * The sync of a save overlaps its Prepare, which publishes nothing. A retry syncs first, so that a
+   * file that cannot be synced is reported and fails no further segment.
+   */
+  private CompletableFuture<Void> submitSmallFiles(
+      CompletableFuture<Upload> stored, CompletableFuture<Void> synced) {
+    if (lane == Lane.BULK || smallFiles.stream().anyMatch(source -> source.change().failureCount > 0)) {
+      return submitWhenStored(smallFiles, stored, synced);
+    }
+    CompletableFuture<Void> submitted =
+        submitWhenStored(
+            smallFiles,
+            stored.thenApply(upload -> upload.withPrecondition(synced)),
+            CompletableFuture.completedFuture(null));
+    // The batch keeps its permit during the sync, which bounds the number of blocked workers.
+    return CompletableFuture.allOf(submitted, FolderContext.recover(synced, _ -> {}));
   }
 
   private CompletableFuture<Void> submitWhenStored(

@@ -3,6 +3,7 @@ package no.flette.grid.content;
 import java.util.List;
 import no.flette.core.Content;
 import no.flette.core.ServerSet;
+import java.util.concurrent.CompletableFuture;
 import no.flette.grid.coding.Pack;
 
 /**
@@ -10,10 +11,19 @@ import no.flette.grid.coding.Pack;
  *
  * @param deferredPacks small packs that are not stored yet and travel inside the Prepare request
  */
-public record PackUpload(List<Content> contents, ServerSet holders, List<Pack> deferredPacks)
+public record PackUpload(List<Content> contents, ServerSet holders, List<Pack> deferredPacks, CompletableFuture<Void> precondition)
     implements Upload {
   /** The limit on the share size of a deferred pack. */
   public static final int MAX_DEFERRED_SHARE_BYTES = 384 << 10;
+
+  PackUpload(List<Content> contents, ServerSet holders, List<Pack> deferredPacks) {
+    this(contents, holders, deferredPacks, CompletableFuture.completedFuture(null));
+  }
+
+  @Override
+  public Upload withPrecondition(CompletableFuture<Void> precondition) {
+    return new PackUpload(contents, holders, deferredPacks, precondition);
+  }
 
   @Override
   public List<Content> getContents() {

@@ -2,6 +2,7 @@ package no.flette.grid.content;
 
 import java.util.List;
 import no.flette.core.Content;
+import java.util.concurrent.CompletableFuture;
 import no.flette.core.ServerSet;
 
 /** Content that is ready to be referenced by a segment. */
@@ -14,4 +15,10 @@ public interface Upload {
    * An upload without holders travels with its segment, so it fits in any.
    */
   ServerSet getHolders();
+
+  /**
+   * Returns an equal upload whose segment is signed only after {@code precondition} has succeeded,
+   * and is discarded if it fails.
+   */
+  Upload withPrecondition(CompletableFuture<Void> precondition);
 }

@@ -42,6 +42,7 @@ import no.flette.platform.Environment;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
+import no.flette.platform.Futures;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -150,6 +151,7 @@ public final class SegmentWriter {
     private final ServerSet placement;
     private final FolderKeys keys;
     private final ServerSet sources;
+    private final CompletableFuture<Void> precondition;
     private final List<Pack> deferredPacks = new ArrayList<>();
     private final List<GridServer> preparedServers = new ArrayList<>();
     private final CompletableFuture<PreparedSegment> result = new CompletableFuture<>();
@@ -168,6 +170,7 @@ public final class SegmentWriter {
       this.sources =
           new ServerSet(
               uploads.stream().flatMap(upload -> upload.getHolders().numbers().stream()).toList());
+      this.precondition = Futures.awaitAll(uploads.stream().map(upload -> ((PackUpload) upload).precondition()).toList());
       uploads.forEach(upload -> deferredPacks.addAll(((PackUpload) upload).deferredPacks()));
     }
 
@@ -207,7 +210,7 @@ public final class SegmentWriter {
           };
       scheduler.observe(
           transfer.writeQuorum(Lane.INTERACTIVE, placement, action),
-          holders -> signCommit(draft, holders, abort),
+          holders -> scheduler.observe(precondition, _ -> signCommit(draft, holders, abort), error -> abortSegment(abort, error)),
           this::discardSegment);
     }
 
@@ -220,8 +223,7 @@ public final class SegmentWriter {
         head.append(signed, pool.getConnectionCount());
         completeSegment(signed, draft);
       } else {
-        preparedServers.forEach(server -> server.sendCleanup(abort));
-        discardSegment(
+        abortSegment(abort,
             new IOException(
                 "the replica of "
                     + segment.firstDot()
@@ -236,6 +238,11 @@ public final class SegmentWriter {
           new PreparedSegment(
               new CommittedSegment(segment, commit.device(), commit.holders()),
               new PendingCommit(commit, draft.header()).toBytes()));
+    }
+
+    private void abortSegment(Request abort, IOException cause) {
+      preparedServers.forEach(server -> server.sendCleanup(abort));
+      discardSegment(cause);
     }
 
     private void discardSegment(IOException cause) {

@@ -176,6 +176,20 @@ class SegmentWritingTest {
   }
 
   @Test
+  void segmentIsSignedOnlyAfterItsPreconditionSucceeds() throws IOException {
+    SimulatedCluster cluster = startServers(10);
+    TestClient writer = new TestClient(cluster, 0);
+    Upload upload = writer.upload(Lane.INTERACTIVE, FILE);
+    Upload failing = upload.withPrecondition(CompletableFuture.failedFuture(new IOException("fsync failed")));
+    assertThatThrownBy(() -> writer.prepare(failing)).hasMessageContaining("fsync failed");
+
+    CompletableFuture<Void> precondition = new CompletableFuture<>();
+    cluster.getWorld().schedule(Duration.ofSeconds(5), () -> precondition.complete(null));
+    writer.prepare(upload.withPrecondition(precondition));
+    assertThat(precondition).isDone();
+  }
+
+  @Test
   void nineReachableServersAcknowledgeNothing() throws IOException {
     SimulatedCluster cluster = startServers(10);
     TestClient writer = new TestClient(cluster, 0);
