@@ -268,7 +268,13 @@ public final class BenchCommand implements Callable<Integer> {
     boolean hasProxy = row.countsTraffic() || !link.equals(Link.UNLIMITED);
     try (LinkProxy proxy = hasProxy ? new LinkProxy(link) : null) {
       Topology topology =
-          new Topology(serverCount, 1 + getReaderCount(row), row.listFolders(), row.getRetention(), proxy, linkDevice);
+          new Topology(
+              serverCount,
+              1 + getReaderCount(row),
+              row.listFolders(),
+              row.getRetention(),
+              proxy,
+              linkDevice);
       try (SyncSystem system = factory.createSystem(directory.resolve("cluster"), topology)) {
         Trial trial =
             new Trial(system, topology, directory, seed, Duration.ofSeconds(timeoutSeconds));

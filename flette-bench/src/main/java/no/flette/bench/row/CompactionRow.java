@@ -15,8 +15,8 @@ import no.flette.bench.workload.SaveLoad;
 import no.flette.bench.workload.SaveLoad.Target;
 import no.flette.bench.workload.StagedTree;
 import no.flette.bench.workload.Trial;
-import no.flette.testkit.process.ClusterNode;
 import no.flette.cli.api.Deadline;
+import no.flette.testkit.process.ClusterNode;
 import no.flette.testkit.process.TestFiles;
 
 /** S1G: saves while checkpoints, garbage collection and volume compaction run. */

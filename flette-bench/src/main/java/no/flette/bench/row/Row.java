@@ -1,10 +1,10 @@
 package no.flette.bench.row;
 
 import java.io.IOException;
-import java.util.List;
 import java.time.Duration;
-import no.flette.cli.cluster.ClusterSpec;
+import java.util.List;
 import no.flette.bench.workload.Trial;
+import no.flette.cli.cluster.ClusterSpec;
 
 /** The benchmarks. docs/performance.md defines each one. */
 public enum Row {

@@ -1,7 +1,7 @@
 package no.flette.bench.system;
 
-import java.util.List;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

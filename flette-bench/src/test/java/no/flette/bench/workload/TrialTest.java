@@ -28,7 +28,11 @@ class TrialTest {
   void createEqualTrees() throws IOException {
     trial =
         new Trial(
-            system, new Topology(0, 2, List.of(FOLDER), Duration.ZERO, null, 0), directory, 1, Duration.ZERO);
+            system,
+            new Topology(0, 2, List.of(FOLDER), Duration.ZERO, null, 0),
+            directory,
+            1,
+            Duration.ZERO);
     tree = trial.stageImportTree(FOLDER, "base", 130);
     for (int device : trial.listDevices()) {
       tree.copyInto(Files.createDirectory(system.getRoot(device, FOLDER)));

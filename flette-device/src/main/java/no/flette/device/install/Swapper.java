@@ -1,16 +1,14 @@
 package no.flette.device.install;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -25,6 +23,7 @@ import no.flette.device.work.Permits;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Slices;
 import no.flette.device.work.Ticket;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.Workers;
@@ -101,21 +100,21 @@ final class Swapper {
   }
 
   private void syncStagedFiles(Lane lane, List<Job> jobs, Runnable onDone) {
-    Set<String> paths = new LinkedHashSet<>();
-    jobs.stream()
-        .map(job -> job.staged)
-        .filter(Objects::nonNull)
-        .filter(Job.StagedFile::needsSync)
-        .forEach(
-            staged -> Collections.addAll(paths, staged.path(), PathKeys.getParent(staged.path())));
-    if (paths.isEmpty()) {
+    List<String> files =
+        jobs.stream()
+            .map(job -> job.staged)
+            .filter(Objects::nonNull)
+            .filter(Job.StagedFile::needsSync)
+            .map(Job.StagedFile::path)
+            .toList();
+    if (files.isEmpty()) {
       journalIntents(lane, jobs, onDone);
       return;
     }
     context
         .getScheduler()
         .observe(
-            Workers.run(context.getScheduler(), lane, () -> context.getFileSystem().sync(paths)),
+            syncWithDirectories(lane, files),
             _ -> journalIntents(lane, jobs, onDone),
             error -> {
               // After a failed fsync the page cache no longer tells what is on disk.
@@ -131,6 +130,21 @@ final class Swapper {
               }
               onDone.run();
             });
+  }
+
+  /** A save syncs both in parallel. A bulk batch makes one call, which can become one syncfs. */
+  private CompletableFuture<Void> syncWithDirectories(Lane lane, List<String> files) {
+    List<String> directories = files.stream().map(PathKeys::getParent).distinct().toList();
+    Stream<List<String>> groups =
+        lane == Lane.INTERACTIVE
+            ? Stream.of(files, directories)
+            : Stream.of(Stream.concat(files.stream(), directories.stream()).toList());
+    return Futures.awaitAll(
+        groups
+            .map(paths ->
+                Workers.run(
+                    context.getScheduler(), lane, () -> context.getFileSystem().sync(paths)))
+            .toList());
   }
 
   private void journalIntents(Lane lane, List<Job> jobs, Runnable onDone) {

@@ -138,12 +138,13 @@ final class UploadBatch {
   }
 
   /**
-   * The sync of a save overlaps its Prepare, which publishes nothing. A retry syncs first, so that a
-   * file that cannot be synced is reported and fails no further segment.
+   * The sync of a save overlaps its Prepare, which publishes nothing. A retry syncs first, so that
+   * a file that cannot be synced is reported and fails no further segment.
    */
   private CompletableFuture<Void> submitSmallFiles(
       CompletableFuture<Upload> stored, CompletableFuture<Void> synced) {
-    if (lane == Lane.BULK || smallFiles.stream().anyMatch(source -> source.change().failureCount > 0)) {
+    if (lane == Lane.BULK
+        || smallFiles.stream().anyMatch(source -> source.change().failureCount > 0)) {
       return submitWhenStored(smallFiles, stored, synced);
     }
     CompletableFuture<Void> submitted =

@@ -250,7 +250,9 @@ public final class ChangeDetector {
         || changes.contains(path)) {
       Lane lane = getLane.get();
       if (local == null && !changes.contains(path)) {
-        lane = classifier.classifyNewFile(path, child.stat().size(), lane, context.getMonotonicNanos());
+        lane =
+            classifier.classifyNewFile(
+                path, child.stat().size(), lane, context.getMonotonicNanos());
       }
       changes.add(entry, child.stat(), child.diskName(), lane, ticket.fork());
     }

@@ -3,8 +3,8 @@ package no.flette.device.scan;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
-import no.flette.core.PathKeys;
 import no.flette.core.Content;
+import no.flette.core.PathKeys;
 import no.flette.platform.Lane;
 
 /**

@@ -3,10 +3,10 @@ package no.flette.device.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.stream.IntStream;
 import no.flette.platform.Lane;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LaneClassifierTest {
@@ -35,7 +35,8 @@ class LaneClassifierTest {
         .containsExactly(Lane.INTERACTIVE, Lane.INTERACTIVE, Lane.INTERACTIVE, Lane.BULK);
     assertThat(classifier.classify("import/existing", 0)).isEqualTo(Lane.INTERACTIVE);
     assertThat(addNewFile("other/f", 0)).isEqualTo(Lane.INTERACTIVE);
-    assertThat(addNewFile("import/later", Duration.ofSeconds(2).toNanos())).isEqualTo(Lane.INTERACTIVE);
+    assertThat(addNewFile("import/later", Duration.ofSeconds(2).toNanos()))
+        .isEqualTo(Lane.INTERACTIVE);
   }
 
   @Test

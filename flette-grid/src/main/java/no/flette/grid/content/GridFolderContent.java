@@ -163,13 +163,13 @@ public final class GridFolderContent implements FolderContent {
     return new EncodedBatch(builder.build(), contents);
   }
 
-  private CompletableFuture<Upload> storeBatch(Lane lane, EncodedBatch batch, ServerSet placement, int maxDeferredBytes) {
+  private CompletableFuture<Upload> storeBatch(
+      Lane lane, EncodedBatch batch, ServerSet placement, int maxDeferredBytes) {
     List<Content> contents = batch.contents();
     if (contents.isEmpty()) {
       return completedFuture(new PackUpload(contents, placement, List.of()));
     }
-    if (lane == Lane.INTERACTIVE
-        && batch.pack().getRange().length() <= maxDeferredBytes) {
+    if (lane == Lane.INTERACTIVE && batch.pack().getRange().length() <= maxDeferredBytes) {
       return completedFuture(new PackUpload(contents, ServerSet.EMPTY, List.of(batch.pack())));
     }
     return store

@@ -1,9 +1,9 @@
 package no.flette.grid.content;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import no.flette.core.Content;
 import no.flette.core.ServerSet;
-import java.util.concurrent.CompletableFuture;
 import no.flette.grid.coding.Pack;
 
 /**
@@ -11,7 +11,11 @@ import no.flette.grid.coding.Pack;
  *
  * @param deferredPacks small packs that are not stored yet and travel inside the Prepare request
  */
-public record PackUpload(List<Content> contents, ServerSet holders, List<Pack> deferredPacks, CompletableFuture<Void> precondition)
+public record PackUpload(
+    List<Content> contents,
+    ServerSet holders,
+    List<Pack> deferredPacks,
+    CompletableFuture<Void> precondition)
     implements Upload {
   /** The limit on the share size of a deferred pack. */
   public static final int MAX_DEFERRED_SHARE_BYTES = 384 << 10;

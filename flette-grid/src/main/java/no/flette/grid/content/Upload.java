@@ -1,8 +1,8 @@
 package no.flette.grid.content;
 
 import java.util.List;
-import no.flette.core.Content;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.Content;
 import no.flette.core.ServerSet;
 
 /** Content that is ready to be referenced by a segment. */

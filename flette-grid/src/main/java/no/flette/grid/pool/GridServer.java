@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import no.flette.grid.proto.Failure;
 import no.flette.grid.proto.Notification;
+import no.flette.grid.proto.Ping;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
 import no.flette.grid.rpc.RemoteException;
@@ -16,7 +17,6 @@ import no.flette.grid.rpc.ServerLink;
 import no.flette.grid.trust.ServerInfo;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
-import no.flette.grid.proto.Ping;
 import no.flette.platform.net.Fingerprint;
 
 /** A device's two connections to one server, and that server's health. */

@@ -14,8 +14,6 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import no.flette.grid.proto.Notification;
-import no.flette.grid.proto.Ping;
-import no.flette.grid.proto.Request;
 import no.flette.grid.rpc.ServerLink;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.grid.trust.ServerInfo;

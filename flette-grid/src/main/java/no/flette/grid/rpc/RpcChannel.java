@@ -13,12 +13,12 @@ import no.flette.grid.proto.Heartbeat;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
+import no.flette.platform.Clock;
 import no.flette.platform.Environment;
 import no.flette.platform.Scheduler;
 import no.flette.platform.net.Connection;
 import no.flette.platform.net.Fingerprint;
 import no.flette.platform.net.Network;
-import no.flette.platform.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -212,7 +212,8 @@ public final class RpcChannel {
       close(new IOException("peer answered request " + requestId + ", which is not pending"));
       return;
     }
-    minRoundTripNanos = Math.min(minRoundTripNanos, clock.getMonotonicNanos() - request.startNanos());
+    minRoundTripNanos =
+        Math.min(minRoundTripNanos, clock.getMonotonicNanos() - request.startNanos());
     if (response.hasFailure()) {
       request.result().completeExceptionally(RemoteException.fromFailure(response.getFailure()));
     } else {

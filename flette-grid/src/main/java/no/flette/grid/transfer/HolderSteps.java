@@ -13,8 +13,10 @@ import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.PackRanges;
+import no.flette.grid.format.ShareMessages;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.pool.AttemptGroup.Attempt;
+import no.flette.grid.pool.CongestionWindow;
 import no.flette.grid.proto.CheckRanges;
 import no.flette.grid.proto.Failure;
 import no.flette.grid.proto.Prepare;
@@ -28,8 +30,6 @@ import no.flette.grid.proto.Share;
 import no.flette.grid.proto.Signed;
 import no.flette.grid.rpc.RemoteException;
 import no.flette.platform.Futures;
-import no.flette.grid.pool.CongestionWindow;
-import no.flette.grid.format.ShareMessages;
 import no.flette.platform.Lane;
 
 /**

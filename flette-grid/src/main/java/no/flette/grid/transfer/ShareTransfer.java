@@ -21,10 +21,12 @@ import no.flette.grid.FolderId;
 import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.coding.Pack;
 import no.flette.grid.content.ChunkStore;
+import no.flette.grid.content.PackUpload;
 import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.ShareMessages;
 import no.flette.grid.placement.Placement;
 import no.flette.grid.pool.AttemptGroup.Attempt;
+import no.flette.grid.pool.CongestionWindow;
 import no.flette.grid.pool.GridServer;
 import no.flette.grid.pool.QuorumWrite;
 import no.flette.grid.pool.ServerHealth;
@@ -33,8 +35,6 @@ import no.flette.grid.proto.Share;
 import no.flette.grid.transfer.ChunkFetch.Target;
 import no.flette.grid.trust.FolderPermissions;
 import no.flette.platform.Environment;
-import no.flette.grid.pool.CongestionWindow;
-import no.flette.grid.content.PackUpload;
 import no.flette.platform.Lane;
 
 /** Places, stores and reads the shares of one folder. Confined to the event loop. */
@@ -101,7 +101,9 @@ public final class ShareTransfer implements ChunkStore {
         attempt ->
             shares
                 .apply(attempt.getServer().getNumber())
-                .thenCompose(packShares -> createSteps(attempt, lane, placement).putShare(packShares.getFirst(), pool.getCongestionWindow())));
+                .thenCompose(packShares ->
+                    createSteps(attempt, lane, placement)
+                        .putShare(packShares.getFirst(), pool.getCongestionWindow())));
   }
 
   /** On a slow link, a large Prepare would delay every later save in the folder. */

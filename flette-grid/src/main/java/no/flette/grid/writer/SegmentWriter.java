@@ -39,10 +39,10 @@ import no.flette.grid.trust.FolderPermissions;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.Replica;
 import no.flette.platform.Environment;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
-import no.flette.platform.Futures;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -170,7 +170,9 @@ public final class SegmentWriter {
       this.sources =
           new ServerSet(
               uploads.stream().flatMap(upload -> upload.getHolders().numbers().stream()).toList());
-      this.precondition = Futures.awaitAll(uploads.stream().map(upload -> ((PackUpload) upload).precondition()).toList());
+      this.precondition =
+          Futures.awaitAll(
+              uploads.stream().map(upload -> ((PackUpload) upload).precondition()).toList());
       uploads.forEach(upload -> deferredPacks.addAll(((PackUpload) upload).deferredPacks()));
     }
 
@@ -210,7 +212,11 @@ public final class SegmentWriter {
           };
       scheduler.observe(
           transfer.writeQuorum(Lane.INTERACTIVE, placement, action),
-          holders -> scheduler.observe(precondition, _ -> signCommit(draft, holders, abort), error -> abortSegment(abort, error)),
+          holders ->
+              scheduler.observe(
+                  precondition,
+                  _ -> signCommit(draft, holders, abort),
+                  error -> abortSegment(abort, error)),
           this::discardSegment);
     }
 
@@ -223,7 +229,8 @@ public final class SegmentWriter {
         head.append(signed, pool.getConnectionCount());
         completeSegment(signed, draft);
       } else {
-        abortSegment(abort,
+        abortSegment(
+            abort,
             new IOException(
                 "the replica of "
                     + segment.firstDot()

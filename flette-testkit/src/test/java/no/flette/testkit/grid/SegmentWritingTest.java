@@ -180,7 +180,8 @@ class SegmentWritingTest {
     SimulatedCluster cluster = startServers(10);
     TestClient writer = new TestClient(cluster, 0);
     Upload upload = writer.upload(Lane.INTERACTIVE, FILE);
-    Upload failing = upload.withPrecondition(CompletableFuture.failedFuture(new IOException("fsync failed")));
+    Upload failing =
+        upload.withPrecondition(CompletableFuture.failedFuture(new IOException("fsync failed")));
     assertThatThrownBy(() -> writer.prepare(failing)).hasMessageContaining("fsync failed");
 
     CompletableFuture<Void> precondition = new CompletableFuture<>();
