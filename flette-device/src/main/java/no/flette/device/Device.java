@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import no.flette.core.PathKeys;
-import no.flette.device.DeviceApi.Conflict;
 import no.flette.device.DeviceApi.Status;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.work.QueueBudgets;
@@ -160,13 +159,6 @@ public final class Device implements DeviceApi, Closeable {
     settings.commit();
     grid.setOnline(!isPaused);
     return Workers.run(scheduler, Lane.INTERACTIVE, settings::sync);
-  }
-
-  @Override
-  public List<Conflict> listConflicts() {
-    return folders.listOpenFolders().stream()
-        .flatMap(folder -> folder.listConflicts().stream())
-        .toList();
   }
 
   @Override

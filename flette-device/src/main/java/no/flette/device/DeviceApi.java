@@ -93,9 +93,6 @@ public interface DeviceApi {
   /** Cuts or restores network traffic. Completes when the setting is durable. */
   CompletableFuture<Void> setPaused(boolean isPaused);
 
-  /** Returns all conflicts in one loop task; {@link #getView} lists them in pages. */
-  List<Conflict> listConflicts();
-
   /** Returns the history of a running folder, or throws with the reason why there is none. */
   HistoryApi getHistory(String folder) throws IOException;
 

@@ -100,12 +100,6 @@ final class Folder implements Closeable {
             List.of());
   }
 
-  List<DeviceApi.Conflict> listConflicts() {
-    return index.listConflictPaths("", Integer.MAX_VALUE).stream()
-        .map(getView()::describeConflict)
-        .toList();
-  }
-
   HistoryApi getHistory() throws IOException {
     if (history == null) {
       throw new IOException(problem);

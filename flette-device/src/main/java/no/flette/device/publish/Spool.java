@@ -51,10 +51,6 @@ public final class Spool {
     add(new SpooledFile(nextSequence, path, spoolPath, snapshot, null, base));
   }
 
-  public boolean isEmpty() {
-    return filesByPath.isEmpty();
-  }
-
   List<String> listPaths() {
     return List.copyOf(filesByPath.keySet());
   }

@@ -77,7 +77,7 @@ final class DeviceChecks {
         throw new Violation(
             Invariant.P2_REPLACED, station.name + " discarded the bases in its index");
       }
-      for (DeviceApi.Conflict conflict : station.device.getProgram().listConflicts()) {
+      for (DeviceApi.Conflict conflict : station.device.listConflicts()) {
         context.oracle.checkConflictIsConcurrent(station.name, identifyBySize(conflict));
       }
     }
@@ -153,7 +153,7 @@ final class DeviceChecks {
   private boolean isRepublishedCopy(ShownVersion file) {
     return !file.diskPath().equals(file.key().path())
         && context.expiredDiskPaths.contains(file.diskPath())
-        && station.device.getProgram().listConflicts().stream()
+        && station.device.listConflicts().stream()
             .filter(conflict -> conflict.path().equals(file.publishedPath()))
             .flatMap(conflict -> conflict.versions().stream())
             .noneMatch(version -> version.file().equals(file.diskPath()));
@@ -199,7 +199,7 @@ final class DeviceChecks {
       }
     }
     Set<String> flagged = new TreeSet<>();
-    station.device.getProgram().listConflicts().forEach(conflict -> flagged.add(conflict.path()));
+    station.device.listConflicts().forEach(conflict -> flagged.add(conflict.path()));
     if (!flagged.equals(expected)) {
       throw new Violation(
           Invariant.P3_CONCURRENT_KEPT,

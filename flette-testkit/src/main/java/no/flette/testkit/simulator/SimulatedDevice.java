@@ -3,6 +3,7 @@ package no.flette.testkit.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +12,7 @@ import java.util.TreeMap;
 import no.flette.device.Device;
 import no.flette.device.DeviceApi;
 import no.flette.device.DeviceConfig;
+import no.flette.device.FolderView;
 import no.flette.platform.fs.FileStat;
 import no.flette.simulation.SimulatedDisk;
 
@@ -76,6 +78,23 @@ public final class SimulatedDevice extends SimulatedHost<Device> {
       }
     }
     return texts;
+  }
+
+  /** Returns all conflicts; none while the folder's index is not open. */
+  public List<DeviceApi.Conflict> listConflicts() {
+    FolderView view;
+    try {
+      view = getProgram().getView(SimulatedCluster.FOLDER);
+    } catch (IOException _) {
+      return List.of();
+    }
+    FolderView.Page<DeviceApi.Conflict> page = view.listConflicts("");
+    List<DeviceApi.Conflict> conflicts = new ArrayList<>(page.items());
+    while (page.nextCursor() != null) {
+      page = view.listConflicts(page.nextCursor());
+      conflicts.addAll(page.items());
+    }
+    return conflicts;
   }
 
   public DeviceApi.FolderStatus getFolderStatus() {

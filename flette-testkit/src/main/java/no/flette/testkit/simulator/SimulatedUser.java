@@ -194,7 +194,7 @@ final class SimulatedUser {
 
   /** The user waits for the command, so the outcome depends only on what the disk shows. */
   private void resolveConflict() throws IOException {
-    List<DeviceApi.Conflict> conflicts = station.device.getProgram().listConflicts();
+    List<DeviceApi.Conflict> conflicts = station.device.listConflicts();
     if (conflicts.isEmpty() || !canAct() || station.hasRunningApplications()) {
       return;
     }

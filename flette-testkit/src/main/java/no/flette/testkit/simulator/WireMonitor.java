@@ -102,10 +102,6 @@ final class WireMonitor implements SimulatedNetwork.FrameObserver {
     return published.isEmpty() ? Set.of() : published.getLast().holders;
   }
 
-  int getCommitCount() {
-    return published.size();
-  }
-
   private Segment observeCommit(String sender, Commit commit) {
     Segment segment = getSegment(commit.getSegmentId());
     if (segment.publishedSequence != 0) {
