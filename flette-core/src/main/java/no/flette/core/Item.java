@@ -10,4 +10,9 @@ public sealed interface Item {
 
   /** A symbolic link. The target is opaque and never followed. */
   record Symlink(String target) implements Item {}
+
+  /** Returns the size of a regular file in bytes, and 0 for any other item. */
+  default long getFileSize() {
+    return this instanceof File file ? file.content().size() : 0;
+  }
 }

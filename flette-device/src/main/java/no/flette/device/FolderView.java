@@ -96,7 +96,7 @@ public final class FolderView {
               version.dot().toString(),
               version.author(),
               version.timeMillis(),
-              getSize(version),
+              version.item().getFileSize(),
               file));
     }
     return new Conflict(folderName, path, versions);
@@ -115,7 +115,7 @@ public final class FolderView {
     return new PathInfo(
         entry.path(),
         version.item() instanceof Item.Directory,
-        getSize(version),
+        version.item().getFileSize(),
         version.author(),
         version.timeMillis(),
         entry.isConflict(),
@@ -125,10 +125,6 @@ public final class FolderView {
   private boolean isShownAt(String path, Version version) {
     LocalFile local = index.getEntry(path).local();
     return local != null && local.base().contains(version.dot());
-  }
-
-  private static long getSize(Version version) {
-    return version.item() instanceof Item.File file ? file.content().size() : 0;
   }
 
   private static <T> @Nullable String findNextCursor(List<T> rows, Function<T, String> getPath) {

@@ -11,7 +11,6 @@ import no.flette.platform.Futures;
 
 /** The waits until a running folder is acknowledged or in sync. */
 final class FolderWaits {
-
   private final FolderContext context;
   private final ChangeMonitor monitor;
   private final ChangeQueue changes;

@@ -21,7 +21,6 @@ import no.flette.platform.Lane;
 
 /** Merges the log's segments and checkpoints into the index, and requests their installs. */
 final class LogReceiver implements FolderLog.Listener {
-
   private final FolderContext context;
   private final ChangeQueue changes;
   private final Installer installer;

@@ -4,7 +4,6 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import no.flette.core.Dot;
-import no.flette.core.Item;
 import no.flette.core.Version;
 import no.flette.device.index.Snapshot;
 import no.flette.platform.Lane;
@@ -63,7 +62,7 @@ final class Job {
   }
 
   long getSize() {
-    return getVersion().item() instanceof Item.File file ? file.content().size() : 0;
+    return getVersion().item().getFileSize();
   }
 
   void finish(Outcome outcome) {

@@ -17,6 +17,7 @@ import no.flette.core.PathKeys;
 import no.flette.core.SharedBudget;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
+import no.flette.device.index.IndexCursor;
 import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Slices;
@@ -55,12 +56,13 @@ final class TaskTable {
   private boolean isInteractivePlanningScheduled;
   private boolean isBulkPlanningScheduled;
   private boolean isPaused;
-  private String sweepCursor = "";
+  private IndexCursor sweepCursor;
   private @Nullable Ticket sweepTicket;
   private @Nullable Ticket nextSweepTicket;
 
   TaskTable(FolderContext context, Consumer<Task> planTask) {
     this.context = context;
+    this.sweepCursor = new IndexCursor(context.index(), SWEEP_PAGE_SIZE);
     this.planTask = planTask;
     this.awaitedTasks = context.budgets().tasks().openAccount();
     this.bulkJobs = context.budgets().bulkJobs().openAccount();
@@ -329,14 +331,12 @@ final class TaskTable {
   }
 
   private void sweepSlice(Ticket ticket) {
-    List<Entry> entries = context.index().listEntriesAfter(sweepCursor, SWEEP_PAGE_SIZE);
-    for (Entry entry : entries) {
+    for (Entry entry : sweepCursor.readPage()) {
       if (needsPlanning(entry)) {
         require(entry.path(), Lane.BULK, ticket.fork());
       }
-      sweepCursor = entry.path();
     }
-    if (entries.size() < SWEEP_PAGE_SIZE) {
+    if (sweepCursor.isExhausted()) {
       ticket.close();
       startNextSweep();
     }
@@ -345,7 +345,7 @@ final class TaskTable {
   private void startNextSweep() {
     sweepTicket = nextSweepTicket;
     nextSweepTicket = null;
-    sweepCursor = "";
+    sweepCursor = new IndexCursor(context.index(), SWEEP_PAGE_SIZE);
     schedulePlanning();
   }
 }

@@ -13,6 +13,7 @@ import no.flette.core.DotSet;
 import no.flette.device.disk.DisplacedName;
 import no.flette.device.disk.Orphans;
 import no.flette.device.index.Entry;
+import no.flette.device.index.IndexCursor;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Errors;
 import no.flette.platform.Lane;
@@ -76,31 +77,16 @@ public final class OrphanRescuer {
 
   private CompletableFuture<Void> queueSaves(List<Orphans.Save> saves) {
     saves.forEach(save -> examinedPaths.add(save.orphanPath()));
-    CompletableFuture<Void> done = new CompletableFuture<>();
-    searchIndex(
-        saves.stream().collect(Collectors.groupingBy(save -> save.name().pathDigest())), "", done);
-    return done;
-  }
-
-  /** Reads one page per loop task. */
-  private void searchIndex(
-      Map<Long, List<Orphans.Save>> savesByDigest, String afterPath, CompletableFuture<Void> done) {
-    List<Entry> entries =
-        savesByDigest.isEmpty()
-            ? List.of()
-            : context.index().listEntriesAfter(afterPath, PAGE_ENTRY_COUNT);
-    for (Entry entry : entries) {
-      savesByDigest
-          .getOrDefault(DisplacedName.computePathDigest(entry.path()), List.of())
-          .forEach(save -> queueSave(entry, save));
-    }
-    if (entries.isEmpty()) {
-      done.complete(null);
-    } else {
-      context
-          .getScheduler()
-          .execute(() -> searchIndex(savesByDigest, entries.getLast().path(), done));
-    }
+    Map<Long, List<Orphans.Save>> savesByDigest =
+        saves.stream().collect(Collectors.groupingBy(save -> save.name().pathDigest()));
+    return new IndexCursor(context.index(), PAGE_ENTRY_COUNT)
+        .visitEntries(
+            context.getScheduler(),
+            () -> !saves.isEmpty(),
+            entry ->
+                savesByDigest
+                    .getOrDefault(DisplacedName.computePathDigest(entry.path()), List.of())
+                    .forEach(save -> queueSave(entry, save)));
   }
 
   private void queueSave(Entry entry, Orphans.Save save) {

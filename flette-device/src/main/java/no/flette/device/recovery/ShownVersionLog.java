@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.IndexCursor;
 import no.flette.device.index.IndexMetadata;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
@@ -48,7 +49,7 @@ public final class ShownVersionLog {
   private long stepCount;
 
   /** The last path that the replacement has, while one is being written. */
-  private @Nullable String rewriteCursor;
+  private @Nullable IndexCursor rewriteCursor;
 
   private boolean isSyncScheduled;
 
@@ -130,15 +131,16 @@ public final class ShownVersionLog {
   /** {@code records} precede the slice, which is newer, and keep the old log current as well. */
   private void rewriteSlice(List<ShownVersion> records) {
     boolean isFirst = rewriteCursor == null;
-    List<Entry> entries =
-        index.listEntriesAfter(rewriteCursor == null ? "" : rewriteCursor, SLICE_ENTRY_COUNT);
-    boolean isLast = entries.size() < SLICE_ENTRY_COUNT;
+    IndexCursor cursor =
+        rewriteCursor == null ? new IndexCursor(index, SLICE_ENTRY_COUNT) : rewriteCursor;
+    List<Entry> entries = cursor.readPage();
+    boolean isLast = cursor.isExhausted();
     List<ShownVersion> block =
         Stream.concat(
                 records.stream(),
                 entries.stream().map(ShownVersion::fromEntry).filter(shown -> shown.dot() != null))
             .toList();
-    rewriteCursor = isLast ? null : entries.getLast().path();
+    rewriteCursor = isLast ? null : cursor;
     needsRewrite = !isLast;
     index.getMetadata().setShownLogSize(IndexMetadata.UNKNOWN_SIZE);
     runStep(
