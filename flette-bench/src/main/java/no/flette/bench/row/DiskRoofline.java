@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -81,8 +80,7 @@ final class DiskRoofline {
   }
 
   private static Void writeStream(Path file, long byteCount) throws IOException {
-    byte[] bytes = new byte[BLOCK_BYTES];
-    new SplittableRandom(byteCount).nextBytes(bytes);
+    byte[] bytes = TestFiles.generateBytes(BLOCK_BYTES, byteCount);
     ByteBuffer block = ByteBuffer.allocateDirect(BLOCK_BYTES).put(bytes);
     try (FileChannel channel = FileChannel.open(file, CREATE_NEW, WRITE)) {
       long remaining = byteCount;

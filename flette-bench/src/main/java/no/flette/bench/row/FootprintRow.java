@@ -13,6 +13,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import no.flette.bench.system.SyncSystem;
 import no.flette.bench.workload.Trial;
+import no.flette.testkit.process.DirectorySize;
 
 /** M3: the footprint of the worst device, in the processes that did the import. */
 final class FootprintRow {
@@ -95,14 +96,9 @@ final class FootprintRow {
     return sizes.build();
   }
 
+  /** Fails if {@code directory} is missing, which would otherwise count as a size of 0. */
   private static double sumFileSizes(Path directory) throws IOException {
-    double byteCount = 0;
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path file : paths.filter(Files::isRegularFile).toList()) {
-        byteCount += (double) Files.size(file);
-      }
-    }
-    return byteCount;
+    return (double) DirectorySize.sumFileSizes(directory.toRealPath());
   }
 
   private static double readMemoryMib(long processId, String field) throws IOException {

@@ -9,7 +9,6 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -54,8 +53,7 @@ public final class RooflineRow {
                 DiskRoofline.timeImportTrees(
                     directory, TREE_COUNT, options.scaleCount(TestFiles.IMPORT_FILE_COUNT)))
             .addKeyFigure("loopback_mb_per_s", 1e3 / timeLoopbackStream());
-    byte[] data = new byte[BUFFER_BYTES];
-    new SplittableRandom(1).nextBytes(data);
+    byte[] data = TestFiles.generateBytes(BUFFER_BYTES, 1);
     figures
         .addKeyFigure("hash_ns_per_byte", timeHash(data))
         .addKeyFigure("cipher_ns_per_byte", timeCipher(data));

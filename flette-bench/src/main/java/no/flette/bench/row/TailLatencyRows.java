@@ -13,6 +13,7 @@ import no.flette.bench.workload.SaveLoad.Target;
 import no.flette.bench.workload.StagedTree;
 import no.flette.bench.workload.Trial;
 import no.flette.testkit.process.ClusterNode;
+import no.flette.testkit.process.DirectorySize;
 import no.flette.testkit.process.TestFiles;
 
 /** S1U, S1S, S1R and S1C: saves under the conditions, other than an import, that delay them. */

@@ -3,14 +3,12 @@ package no.flette.bench.scale;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.SplittableRandom;
+import no.flette.testkit.process.TestFiles;
 
 /** A version of a file whose bytes every host can compute. */
 record GeneratedFile(String path, int size, long seed) {
   byte[] generateBytes() {
-    byte[] bytes = new byte[size];
-    new SplittableRandom(seed).nextBytes(bytes);
-    return bytes;
+    return TestFiles.generateBytes(size, seed);
   }
 
   /** Creates the file under {@code root}, or overwrites it in place. */

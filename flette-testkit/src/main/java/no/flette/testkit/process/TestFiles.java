@@ -63,6 +63,12 @@ public final class TestFiles {
     return Math.clamp(Math.round(size), 1, MAX_FILE_BYTES);
   }
 
+  public static byte[] generateBytes(int size, long seed) {
+    byte[] bytes = new byte[size];
+    new SplittableRandom(seed).nextBytes(bytes);
+    return bytes;
+  }
+
   /** Creates or overwrites {@code file}. Memory use does not depend on {@code size}. */
   public static void writeRandomFile(Path file, long size, long seed) throws IOException {
     SplittableRandom random = new SplittableRandom(seed);

@@ -6,12 +6,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Base64;
 import java.util.List;
-import java.util.SplittableRandom;
 import no.flette.cli.api.WaitCondition;
 import no.flette.testkit.process.ClusterDevice;
 import no.flette.testkit.process.ClusterNode;
 import no.flette.testkit.process.CommandResult;
 import no.flette.testkit.process.ProcessCluster;
+import no.flette.testkit.process.TestFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -136,8 +136,7 @@ class DurabilityTest extends SharedClusterTest {
 
   /** Returns text that cannot be compressed below {@link #ENTROPY_BYTES}. */
   private static String generateContent(long seed) {
-    byte[] bytes = new byte[ENTROPY_BYTES];
-    new SplittableRandom(seed).nextBytes(bytes);
+    byte[] bytes = TestFiles.generateBytes(ENTROPY_BYTES, seed);
     return Base64.getEncoder().encodeToString(bytes);
   }
 }

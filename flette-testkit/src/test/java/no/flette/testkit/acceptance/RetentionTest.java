@@ -2,12 +2,10 @@ package no.flette.testkit.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -17,6 +15,7 @@ import no.flette.cli.cluster.ClusterSpec;
 import no.flette.device.DeviceApi;
 import no.flette.testkit.process.ClusterDevice;
 import no.flette.testkit.process.ClusterNode;
+import no.flette.testkit.process.DirectorySize;
 import no.flette.testkit.process.ProcessCluster;
 import no.flette.testkit.process.TestFiles;
 import org.junit.jupiter.api.Tag;
@@ -196,15 +195,8 @@ class RetentionTest {
   /** Volumes and indexes. A file that compaction has just deleted has the length 0. */
   private long measureServerBytes() {
     return cluster.getServers().stream()
-        .mapToLong(server -> sumFileSizes(server.getStorageDirectory().toFile()))
+        .mapToLong(server -> DirectorySize.sumFileSizes(server.getStorageDirectory()))
         .sum();
-  }
-
-  private static long sumFileSizes(File file) {
-    File[] children = file.listFiles();
-    return children == null
-        ? file.length()
-        : Arrays.stream(children).mapToLong(RetentionTest::sumFileSizes).sum();
   }
 
   private static Path getPath(ClusterDevice device, String name) {

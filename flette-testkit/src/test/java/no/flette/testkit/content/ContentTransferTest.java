@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.Content;
 import no.flette.core.Dot;
@@ -24,6 +23,7 @@ import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedWorld;
+import no.flette.testkit.process.TestFiles;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 /** Transfers content between a grid client, without a device around it, and real servers. */
 class ContentTransferTest {
   private static final int SERVER_COUNT = 12;
-  private static final byte[] ORIGINAL = createRandomBytes(1, 14 << 20);
+  private static final byte[] ORIGINAL = TestFiles.generateBytes(14 << 20, 1);
 
   private final SimulatedCluster cluster = new SimulatedCluster(1, SERVER_COUNT, 1);
   private final SimulatedWorld world = cluster.getWorld();
@@ -116,7 +116,7 @@ class ContentTransferTest {
   @Test
   void batchIsReadableWithAWrongHolderHint() throws IOException {
     byte[][] files = new byte[200][];
-    Arrays.setAll(files, index -> createRandomBytes(index, 1 + 97 * index));
+    Arrays.setAll(files, index -> TestFiles.generateBytes(1 + 97 * index, index));
     List<Version> versions =
         uploadBatch(files).getContents().stream()
             .map(content -> createVersion(content, ServerSet.EMPTY))
@@ -179,11 +179,5 @@ class ContentTransferTest {
     byte[] edited = original.clone();
     Arrays.fill(edited, 9_000_000, 9_004_096, (byte) 0);
     return edited;
-  }
-
-  private static byte[] createRandomBytes(long seed, int length) {
-    byte[] bytes = new byte[length];
-    new SplittableRandom(seed).nextBytes(bytes);
-    return bytes;
   }
 }

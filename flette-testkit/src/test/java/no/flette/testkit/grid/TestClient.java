@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -30,6 +29,7 @@ import no.flette.grid.log.FolderLog;
 import no.flette.grid.log.FolderLog.PreparedSegment;
 import no.flette.platform.Lane;
 import no.flette.simulation.SimulatedWorld;
+import no.flette.testkit.process.TestFiles;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 
@@ -77,9 +77,7 @@ final class TestClient implements FolderLog.Listener, CommitStore {
   }
 
   static byte[] generateBytes(int size) {
-    byte[] bytes = new byte[size];
-    new SplittableRandom(size).nextBytes(bytes);
-    return bytes;
+    return TestFiles.generateBytes(size, size);
   }
 
   static LogRecord createRecord(String path, Item item) {

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -15,6 +14,7 @@ import no.flette.grid.FolderId;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
+import no.flette.testkit.process.TestFiles;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import no.flette.testkit.simulator.SimulatedServer;
@@ -115,9 +115,7 @@ abstract class BaseScenarioTest {
   }
 
   static byte[] createRandomBytes(int size, long seed) {
-    byte[] bytes = new byte[size];
-    new SplittableRandom(seed).nextBytes(bytes);
-    return bytes;
+    return TestFiles.generateBytes(size, seed);
   }
 
   /** Asserts that, once synced, every device has exactly {@code expected} and no conflict. */

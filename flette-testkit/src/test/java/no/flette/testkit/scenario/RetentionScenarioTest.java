@@ -143,16 +143,8 @@ class RetentionScenarioTest extends BaseScenarioTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 3, 7})
   void anyThreeHoldersServeATruncatedVersionToANewDevice(int firstSurvivor) throws IOException {
-    gamma.getNode().wipe();
-    byte[] content = createRandomBytes(FILE_BYTES, 1);
-    alpha.getDisk().writeFile("plan", content);
-    cluster.awaitSynced();
-    runFor(COLLECTION_SECONDS);
-    assertLogIsEmpty();
-    List<SimulatedServer> holders =
-        cluster.getServers().stream()
-            .filter(server -> server.getVolumeBytes() > FILE_BYTES / 3)
-            .toList();
+    byte[] content = saveVersionAndTruncateLog();
+    List<SimulatedServer> holders = listHolders();
     assertThat(holders).hasSize(10);
 
     assertReadableFrom(holders.subList(firstSurvivor, firstSurvivor + 3), content);
@@ -160,18 +152,10 @@ class RetentionScenarioTest extends BaseScenarioTest {
 
   @Test
   void truncatedVersionSurvivesWipingSevenServersTwice() throws IOException {
-    gamma.getNode().wipe();
-    byte[] content = createRandomBytes(FILE_BYTES, 1);
-    alpha.getDisk().writeFile("plan", content);
-    cluster.awaitSynced();
-    runFor(COLLECTION_SECONDS);
-    assertLogIsEmpty();
+    byte[] content = saveVersionAndTruncateLog();
     alpha.getNode().crash();
     beta.getNode().crash();
-    List<SimulatedServer> holders =
-        cluster.getServers().stream()
-            .filter(server -> server.getVolumeBytes() > FILE_BYTES / 3)
-            .toList();
+    List<SimulatedServer> holders = listHolders();
     for (List<SimulatedServer> wiped : List.of(holders.subList(0, 7), holders.subList(3, 10))) {
       wiped.forEach(server -> server.getNode().wipe());
       cluster.startServers();
@@ -288,5 +272,22 @@ class RetentionScenarioTest extends BaseScenarioTest {
 
   private static long computeFloor(int fileCount) {
     return (long) fileCount * FILE_BYTES * 10 / 3;
+  }
+
+  /** Returns the content of the version. Wipes gamma first, so that it can join as a new device. */
+  private byte[] saveVersionAndTruncateLog() throws IOException {
+    gamma.getNode().wipe();
+    byte[] content = createRandomBytes(FILE_BYTES, 1);
+    alpha.getDisk().writeFile("plan", content);
+    cluster.awaitSynced();
+    runFor(COLLECTION_SECONDS);
+    assertLogIsEmpty();
+    return content;
+  }
+
+  private List<SimulatedServer> listHolders() {
+    return cluster.getServers().stream()
+        .filter(server -> server.getVolumeBytes() > FILE_BYTES / 3)
+        .toList();
   }
 }

@@ -31,6 +31,7 @@ import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.grid.trust.Replica;
 import no.flette.platform.fs.FileSystems;
+import no.flette.testkit.process.TestFiles;
 import org.junit.jupiter.api.Test;
 
 /** What a device can do without a grant: through its daemon, and by a direct request. */
@@ -150,8 +151,7 @@ class AccessControlTest extends SharedGridTest {
   @Test
   void storesNoNameOrContentOnAnyServer() throws IOException {
     // Random bytes are stored uncompressed, so only encryption can hide them.
-    byte[] content = new byte[3 << 20];
-    new SplittableRandom(1).nextBytes(content);
+    byte[] content = TestFiles.generateBytes(3 << 20, 1);
     Path directory = Files.createDirectory(ownerRoot.resolve("confidential-client"));
     Files.write(directory.resolve("tender-drawing.dwg"), content);
     Files.writeString(directory.resolve("salaries.txt"), "annual salary of 912345");
