@@ -137,9 +137,7 @@ abstract class BaseScenarioTest {
       assertThat(device.readAllTexts().values())
           .as("files on %s", device)
           .containsExactlyInAnyOrder(texts);
-      assertThat(device.getProgram().listConflicts())
-          .extracting(DeviceApi.Conflict::path)
-          .containsExactly(path);
+      assertThat(device.listConflicts()).extracting(DeviceApi.Conflict::path).containsExactly(path);
       assertThat(device.listEntries()).containsKey(path);
     }
   }

@@ -125,7 +125,7 @@ class CausalMetadataTest {
     assertThat(contextBytes.getMax()).isLessThanOrEqualTo(MAX_CONTEXT_BYTES);
     int lastEdit = ROUND_COUNT * activeCount - 1;
     for (SimulatedDevice device : active) {
-      assertThat(device.getProgram().listConflicts())
+      assertThat(device.listConflicts())
           .extracting(DeviceApi.Conflict::path)
           .containsExactlyInAnyOrderElementsOf(concurrentPaths);
       assertThat(device.readText("shared" + lastEdit % SHARED_FILE_COUNT))

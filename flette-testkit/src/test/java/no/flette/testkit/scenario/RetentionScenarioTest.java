@@ -115,9 +115,7 @@ class RetentionScenarioTest extends BaseScenarioTest {
           .doesNotContainKey("deleted")
           .containsValues("laptop contested", "office contested")
           .hasSize(LIVE_FILE_COUNT + 2 + 4);
-      assertThat(device.getProgram().listConflicts())
-          .extracting(DeviceApi.Conflict::path)
-          .contains("contested");
+      assertThat(device.listConflicts()).extracting(DeviceApi.Conflict::path).contains("contested");
     }
   }
 
