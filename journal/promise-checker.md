@@ -101,12 +101,12 @@ the cause and the fix.
 full, after a successful wait. A wait reports blocked downloads and does not await them, but the record lacked that report, so
 this cause is inferred. The recorder now drops a wait that reports a full disk, and the same plan then had no violation.
 
-**Both waivers for full disks were too wide.** An independent review of ed353f9 and 63e4d5b accepted their reasons, which are
+**Both waivers for full disks were too wide.** An independent review of ed353f9 and 63e4d5b accepted their reasons, which were
 documented behavior, but not their extent. Each row now has a history in `CheckerTest` that the earlier checker accepted.
 
 | The checker accepted | The documents promise | Now |
 |---|---|---|
-| Any exit of a device on a full disk, also a JVM crash or a defect in the error path | One log line and code 1 | Only code 1 without a stack trace |
+| Any exit of a device on a full disk, also a JVM crash or a defect in the error path | One log line and code 1; since ec1d6a6, no exit | Every exit is a violation |
 | A stale file at any path, after a wait that reported one blocked path | Only blocked downloads are not awaited | The record has the blocked paths, and the wait binds all others |
 | Such a report at any time, also with free space | Blocked paths are retried | Only until 60 s after a planned full disk |
 | A full server as one of the 7 that may be lacking | It serves reads | It counts as reachable |

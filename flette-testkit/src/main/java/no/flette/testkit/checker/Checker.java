@@ -77,17 +77,13 @@ final class Checker {
     }
     report.addChecks(Promise.STABILITY, 1);
     for (Event.NodeCrashed crash : node.listEvents(Event.NodeCrashed.class)) {
-      if (isFullDiskExit(node, crash)) {
-        report.countFault("device exit on a full disk");
-      } else {
-        report.addViolation(
-            Promise.STABILITY,
-            "at "
-                + Report.formatTime(crash.timeMillis())
-                + ", "
-                + crash.message().lines().findFirst().orElse("")
-                + " see its daemon.log");
-      }
+      report.addViolation(
+          Promise.STABILITY,
+          "at "
+              + Report.formatTime(crash.timeMillis())
+              + ", "
+              + crash.message().lines().findFirst().orElse("")
+              + " see its daemon.log");
     }
     for (Event.BurstDamaged damage : node.listEvents(Event.BurstDamaged.class)) {
       report.addViolation(Promise.INTEGRITY, node.name + ": " + damage);
@@ -108,18 +104,6 @@ final class Checker {
         && node.listEvents(Event.Finished.class).isEmpty()) {
       report.addViolation(Promise.CONVERGENCE, node.name + " did not finish the healed phase");
     }
-  }
-
-  /**
-   * A device that cannot write its index exits with code 1 by design: docs/recovery.md. Only a
-   * defect ends the log with a stack trace.
-   */
-  private boolean isFullDiskExit(NodeHistory node, Event.NodeCrashed crash) {
-    List<String> lines = crash.message().lines().toList();
-    return plan.listDevices().contains(node.name)
-        && node.hasFullDisk(crash.timeMillis(), crash.timeMillis())
-        && lines.getFirst().endsWith("exited with code 1:")
-        && !lines.getLast().startsWith("\t");
   }
 
   private void checkBurst(Burst burst) {

@@ -26,7 +26,6 @@ class CheckerTest {
   private static final String PATH = "shared/plan.dwg";
   private static final String COPY = "shared/plan.conflict-d001-20270107-101500-3fa9c1.dwg";
   private static final String NO_SPACE = "No space left on device";
-  private static final String FULL_DISK_EXIT = "exited with code 1:\nstopping: " + NO_SPACE;
   private static final long RETENTION_MILLIS = 60_000;
   private static final List<String> SERVERS = Plan.listNames('s', 10);
 
@@ -257,26 +256,12 @@ class CheckerTest {
     assertThat(listViolations()).containsExactly(Promise.RETENTION);
   }
 
-  @Test
-  void acceptsAnExitOnlyOfADeviceWhileItsDiskIsFull() {
-    crashOnFullDisk(SECOND, FULL_DISK_EXIT);
-    assertThat(finishWith(Map.of(PATH, "v1"))).isEmpty();
-
-    addEvent(SECOND, new Event.NodeCrashed(advanceTime(), FULL_DISK_EXIT));
-    assertThat(listViolations()).containsExactly(Promise.STABILITY);
-  }
-
-  @Test
-  void rejectsAnExitOfAServerWithAFullDisk() {
-    crashOnFullDisk(SERVERS.getFirst(), FULL_DISK_EXIT);
-
-    assertThat(finishWith(Map.of(PATH, "v1"))).containsExactly(Promise.STABILITY);
-  }
-
   @ParameterizedTest
-  @ValueSource(strings = {"exited with code 134:", "exited with code 1:\nError\n\tat Main.main"})
-  void rejectsADefectOfADeviceWithAFullDisk(String message) {
-    crashOnFullDisk(SECOND, message);
+  @ValueSource(strings = {SECOND, "s000"})
+  void rejectsAnExitOnAFullDisk(String node) {
+    addEvent(node, new Event.NodeDown(advanceTime(), Fault.Kind.FULL_DISK));
+    addEvent(node, new Event.NodeCrashed(advanceTime(), "exited with code 1"));
+    addEvent(node, new Event.NodeUp(advanceTime()));
 
     assertThat(finishWith(Map.of(PATH, "v1"))).containsExactly(Promise.STABILITY);
   }
@@ -341,12 +326,6 @@ class CheckerTest {
     saveFile(SECOND, "v2", "v1");
     addEvent(FIRST, new Event.Synced(advanceTime(), advanceTime(), List.of(blocked), blockedCount));
     scanFiles(FIRST, Map.of(PATH, "v1"));
-  }
-
-  private void crashOnFullDisk(String node, String message) {
-    addEvent(node, new Event.NodeDown(advanceTime(), Fault.Kind.FULL_DISK));
-    addEvent(node, new Event.NodeCrashed(advanceTime(), message));
-    addEvent(node, new Event.NodeUp(advanceTime()));
   }
 
   private void listHistory(long timeMillis, String... ids) {
