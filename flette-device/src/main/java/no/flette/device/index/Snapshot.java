@@ -1,5 +1,6 @@
 package no.flette.device.index;
 
+import java.util.List;
 import java.nio.charset.StandardCharsets;
 import no.flette.core.Hash;
 import no.flette.core.Item;
@@ -13,6 +14,10 @@ import no.flette.platform.fs.FileStat;
  */
 public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
   public static final Hash DIRECTORY_HASH = Hash.compute(new byte[0]);
+
+  /** The precisions of NTFS, utimes, java.io.File, exFAT, tar, and zip or FAT. */
+  private static final List<Long> TIMESTAMP_PRECISIONS_NANOS =
+      List.of(100L, 1_000L, 1_000_000L, 10_000_000L, 1_000_000_000L, 2_000_000_000L);
 
   /** Returns the snapshot of a directory, whose metadata is not synced. */
   public static Snapshot ofDirectory() {
@@ -54,6 +59,18 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
 
   public boolean hasContentOf(Snapshot other) {
     return stat.type() == other.stat.type() && hash.equals(other.hash);
+  }
+
+  /**
+   * Returns whether {@code current} has the same synced attributes. A restored backup or a copied
+   * disk may have rounded the modification time, which must not count as an edit.
+   */
+  public boolean hasAttributesOf(FileStat current) {
+    long differenceNanos = Math.abs(current.modifiedNanos() - stat.modifiedNanos());
+    return current.isExecutable() == stat.isExecutable()
+        && (differenceNanos == 0
+            || TIMESTAMP_PRECISIONS_NANOS.stream()
+                .anyMatch(precision -> differenceNanos < precision && current.modifiedNanos() % precision == 0));
   }
 
   /** Returns whether {@code current} shows no sign of a change since this observation. */

@@ -264,8 +264,7 @@ final class SwapExecutor {
     }
     // Inode numbers do not survive a remount on every file system.
     Snapshot current =
-        stat.modifiedNanos() == staged.stat().modifiedNanos()
-                && stat.isExecutable() == staged.stat().isExecutable()
+        staged.hasAttributesOf(stat)
             ? workingCopy.takeSnapshot(stagedPath)
             : null;
     return current != null && current.hasContentOf(staged);

@@ -51,12 +51,7 @@ sealed interface Capture {
       // Touching a conflict copy does not turn it into an ordinary file.
       return stat.type() != FileStat.Type.FILE
           || local.copy() != null
-          || hasAttributesOf(local.snapshot().stat(), stat);
+          || local.snapshot().hasAttributesOf(stat);
     }
-  }
-
-  static boolean hasAttributesOf(FileStat first, FileStat second) {
-    return first.modifiedNanos() == second.modifiedNanos()
-        && first.isExecutable() == second.isExecutable();
   }
 }

@@ -200,6 +200,6 @@ final class CaptureReader {
     return local != null
         && !local.isUnpublished()
         && local.snapshot().stat().size() == stat.size()
-        && (local.copy() != null || Capture.hasAttributesOf(local.snapshot().stat(), stat));
+        && (local.copy() != null || local.snapshot().hasAttributesOf(stat));
   }
 }

@@ -121,7 +121,7 @@ public final class Spool {
     Snapshot last = files.getLast().snapshot();
     return hash == null
         ? last.matches(stat)
-        : last.hash().equals(hash) && Capture.hasAttributesOf(last.stat(), stat);
+        : last.hash().equals(hash) && last.hasAttributesOf(stat);
   }
 
   private Snapshot copyFile(String diskPath, String spoolPath, Capture.Present capture)

@@ -1,5 +1,9 @@
 package no.flette.testkit.scenario;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.platform.fs.FileHandle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -94,6 +98,36 @@ class IdentityScenarioTest extends BaseScenarioTest {
     alpha.start();
     assertEverywhere(
         Map.of("f", "first", "after", "after the backup", "restored", "after the restore"));
+  }
+
+  /** The results of tar, which truncates to 1 s, zip, which rounds up to 2 s, and NTFS. */
+  @ParameterizedTest
+  @ValueSource(longs = {1_700_000_000_000_000_000L, 1_700_000_002_000_000_000L, 1_700_000_000_123_456_700L})
+  void backupThatRoundsModificationTimesPublishesNothing(long roundedNanos) throws IOException {
+    beta.writeText("edited", "original");
+    beta.getDisk().writeFile("deleted", createRandomBytes(2 << 20, 1));
+    setModifiedTimes(beta, 1_700_000_000_123_456_789L);
+    cluster.awaitSynced();
+    beta.getNode().crash();
+    setModifiedTimes(beta, roundedNanos);
+    alpha.writeText("edited", "edit");
+    alpha.getDisk().deleteFile("deleted");
+    alpha.awaitAcknowledged();
+
+    beta.start();
+
+    cluster.awaitSynced();
+    assertThat(alpha.listEntries()).containsOnlyKeys("edited");
+    assertEverywhere(Map.of("edited", "edit"));
+  }
+
+  private static void setModifiedTimes(SimulatedDevice device, long modifiedNanos)
+      throws IOException {
+    for (String path : device.listEntries().keySet()) {
+      try (FileHandle file = device.getDisk().open(path, OpenMode.READ_WRITE)) {
+        file.setAttributes(modifiedNanos, false);
+      }
+    }
   }
 
   @Test
