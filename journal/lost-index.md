@@ -46,5 +46,28 @@ match into a wrong delete or edit.
   next scan published that. The hashing now syncs each file and its directory. The cost was not measured.
 - A hashed file that the user deleted kept its row, so that the delete could be published once the file was matched. The match
   could be a later version with the same bytes. Without clocks the two cases look alike, so the row is now dropped and the file
-  is downloaded again. A delete that is still undetected at the match keeps the defect; closing that needs a check of the file
-  after each match.
+  is downloaded again. That left a hole for a delete that was still undetected at the match.
+
+## Evidence for a match
+
+The cause of that hole is that a hash says what the file *was*, and a version can be written later. An edit had the same defect:
+it replaced the later version without a conflict. `AdoptedFileScenarioTest` has both, with dropped watch events.
+
+| Option | Verdict |
+|---|---|
+| Publish no delete until the adoption has ended and a full scan has run | Undoes every delete and half of every rename for hours. |
+| Flush the watcher before a match | Events can be lost without notice. |
+| Match at once, and flag the row until a capture has seen the file | A new row format, and a capture and a second write per file. |
+| Match only after a `stat` that began after the version arrived | Chosen. Nothing is stored: after a restart the history is matched again anyway. |
+
+The rejected options were not built. The `stat` alone would turn an edit made during an offline rebuild into a conflict. So a record in
+`shown-v1` that names the version is evidence too, and needs no I/O. It covers nearly all files after a lost index; only a device
+that joins with a copy of the files pays one `stat` each, which was not timed. A file whose `stat` fails goes to the late adoption.
+The special case that dropped the rows of absent files is gone.
+
+## Rounded modification times
+
+A home and working copy restored from a tar archive brought a deleted file back and caused a false conflict. Tar keeps whole
+seconds, and a file with the same bytes and another time counted as an edit. A time that is a multiple of a common precision, from
+100 ns to 2 s, and differs by less than that now counts as unchanged if the bytes are. Ignoring the time altogether was rejected:
+it is synced, and saving the same bytes again must survive a concurrent delete.

@@ -90,3 +90,22 @@ their bytes. A far-behind or new device has the same delay, since it subscribes 
 
 A mount point inside a folder is blocked. Staging needs a rename, which cannot cross file systems, so syncing there
 would take a private area and a marker per mount. Sharing the mount as its own folder gives both.
+
+## A full disk
+
+A device exited when it could not write its index, and depended on a service manager to return.
+
+| Option | Verdict |
+|---|---|
+| Retry the commit | The caches are ahead of the store, a flush or an fsync can fail too, and a repeated fsync proves nothing. |
+| Restart the node inside the JVM, as when a folder is left | That path needs a live loop and commits the index. It would also leave workers that still move files, and open staged files that keep their space after deletion. |
+| `execve` of the same command line, then wait for 16 MiB before opening the stores | Chosen. It equals a crash, which the simulator covers at every step, and keeps the process ID. It exists only on Linux. |
+
+Only the last was built. A full disk has no room for a status file, so commands measure the free space themselves, and the daemon
+overwrites `daemon.json` in place to claim its home. A copy-on-write file system can refuse that, and the daemon then exits as
+before. `FullDiskTest` runs a real daemon on a tmpfs.
+
+## Saves that were spooled twice
+
+The spool recognized its newest copy by inode and ctime, which a copied disk changes. It now compares the hash and the synced
+attributes. A large file has no hash until it is copied, so its second copy is made and discarded.
