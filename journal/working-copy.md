@@ -105,6 +105,9 @@ Only the last was built. A full disk has no room for a status file, so commands 
 overwrites `daemon.json` in place to claim its home. A copy-on-write file system can refuse that, and the daemon then exits as
 before. `FullDiskTest` runs a real daemon on a tmpfs.
 
+A download larger than the free space would fill the disk again after each such start, so a large file now checks the space first.
+Concurrent downloads do not count each other's unwritten bytes, and can still fill the disk together.
+
 ## Saves that were spooled twice
 
 The spool recognized its newest copy by inode and ctime, which a copied disk changes. It now compares the hash and the synced

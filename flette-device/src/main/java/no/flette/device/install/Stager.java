@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the new files in the private area, from local copies where possible. */
 final class Stager {
+  /** The disk space that a large file must leave free. */
+  private static final long RESERVED_BYTES = 64 << 20;
+
   /** A job, its staging path, and its result so far. Owned by one thread at a time. */
   private static final class Slot {
     final Job job;
@@ -69,7 +72,10 @@ final class Stager {
         slots.stream()
             .filter(slot -> slot.job.getSize() == 0 || hasIdenticalSource(slot.job))
             .toList();
-    return runOnWorker(lane, localSlots, this::stageLocally)
+    List<Slot> largeSlots =
+        slots.stream().filter(slot -> slot.job.getSize() > Content.MAX_CHUNK_BYTES).toList();
+    return runOnWorker(lane, largeSlots, this::requireSpace)
+        .thenCompose(_ -> runOnWorker(lane, localSlots.stream().filter(Slot::isPending).toList(), this::stageLocally))
         .thenCompose(_ -> download(lane, slots.stream().filter(Slot::isPending).toList()))
         .thenRun(() -> slots.forEach(this::finish));
   }
@@ -170,6 +176,16 @@ final class Stager {
             }
           }
         });
+  }
+
+  /** A file that cannot fit would fill the disk at each attempt, which also stops the index. */
+  private void requireSpace(Slot slot) throws IOException {
+    long neededBytes = slot.job.getSize() + RESERVED_BYTES;
+    if (fileSystem.getUsableBytes() < neededBytes) {
+      throw new IOException(
+          "No space left on device: the download needs %d MiB free"
+              .formatted(Math.ceilDiv(neededBytes, 1 << 20)));
+    }
   }
 
   private void stageLocally(Slot slot) throws IOException {

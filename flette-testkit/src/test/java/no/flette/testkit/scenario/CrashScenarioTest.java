@@ -16,6 +16,23 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class CrashScenarioTest extends BaseScenarioTest {
   @Test
+  void downloadThatDoesNotFitWritesNothingUntilSpaceIsFree() throws IOException {
+    byte[] content = createRandomBytes(8 << 20, 1);
+    beta.getDisk().setUsableBytes(6 << 20);
+    alpha.getDisk().writeFile("large", content);
+
+    waitUntil(() -> {
+      assertThat(beta.getDisk().getUsableBytes()).isGreaterThan(5 << 20);
+      return beta.getFolderStatus().blockedCount() == 1;
+    });
+    assertThat(beta.getFolderStatus().blocked().getFirst().reason()).contains("needs 72 MiB");
+
+    beta.getDisk().setUsableBytes(80 << 20);
+    cluster.awaitSynced();
+    assertThat(beta.getDisk().readFile("large")).isEqualTo(content);
+  }
+
+  @Test
   void fullDiskKeepsOldBytesAndPublishesNothing() throws IOException {
     writeAndSync(alpha, "f", "old");
     beta.getDisk().setUsableBytes(0);
