@@ -34,9 +34,13 @@ final class FullDiskRecovery {
   void waitForSpace() throws IOException {
     if (home.getNodeKind() == NodeKind.DEVICE && DiskSpace.isDiskFull(home)) {
       LOGGER.warn(DiskSpace.describeFullDisk(home));
+      // Nothing is open yet, so a requested stop is clean.
+      Thread stopHook = new Thread(() -> Runtime.getRuntime().halt(0));
+      Runtime.getRuntime().addShutdownHook(stopHook);
       while (DiskSpace.isDiskFull(home)) {
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }
+      Runtime.getRuntime().removeShutdownHook(stopHook);
     }
   }
 

@@ -1,7 +1,7 @@
 package no.flette.device.index;
 
-import java.util.List;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.platform.fs.FileStat;
@@ -70,7 +70,8 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
     return current.isExecutable() == stat.isExecutable()
         && (differenceNanos == 0
             || TIMESTAMP_PRECISIONS_NANOS.stream()
-                .anyMatch(precision -> differenceNanos < precision && current.modifiedNanos() % precision == 0));
+                .anyMatch(precision ->
+                    differenceNanos < precision && current.modifiedNanos() % precision == 0));
   }
 
   /** Returns whether {@code current} shows no sign of a change since this observation. */

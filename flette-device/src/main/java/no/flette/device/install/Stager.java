@@ -75,7 +75,9 @@ final class Stager {
     List<Slot> largeSlots =
         slots.stream().filter(slot -> slot.job.getSize() > Content.MAX_CHUNK_BYTES).toList();
     return runOnWorker(lane, largeSlots, this::requireSpace)
-        .thenCompose(_ -> runOnWorker(lane, localSlots.stream().filter(Slot::isPending).toList(), this::stageLocally))
+        .thenCompose(_ ->
+            runOnWorker(
+                lane, localSlots.stream().filter(Slot::isPending).toList(), this::stageLocally))
         .thenCompose(_ -> download(lane, slots.stream().filter(Slot::isPending).toList()))
         .thenRun(() -> slots.forEach(this::finish));
   }

@@ -263,10 +263,7 @@ final class SwapExecutor {
       return stat != null;
     }
     // Inode numbers do not survive a remount on every file system.
-    Snapshot current =
-        staged.hasAttributesOf(stat)
-            ? workingCopy.takeSnapshot(stagedPath)
-            : null;
+    Snapshot current = staged.hasAttributesOf(stat) ? workingCopy.takeSnapshot(stagedPath) : null;
     return current != null && current.hasContentOf(staged);
   }
 

@@ -61,7 +61,7 @@ class FullDiskTest {
     assertDeviceWaitsForSpace(cluster, device, filler);
     // An overwrite needs no new block.
     Files.writeString(localFile, "saved on the full disk", WRITE);
-    device.kill();
+    assertThat(device.stop()).isZero();
     device.spawnProcess();
     assertDeviceWaitsForSpace(cluster, device, filler);
     Files.delete(filler);

@@ -1,18 +1,18 @@
 package no.flette.testkit.scenario;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import no.flette.platform.fs.FileSystem.OpenMode;
-import no.flette.platform.fs.FileHandle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdentityScenarioTest extends BaseScenarioTest {
   @Test
@@ -102,7 +102,8 @@ class IdentityScenarioTest extends BaseScenarioTest {
 
   /** The results of tar, which truncates to 1 s, zip, which rounds up to 2 s, and NTFS. */
   @ParameterizedTest
-  @ValueSource(longs = {1_700_000_000_000_000_000L, 1_700_000_002_000_000_000L, 1_700_000_000_123_456_700L})
+  @ValueSource(
+      longs = {1_700_000_000_000_000_000L, 1_700_000_002_000_000_000L, 1_700_000_000_123_456_700L})
   void backupThatRoundsModificationTimesPublishesNothing(long roundedNanos) throws IOException {
     beta.writeText("edited", "original");
     beta.getDisk().writeFile("deleted", createRandomBytes(2 << 20, 1));
