@@ -43,6 +43,9 @@ final class AdoptionRun {
   /** How long a device that reaches too few servers for a barrier delays its installs (P5). */
   private static final Duration PARTIAL_VIEW_DELAY = Duration.ofSeconds(10);
 
+  /** How long missing files may delay the hashing, which the publishing of local edits awaits. */
+  private static final Duration MAX_HASHING_DELAY = Duration.ofSeconds(30);
+
   /** About 25 s in total. After that, an adoption goes on without what it cannot read. */
   private static final int MAX_HASHING_RETRY_COUNT = 10;
 
@@ -67,8 +70,8 @@ final class AdoptionRun {
 
   private CompletableFuture<ShownVersionTable> shownVersions = new CompletableFuture<>();
 
-  /** Completes when the reachable part of the log is merged. */
-  private final CompletableFuture<Void> replayed = new CompletableFuture<>();
+  /** Completes when the reachable part of the log is merged and the missing files are queued. */
+  private final CompletableFuture<Void> hashingResumed = new CompletableFuture<>();
 
   private Phase phase;
   private boolean isSubscribed;
@@ -153,7 +156,7 @@ final class AdoptionRun {
     if (phase != Phase.HASHING) {
       return CompletableFuture.completedFuture(null);
     }
-    return hasStartedMatching ? replayed : checkpointMerged;
+    return hasStartedMatching ? hashingResumed : checkpointMerged;
   }
 
   /** Matches the versions of a segment that is about to be merged. */
@@ -229,7 +232,9 @@ final class AdoptionRun {
           context.log().awaitBarrier(),
           _ -> {
             recentPaths.finishReplay();
-            replayed.complete(null);
+            Runnable resumeHashing = () -> hashingResumed.complete(null);
+            scheduler.schedule(MAX_HASHING_DELAY, resumeHashing);
+            new MissingFileSweep(context, installer, resumeHashing).start();
           });
     }
   }
@@ -294,7 +299,7 @@ final class AdoptionRun {
   }
 
   private void startPartialInstall(ShownVersionTable shown) {
-    replayed.complete(null);
+    hashingResumed.complete(null);
     recentPaths.showVersionsAfter(shown.getModifiedMillis());
     if (phase == Phase.HASHING) {
       schedulePartialInstall();

@@ -152,6 +152,11 @@ public final class Installer {
     return tasks.hasSpareInteractiveCapacity();
   }
 
+  /** Returns whether older paths can be expedited and leave room for new ones. */
+  public boolean hasSpareExpeditedCapacity() {
+    return tasks.hasSpareExpeditedCapacity();
+  }
+
   public long getBacklogCount() {
     return tasks.getBacklogCount();
   }

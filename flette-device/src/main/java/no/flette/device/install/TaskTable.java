@@ -84,6 +84,10 @@ final class TaskTable {
     return interactiveQueue.size() + interactiveJobCount < MAX_INTERACTIVE_TASK_COUNT / 2;
   }
 
+  boolean hasSpareExpeditedCapacity() {
+    return countUnpausedTasks() < MAX_EXPEDITED_TASK_COUNT / 4;
+  }
+
   long getBacklogCount() {
     return sweepTicket == null
         ? awaitedTasks.getUsage()
@@ -111,7 +115,7 @@ final class TaskTable {
   void expedite(String path, Lane lane) {
     if (isPaused
         && (tasksByPath.containsKey(path)
-            || (tasksByPath.size() - pausedTasks.size() < MAX_EXPEDITED_TASK_COUNT
+            || (countUnpausedTasks() < MAX_EXPEDITED_TASK_COUNT
                 && needsPlanning(context.index().getEntry(path))))) {
       markExpedited(require(path, lane, context.remoteWork().openTicket()));
     }
@@ -243,6 +247,10 @@ final class TaskTable {
     if (task.state == Task.State.WAITING && task.timer == null && task.ticket != null) {
       enqueue(task);
     }
+  }
+
+  private int countUnpausedTasks() {
+    return tasksByPath.size() - pausedTasks.size();
   }
 
   private void markExpedited(Task task) {

@@ -54,6 +54,23 @@ class SlowRebuildScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void importInACheckpointIsInstalledDuringTheHashing() throws IOException {
+    for (int index = 0; index < 2000; index++) {
+      String path = "a/import/" + index / 100 + "/" + index;
+      alpha.writeText(path, "");
+      expected.put(path, "");
+    }
+    alpha.awaitAcknowledged();
+    runFor(200);
+    gamma.start();
+    runFor(40);
+
+    assertThat(gamma.readAllTexts().keySet()).containsAll(expected.keySet());
+    finishRebuild();
+    assertEverywhere(expected);
+  }
+
+  @Test
   void unexplainedFileGetsTheNewVersionBesideIt() throws IOException {
     gamma.writeText("a/diverged", "offline edit");
     gamma.start();
