@@ -2,6 +2,8 @@ package no.flette.device;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,8 +11,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.install.Installer;
@@ -53,7 +53,8 @@ final class MissingFileSweep {
   }
 
   private void runNextStep() {
-    if (!context.index().getMetadata().isAdopting() || (listings.isEmpty() && directories.isEmpty())) {
+    if (!context.index().getMetadata().isAdopting()
+        || (listings.isEmpty() && directories.isEmpty())) {
       onDone.run();
     } else if (!installer.hasSpareExpeditedCapacity()) {
       scheduler.schedule(CAPACITY_POLL_INTERVAL, this::runNextStep);
