@@ -2,6 +2,7 @@ package no.flette.platform;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -51,6 +52,13 @@ public final class Futures {
         CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
     onCancel(result, () -> futures.forEach(future -> future.cancel(false)));
     return result;
+  }
+
+  /** Returns the results of {@code futures} in order. Fails only after all have completed. */
+  public static <T> CompletableFuture<List<T>> collectResults(
+      Collection<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::resultNow).toList());
   }
 
   /** Completes when {@code future} has succeeded, or has failed with an I/O failure. */

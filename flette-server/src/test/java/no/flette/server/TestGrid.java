@@ -328,6 +328,8 @@ final class TestGrid {
 
     void addCredit(int number, int credit) {
       connect(number)
+          .findChannel()
+          .orElseThrow()
           .sendNotification(
               Notification.newBuilder()
                   .setFolderId(folderId.value())

@@ -54,7 +54,15 @@ record TestSegment(
         new ChunkRef(new PackRange(range.packId(), 0, Math.min(100, shareBytes)), 0, 1, segmentId);
     Commits.Draft draft =
         new Commits.Draft(
-            folderId, replica, counter, 1, segmentId, List.of(body), null, new ServerSet(holders));
+            folderId,
+            replica,
+            counter,
+            1,
+            segmentId,
+            List.of(body),
+            null,
+            new ServerSet(holders),
+            ByteString.EMPTY);
     return new TestSegment(Commits.sign(identity, draft), header, range, List.of(fragments));
   }
 

@@ -84,7 +84,7 @@ final class AdminKeyCommands {
   @SuppressWarnings("SystemConsoleNull") // JDK 25 again returns null without a terminal.
   private static String readPassphrase(@Nullable Path file, String prompt) throws IOException {
     if (file != null) {
-      return SetupFiles.readLines(file).stream().findFirst().orElse("");
+      return SetupFiles.readPassphrase(file);
     }
     Console console = System.console();
     char[] passphrase = console == null ? null : console.readPassword("%s", prompt);

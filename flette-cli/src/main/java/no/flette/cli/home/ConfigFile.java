@@ -1,7 +1,6 @@
 package no.flette.cli.home;
 
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import no.flette.platform.TextFiles;
 
 /**
  * A configuration file of {@code key = value} lines. A key may have a case-sensitive name after a
@@ -41,7 +41,7 @@ final class ConfigFile {
    */
   static ConfigFile readFile(Path file, List<String> knownKeys) throws IOException {
     ConfigFile config = new ConfigFile(file);
-    List<String> lines = readText(file).replaceFirst("^\\uFEFF", "").lines().toList();
+    List<String> lines = readLines(file);
     for (int index = 0; index < lines.size(); index++) {
       config.addLine(index + 1, stripSpaces(lines.get(index)));
     }
@@ -87,7 +87,7 @@ final class ConfigFile {
 
   /** Atomically replaces all keys {@code PREFIX.name} with those in {@code valuesByPrefix}. */
   void replaceNamedValues(String name, Map<String, String> valuesByPrefix) throws IOException {
-    List<String> lines = new ArrayList<>(readText(file).lines().toList());
+    List<String> lines = new ArrayList<>(readLines(file));
     for (Map.Entry<String, Entry> entry : List.copyOf(entries.entrySet()).reversed()) {
       if (entry.getKey().replaceFirst("^[^.]*", "").equals("." + name)) {
         lines.remove(entry.getValue().lineNumber() - 1);
@@ -104,14 +104,15 @@ final class ConfigFile {
         file, (String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
-  private static String readText(Path file) throws IOException {
+  private static List<String> readLines(Path file) throws IOException {
     if (Files.size(file) > MAX_FILE_BYTES) {
       throw new IOException("%s: the file exceeds %d bytes".formatted(file, MAX_FILE_BYTES));
     }
+    byte[] bytes = Files.readAllBytes(file);
     try {
-      return Files.readString(file);
-    } catch (CharacterCodingException error) {
-      throw new IOException(file + ": the file is not valid UTF-8; save it as UTF-8", error);
+      return TextFiles.decodeLines(bytes);
+    } catch (IOException error) {
+      throw new IOException(file + ": " + error.getMessage(), error);
     }
   }
 

@@ -1,7 +1,6 @@
 package no.flette.cli.setup;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import no.flette.grid.trust.EnrollmentRequest;
 import no.flette.grid.trust.EnrollmentRequests;
 import no.flette.grid.trust.Membership;
+import no.flette.platform.TextFiles;
 
 /** Reads the files that people carry between machines. Errors name the file. */
 public final class SetupFiles {
@@ -27,7 +27,9 @@ public final class SetupFiles {
 
   /** Reads one request from each line that is not blank. */
   public static List<EnrollmentRequest> readRequests(Path file) throws IOException {
-    List<String> lines = readLines(file).stream().filter(line -> !line.isBlank()).toList();
+    String requirement = "each line must start with '%s'".formatted(EnrollmentRequests.PREFIX);
+    List<String> lines =
+        readLines(file, requirement).stream().filter(line -> !line.isBlank()).toList();
     if (lines.isEmpty()) {
       throw new IOException(file + " has no enrollment request");
     }
@@ -42,11 +44,19 @@ public final class SetupFiles {
     return requests;
   }
 
-  public static List<String> readLines(Path file) throws IOException {
-    return new String(readBytes(file), StandardCharsets.UTF_8)
-        .replaceFirst("^\\uFEFF", "")
-        .lines()
-        .toList();
+  /** Reads the first line of {@code file}. */
+  public static String readPassphrase(Path file) throws IOException {
+    return readLines(file, "the first line must be the passphrase").stream().findFirst().orElse("");
+  }
+
+  private static List<String> readLines(Path file, String requirement) throws IOException {
+    byte[] bytes = readBytes(file);
+    try {
+      return TextFiles.decodeLines(bytes);
+    } catch (IOException error) {
+      throw new IOException(
+          "%s: %s, but %s".formatted(file, requirement, error.getMessage()), error);
+    }
   }
 
   public static byte[] readBytes(Path file) throws IOException {

@@ -1,13 +1,11 @@
 package no.flette.device.filter;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import no.flette.platform.TextFiles;
 import org.eclipse.jgit.ignore.FastIgnoreRule;
 import org.eclipse.jgit.ignore.IgnoreNode;
 
@@ -30,7 +28,7 @@ final class IgnoreFile {
   }
 
   static IgnoreFile parse(byte[] bytes) throws IOException {
-    List<String> lines = decodeText(bytes).replaceFirst("^\\uFEFF", "").lines().toList();
+    List<String> lines = TextFiles.decodeLines(bytes);
     List<FastIgnoreRule> rules = new ArrayList<>();
     for (int index = 0; index < lines.size(); index++) {
       String line = Selection.foldPath(lines.get(index));
@@ -70,17 +68,5 @@ final class IgnoreFile {
   private static boolean hasTooManyBacktrackingWildcards(String name) {
     long wildcardCount = name.chars().filter(character -> character == '*').count();
     return wildcardCount - (name.endsWith("*") ? 1 : 0) > MAX_BACKTRACKING_WILDCARDS;
-  }
-
-  private static String decodeText(byte[] bytes) throws IOException {
-    try {
-      String text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-      if (text.indexOf('\0') >= 0) {
-        throw new CharacterCodingException();
-      }
-      return text;
-    } catch (CharacterCodingException e) {
-      throw new IOException("the file is not valid UTF-8; save it as UTF-8", e);
-    }
   }
 }

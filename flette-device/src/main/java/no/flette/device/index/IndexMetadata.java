@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import no.flette.device.proto.MetadataProto;
+import no.flette.grid.format.FormatException;
 import no.flette.platform.store.KeyValueStore;
 
 /** The metadata row of a folder index: its format version, counters and adoption state. */
@@ -29,13 +30,7 @@ public final class IndexMetadata {
     byte[] metadataBytes = store.get(Table.METADATA.getStartKey());
     if (metadataBytes != null) {
       MetadataProto metadata = MetadataProto.parseFrom(metadataBytes);
-      if (metadata.getFormatVersion() != FORMAT_VERSION) {
-        throw new IOException(
-            "the folder index has format version "
-                + metadata.getFormatVersion()
-                + ", but this release reads version "
-                + FORMAT_VERSION);
-      }
+      FormatException.checkVersion("the folder index", metadata.getFormatVersion(), FORMAT_VERSION);
       rootMarkers = metadata.getRootMarkersList();
       isAdopting = metadata.getIsAdopting();
       isHashing = metadata.getIsHashing();

@@ -118,8 +118,7 @@ public final class BaseCheckpoints {
                     return fetchHeader(report);
                   }));
     }
-    return CompletableFuture.allOf(headers.values().toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> headers.values().stream().map(CompletableFuture::resultNow).toList());
+    return Futures.collectResults(headers.values());
   }
 
   private CompletableFuture<ParsedCheckpoint> fetchHeader(Report report) {

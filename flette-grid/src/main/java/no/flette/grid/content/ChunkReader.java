@@ -120,8 +120,7 @@ final class ChunkReader {
         store.readChunks(
             Lane.BULK,
             extents.stream().map(extent -> new ChunkRead(extent.chunk(), holders)).toList());
-    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> results.stream().map(CompletableFuture::resultNow).toList());
+    return Futures.collectResults(results);
   }
 
   private CompletableFuture<List<ChunkRef>> loadManifest(

@@ -41,8 +41,7 @@ public record Envelope(String formatName, int formatVersion, int maxBytes) {
     if (ByteBuffer.wrap(bytes).getInt(bytes.length - Integer.BYTES) != computeChecksum(bytes)) {
       throw new FormatException(formatName + " checksum does not match");
     }
-    checkRange(
-        formatName + " format version", Byte.toUnsignedInt(bytes[0]), formatVersion, formatVersion);
+    FormatException.checkVersion(formatName, Byte.toUnsignedInt(bytes[0]), formatVersion);
     try {
       return parser.parseFrom(bytes, VERSION_BYTES, bytes.length - FRAMING_BYTES);
     } catch (InvalidProtocolBufferException e) {

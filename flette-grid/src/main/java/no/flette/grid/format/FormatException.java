@@ -14,6 +14,15 @@ public final class FormatException extends IOException {
     super(message, cause);
   }
 
+  public static void checkVersion(String formatName, long version, long expectedVersion)
+      throws FormatException {
+    if (version != expectedVersion) {
+      throw new FormatException(
+          "%s has format version %d, but this release reads version %d"
+              .formatted(formatName, version, expectedVersion));
+    }
+  }
+
   /** Returns {@code value} if it is from {@code min} to {@code max}, inclusive. */
   public static long checkRange(String fieldName, long value, long min, long max)
       throws FormatException {

@@ -27,7 +27,7 @@ public record ParsedHeader(
     } catch (InvalidProtocolBufferException e) {
       throw new FormatException("segment header is malformed: " + e.getMessage(), e);
     }
-    checkRange("segment header version", header.getFormatVersion(), FORMAT_VERSION, FORMAT_VERSION);
+    FormatException.checkVersion("segment header", header.getFormatVersion(), FORMAT_VERSION);
     checkRange("record count", header.getRecordCount(), 1, Segment.MAX_RECORD_COUNT);
     checkRange("reference count", header.getReferencesCount(), 1, Integer.MAX_VALUE);
     return new ParsedHeader(

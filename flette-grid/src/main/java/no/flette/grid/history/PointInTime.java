@@ -80,14 +80,10 @@ public final class PointInTime implements LogSearch.Visitor {
     this.maxPathCount = maxPathCount;
   }
 
-  /** Reads the page that starts at {@code firstPath}. The first page starts at {@code root}. */
-  public static CompletableFuture<Page> readPage(
-      LogSearch search, String root, long timeMillis, String firstPath, int maxPathCount) {
-    return readPage(search, root, timeMillis, null, firstPath, maxPathCount);
-  }
-
   /**
-   * With {@code undoneBurst}, also merges every later record except that burst's deletes. A file
+   * Reads the page that starts at {@code firstPath}. The first page starts at {@code root}.
+   *
+   * <p>With {@code undoneBurst}, also merges every later record except that burst's deletes. A file
    * that was saved during the burst, and then deleted by it, so has its last version.
    */
   public static CompletableFuture<Page> readPage(

@@ -78,8 +78,7 @@ final class InspectionLinks implements ServerLink.Listener {
                     .thenApply(response -> new Answer(response, ""))
                     .exceptionally(InspectionLinks::describeFailure))
             .toList();
-    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> answers.stream().map(CompletableFuture::resultNow).toList());
+    return Futures.collectResults(answers);
   }
 
   void close() {

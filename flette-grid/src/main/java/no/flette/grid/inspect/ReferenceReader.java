@@ -74,11 +74,9 @@ public final class ReferenceReader {
                     .exceptionally(error -> InspectionLinks.describeFailure(error).response())
                     .thenApply(Response::getShares))
             .toList();
-    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-        .thenCompose(_ -> {
-          List<Shares> answers = reads.stream().map(CompletableFuture::resultNow).toList();
-          return scheduler.offload(Lane.BULK, () -> decodeChunk(chunk, sources, answers));
-        });
+    return Futures.collectResults(reads)
+        .thenCompose(
+            answers -> scheduler.offload(Lane.BULK, () -> decodeChunk(chunk, sources, answers)));
   }
 
   private static ByteString decodeChunk(ChunkRef chunk, List<Integer> sources, List<Shares> answers)

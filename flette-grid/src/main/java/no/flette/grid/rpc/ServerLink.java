@@ -123,11 +123,6 @@ public final class ServerLink {
                     lastFailure)));
   }
 
-  /** Sends {@code notification}, or drops it if the link is down. */
-  public void sendNotification(Notification notification) {
-    findChannel().ifPresent(channel -> channel.sendNotification(notification));
-  }
-
   private void applyMembership() {
     if (attempt == null) {
       reconnectNow();

@@ -67,8 +67,7 @@ public final class Checkpoints {
     } catch (InvalidProtocolBufferException e) {
       throw new FormatException("checkpoint is malformed: " + e.getMessage(), e);
     }
-    checkRange(
-        "checkpoint format version", checkpoint.getFormatVersion(), FORMAT_VERSION, FORMAT_VERSION);
+    FormatException.checkVersion("checkpoint", checkpoint.getFormatVersion(), FORMAT_VERSION);
     checkRange(
         "device name length", checkpoint.getDeviceBytes().size(), 1, Names.MAX_DEVICE_NAME_BYTES);
     return new SignedCheckpoint(
@@ -96,12 +95,5 @@ public final class Checkpoints {
       throw new IOException(
           "checkpoint " + checkpoint.id() + " is not signed by device '" + device + "'");
     }
-  }
-
-  public static SignedCheckpoint parseAndVerify(Signed signed, Membership membership)
-      throws IOException {
-    SignedCheckpoint checkpoint = parse(signed);
-    verify(checkpoint, membership);
-    return checkpoint;
   }
 }

@@ -32,6 +32,7 @@ public final class Commits {
    * The content of a new commit.
    *
    * @param previousHash null in a replica's first commit
+   * @param pathFilter an empty one matches every search by path
    */
   public record Draft(
       FolderId folder,
@@ -42,29 +43,7 @@ public final class Commits {
       List<ChunkRef> body,
       @Nullable Hash previousHash,
       ServerSet holders,
-      ByteString pathFilter) {
-    /** Creates a draft that matches every search by path. */
-    public Draft(
-        FolderId folder,
-        Replica replica,
-        long firstCounter,
-        int recordCount,
-        Hash segmentId,
-        List<ChunkRef> body,
-        @Nullable Hash previousHash,
-        ServerSet holders) {
-      this(
-          folder,
-          replica,
-          firstCounter,
-          recordCount,
-          segmentId,
-          body,
-          previousHash,
-          holders,
-          ByteString.EMPTY);
-    }
-  }
+      ByteString pathFilter) {}
 
   private Commits() {}
 
@@ -109,7 +88,7 @@ public final class Commits {
     } catch (InvalidProtocolBufferException e) {
       throw new FormatException("commit is malformed: " + e.getMessage(), e);
     }
-    checkRange("commit format version", commit.getFormatVersion(), FORMAT_VERSION, FORMAT_VERSION);
+    FormatException.checkVersion("commit", commit.getFormatVersion(), FORMAT_VERSION);
     checkRange(
         "device name length", commit.getDeviceBytes().size(), 1, Names.MAX_DEVICE_NAME_BYTES);
     checkRange(

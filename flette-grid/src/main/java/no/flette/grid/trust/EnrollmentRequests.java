@@ -11,7 +11,7 @@ import no.flette.platform.net.Address;
 
 /** The text form of an {@link EnrollmentRequest}, and the code that authenticates it. */
 public final class EnrollmentRequests {
-  private static final String PREFIX = "flette-request:";
+  public static final String PREFIX = "flette-request:";
   private static final Envelope ENVELOPE = new Envelope("enrollment request", 1, 4096);
 
   /** Crockford's base 32, which omits the letters that look like digits. */

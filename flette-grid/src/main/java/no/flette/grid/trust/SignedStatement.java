@@ -20,10 +20,8 @@ record SignedStatement(Signed signed, Hash digest, Statement statement) {
 
   static SignedStatement parse(Signed signed, Hash digest) throws IOException {
     Statement statement = Statement.parseFrom(signed.getPayload());
-    if (statement.getFormatVersion() != FORMAT_VERSION) {
-      throw new IOException(
-          "membership statement has unsupported format version " + statement.getFormatVersion());
-    }
+    FormatException.checkVersion(
+        "membership statement", statement.getFormatVersion(), FORMAT_VERSION);
     for (Fact fact : statement.getFactsList()) {
       checkWrappedValues(fact);
     }

@@ -131,7 +131,15 @@ class DecoderFuzzTest {
         Commits.sign(
             grid.alice,
             new Commits.Draft(
-                grid.folder, replica, 5, 2, segmentId, CHUNKS, segmentId, Samples.HOLDERS));
+                grid.folder,
+                replica,
+                5,
+                2,
+                segmentId,
+                CHUNKS,
+                segmentId,
+                Samples.HOLDERS,
+                ByteString.EMPTY));
     fuzzMessage(
         commit.signed().toByteArray(), bytes -> Commits.parse(Signed.parseFrom(bytes)).getDots());
     fuzzMessage(

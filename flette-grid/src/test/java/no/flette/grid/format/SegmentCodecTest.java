@@ -111,7 +111,9 @@ class SegmentCodecTest {
   void rejectsUnknownVersion() {
     byte[] bytes = ENCODED.clone();
     bytes[0] = 2;
-    assertRejected(() -> Samples.decodeSegment(updateChecksum(bytes)), "version is 2; expected 1");
+    assertRejected(
+        () -> Samples.decodeSegment(updateChecksum(bytes)),
+        "format version 2, but this release reads version 1");
   }
 
   @ParameterizedTest(name = "{index}")

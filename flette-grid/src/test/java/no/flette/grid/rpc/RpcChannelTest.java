@@ -126,8 +126,10 @@ class RpcChannelTest {
         Stream.generate(() -> link.sendRequest(barrier))
             .limit(InboundRequests.MAX_BARRIER_COUNT + 1)
             .toList();
-    link.sendNotification(
-        Notification.newBuilder().setFeedCredit(FeedCredit.getDefaultInstance()).build());
+    link.findChannel()
+        .orElseThrow()
+        .sendNotification(
+            Notification.newBuilder().setFeedCredit(FeedCredit.getDefaultInstance()).build());
 
     assertThatThrownBy(() -> world.await(results.getLast()))
         .hasMessageContaining("barriers are already waiting");

@@ -100,6 +100,14 @@ class CommitsTest {
     return Commits.sign(
         signer,
         new Commits.Draft(
-            grid.folder, Replica.generate(device, grid.random), 5, 3, HASH, BODY, HASH, HOLDERS));
+            grid.folder,
+            Replica.generate(device, grid.random),
+            5,
+            3,
+            HASH,
+            BODY,
+            HASH,
+            HOLDERS,
+            ByteString.EMPTY));
   }
 }

@@ -14,6 +14,7 @@ import no.flette.grid.proto.Response;
 import no.flette.grid.trust.DeviceInfo;
 import no.flette.grid.trust.Membership;
 import no.flette.platform.Clock;
+import no.flette.platform.Futures;
 import no.flette.server.repair.Peers;
 import no.flette.server.repair.RetentionPolicy;
 import no.flette.server.store.Index;
@@ -90,12 +91,11 @@ final class PreparedCollector implements Job.Step {
             .setGetCommits(GetCommits.newBuilder().setDots(WireTypes.toProto(header.getDots())));
     List<CompletableFuture<Response>> answers =
         peers.listNumbers().stream().map(peer -> peers.sendRequest(peer, request)).toList();
-    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-        .thenRun(() -> {
+    return Futures.collectResults(answers)
+        .thenAccept(responses -> {
           boolean isCommitted =
-              answers.stream()
-                      .anyMatch(
-                          answer -> answer.resultNow().getCommits().getAnnouncementsCount() > 0)
+              responses.stream()
+                      .anyMatch(response -> response.getCommits().getAnnouncementsCount() > 0)
                   || store.getCheckpoints().listCheckpoints(folderId).stream()
                       .anyMatch(stored -> stored.parsed().vector().contains(header.firstDot()));
           if (!isCommitted) {

@@ -39,14 +39,7 @@ final class RecordIndexer {
   private final FileSystem fileSystem;
   private final Index index;
   private final int serverNumber;
-  private final ExtentIndex extents;
-  private final CommitIndex commits;
-  private final RepairQueue repairQueue;
-  private final VolumeIndex volumes;
-  private final ReferenceIndex references;
-  private final CheckpointIndex checkpoints;
-  private final GroupIndex groups;
-  private final Pins pins;
+  private final IndexTables tables;
 
   /** Clears {@code index} unless it describes the volumes of {@code fileSystem}. */
   RecordIndexer(FileSystem fileSystem, Index index, Clock clock, int serverNumber)
@@ -62,52 +55,17 @@ final class RecordIndexer {
       index.putLong(Table.FORMAT.encodeKey(), format);
       index.commit();
     }
-    this.repairQueue = new RepairQueue(index);
-    this.volumes = new VolumeIndex(index);
-    this.extents = new ExtentIndex(index, volumes);
-    this.references = new ReferenceIndex(index, clock, extents);
-    this.commits = new CommitIndex(index, serverNumber, volumes, references);
-    this.checkpoints = new CheckpointIndex(index, volumes, references);
-    this.groups = new GroupIndex(index, serverNumber, references);
-    this.pins = new Pins(index, extents, commits, checkpoints, groups);
-    index.setFailureListener(this::loadCachedRows);
+    this.tables = IndexTables.createTables(index, clock, serverNumber);
+    index.setFailureListener(tables::loadCachedRows);
   }
 
-  VolumeIndex getVolumes() {
-    return volumes;
-  }
-
-  ReferenceIndex getReferences() {
-    return references;
-  }
-
-  CheckpointIndex getCheckpoints() {
-    return checkpoints;
-  }
-
-  GroupIndex getGroups() {
-    return groups;
-  }
-
-  Pins getPins() {
-    return pins;
+  IndexTables getTables() {
+    return tables;
   }
 
   /** Returns the newest indexed volume of {@code lane}. Older ones are never appended to. */
   long getActiveVolumeId(Lane lane) {
     return getPosition(lane).getVolumeId();
-  }
-
-  ExtentIndex getExtents() {
-    return extents;
-  }
-
-  RepairQueue getRepairQueue() {
-    return repairQueue;
-  }
-
-  CommitIndex getCommits() {
-    return commits;
   }
 
   /** Indexes a batch that was just made durable. */
@@ -127,16 +85,10 @@ final class RecordIndexer {
 
   /** Indexes the records that follow the indexed positions. */
   void replayVolumes() throws IOException {
-    loadCachedRows();
+    tables.loadCachedRows();
     // Bulk shares go first, so that a replayed commit finds its references.
     replayLane(Lane.BULK);
     replayLane(Lane.INTERACTIVE);
-  }
-
-  private void loadCachedRows() {
-    commits.loadHead();
-    volumes.loadUsages();
-    checkpoints.loadCheckpoints();
   }
 
   private void replayLane(Lane lane) throws IOException {
@@ -179,8 +131,8 @@ final class RecordIndexer {
   }
 
   private void insertExtent(Extent extent, boolean isReplacing) {
-    extents.insertExtent(extent, isReplacing);
-    references.addOrphan(extent.folderId(), extent.getRange().packId());
+    tables.extents().insertExtent(extent, isReplacing);
+    tables.references().addOrphan(extent.folderId(), extent.getRange().packId());
   }
 
   /**
@@ -191,22 +143,25 @@ final class RecordIndexer {
     RecordMetadata metadata = record.metadata();
     FolderId folderId = new FolderId(metadata.getFolderId());
     if (metadata.hasShare()) {
-      extents.moveExtent(createExtent(record));
+      tables.extents().moveExtent(createExtent(record));
     } else if (metadata.hasCommit()) {
       CommitKey key = CommitKey.of(Commits.parse(metadata.getCommit().getCommit()));
       if (index.containsKey(key.encodeKey(Table.COMMIT))
-          && commits.isSubstitute(key) == metadata.getCommit().getIsSubstitute()) {
-        commits.moveCommit(key, record.getLocation());
+          && tables.commits().isSubstitute(key) == metadata.getCommit().getIsSubstitute()) {
+        tables.commits().moveCommit(key, record.getLocation());
       }
     } else if (metadata.hasPrepare()) {
       Hash segmentId = Hash.compute(metadata.getPrepare().getHeader().toByteArray());
-      if (commits.getPrepared().findRecord(folderId, segmentId) != null) {
-        commits
+      if (tables.commits().getPrepared().findRecord(folderId, segmentId) != null) {
+        tables
+            .commits()
             .getPrepared()
             .putRecord(folderId, segmentId, metadata.getPrepare(), record.getLocation());
       }
-    } else if (checkpoints.findCheckpoint(
-            folderId, Checkpoints.parse(metadata.getCheckpoint().getCheckpoint()).id())
+    } else if (tables
+            .checkpoints()
+            .findCheckpoint(
+                folderId, Checkpoints.parse(metadata.getCheckpoint().getCheckpoint()).id())
         != null) {
       indexMetadata(record);
     }
@@ -229,15 +184,15 @@ final class RecordIndexer {
   private void indexPrepare(FolderId folderId, PrepareRecord record, Location location)
       throws IOException {
     ParsedHeader header = ParsedHeader.parse(record.getHeader());
-    if (!checkpoints.getBaseVector(folderId).containsAll(header.getDots())) {
-      commits.insertPrepared(folderId, header, record, location);
+    if (!tables.checkpoints().getBaseVector(folderId).containsAll(header.getDots())) {
+      tables.commits().insertPrepared(folderId, header, record, location);
     }
   }
 
   private void indexAbort(FolderId folderId, Hash segmentId) throws IOException {
-    PrepareRecord record = commits.getPrepared().findRecord(folderId, segmentId);
+    PrepareRecord record = tables.commits().getPrepared().findRecord(folderId, segmentId);
     if (record != null) {
-      commits.releasePrepared(folderId, ParsedHeader.parse(record.getHeader()));
+      tables.commits().releasePrepared(folderId, ParsedHeader.parse(record.getHeader()));
     }
   }
 
@@ -245,15 +200,15 @@ final class RecordIndexer {
       throws IOException {
     SignedCommit commit = Commits.parse(record.getCommit());
     ParsedHeader header = ParsedHeader.parse(record.getHeader());
-    if (!checkpoints.getBaseVector(folderId).containsAll(commit.getDots())
-        && commits.insertCommit(commit, header, record, location)
-        && commits.isPinned(commit)) {
+    if (!tables.checkpoints().getBaseVector(folderId).containsAll(commit.getDots())
+        && tables.commits().insertCommit(commit, header, record, location)
+        && tables.commits().isPinned(commit)) {
       queueRepair(PinKey.of(CommitKey.of(commit)), header.references());
     }
   }
 
   private void indexCheckpoint(CheckpointRecord record, Location location) throws IOException {
-    StoredCheckpoint added = checkpoints.insertCheckpoint(record, location);
+    StoredCheckpoint added = tables.checkpoints().insertCheckpoint(record, location);
     if (added != null) {
       queueRepair(
           PinKey.ofPages(added.getFolderId(), added.getId()), added.parsed().listPageRanges());
@@ -261,8 +216,8 @@ final class RecordIndexer {
   }
 
   private void queueRepair(PinKey key, List<PackRange> ranges) {
-    if (!extents.findMissingRanges(key.folderId(), ranges).isEmpty()) {
-      repairQueue.addTask(new RepairQueue.Task(RepairQueue.UNRANKED, key));
+    if (!tables.extents().findMissingRanges(key.folderId(), ranges).isEmpty()) {
+      tables.repairQueue().addTask(new RepairQueue.Task(RepairQueue.UNRANKED, key));
     }
   }
 
@@ -295,7 +250,7 @@ final class RecordIndexer {
   }
 
   private void commitPosition(Lane lane, long volumeId, long position) throws IOException {
-    volumes.setSize(volumeId, position);
+    tables.volumes().setSize(volumeId, position);
     index.putMessage(
         encodePositionKey(lane),
         VolumePosition.newBuilder().setVolumeId(volumeId).setPosition(position).build());

@@ -105,31 +105,31 @@ public final class ShareStore implements Closeable {
   }
 
   public ExtentIndex getExtents() {
-    return indexer.getExtents();
+    return indexer.getTables().extents();
   }
 
   public CommitIndex getCommits() {
-    return indexer.getCommits();
+    return indexer.getTables().commits();
   }
 
   public RepairQueue getRepairQueue() {
-    return indexer.getRepairQueue();
+    return indexer.getTables().repairQueue();
   }
 
   public ReferenceIndex getReferences() {
-    return indexer.getReferences();
+    return indexer.getTables().references();
   }
 
   public CheckpointIndex getCheckpoints() {
-    return indexer.getCheckpoints();
+    return indexer.getTables().checkpoints();
   }
 
   public GroupIndex getGroups() {
-    return indexer.getGroups();
+    return indexer.getTables().groups();
   }
 
   public Pins getPins() {
-    return indexer.getPins();
+    return indexer.getTables().pins();
   }
 
   /** Returns a compactor whose callbacks run on {@code owner}, which stops before this store. */

@@ -51,7 +51,7 @@ public final class VolumeCompactor {
     this.store = store;
     this.index = store.getIndex();
     this.indexer = indexer;
-    this.volumes = indexer.getVolumes();
+    this.volumes = indexer.getTables().volumes();
     this.reservedBytes = reservedBytes;
   }
 

@@ -118,7 +118,8 @@ final class RawWriter implements ServerLink.Listener {
             Hash.compute(header.toByteArray()),
             chunks,
             null,
-            HOLDERS);
+            HOLDERS,
+            ByteString.EMPTY);
     Signed commit = Commits.sign(host.getIdentity(), draft).signed();
     for (int number : HOLDERS.numbers()) {
       Share share = createShare(pack.getRange(), pack.encodeShares(List.of(number)).getFirst());

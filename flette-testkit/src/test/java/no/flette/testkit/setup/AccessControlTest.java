@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -193,7 +194,8 @@ class AccessControlTest extends SharedGridTest {
             hash,
             List.of(new ChunkRef(new PackRange(new PackId(1, 1), 0, 30), 0, 10, hash)),
             null,
-            new ServerSet(IntStream.range(0, 10).boxed().toList()));
+            new ServerSet(IntStream.range(0, 10).boxed().toList()),
+            ByteString.EMPTY);
     Identity signer = Identity.load(FileSystems.open(grid.getHome(signerName).directory()));
     return Request.newBuilder()
         .setPutCommit(PutCommit.newBuilder().setCommit(Commits.sign(signer, draft).signed()));
