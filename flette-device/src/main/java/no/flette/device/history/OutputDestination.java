@@ -1,5 +1,9 @@
 package no.flette.device.history;
 
+import no.flette.platform.Scheduler;
+import java.util.concurrent.CompletionException;
+import java.util.TreeMap;
+import java.util.Map;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -26,15 +30,20 @@ import no.flette.platform.fs.FileSystem;
 
 /** Restores to a new file or directory. It replaces nothing, and no name shows a partial file. */
 final class OutputDestination implements Destination {
-  /** Each file in progress is open, and a small one is in memory. */
-  private static final int WINDOW_SIZE = 64;
+  private static final int MAX_BATCH_FILE_COUNT = 512;
+  private static final int CONCURRENT_BATCH_COUNT = 8;
 
-  private static final int CONCURRENT_BATCH_COUNT = 2;
-
-  private record Download(Version version, Lane lane, CompletableFuture<byte[]> result) {}
+  /** {@code result} completes when {@code temporaryPath} has the version and is durable. */
+  private record Download(
+      Version version, String temporaryPath, Lane lane, CompletableFuture<Void> result) {
+    Item.File getItem() {
+      return (Item.File) version.item();
+    }
+  }
 
   private final FolderContext context;
-  private final BatchQueue<Download> downloads;
+  private final BatchQueue<Download> smallDownloads;
+  private final BatchQueue<Download> largeDownloads;
   private final String root;
   private final String outputName;
   private final FileSystem fileSystem;
@@ -46,12 +55,12 @@ final class OutputDestination implements Destination {
     this.root = root;
     this.outputName = output.name();
     this.fileSystem = output.directory();
-    this.downloads =
-        new BatchQueue<>(
-            context.getScheduler(),
-            new Permits(context.getScheduler(), CONCURRENT_BATCH_COUNT),
-            WINDOW_SIZE,
-            batch -> downloadBatch(context, batch));
+    Scheduler scheduler = context.getScheduler();
+    Permits permits = new Permits(scheduler, CONCURRENT_BATCH_COUNT);
+    this.smallDownloads =
+        new BatchQueue<>(scheduler, permits, MAX_BATCH_FILE_COUNT, this::downloadSmallFiles);
+    this.largeDownloads =
+        new BatchQueue<>(scheduler, permits, 1, batch -> downloadLargeFile(batch.getFirst()));
   }
 
   /** Fails early if the output exists. The writes would fail too. */
@@ -73,7 +82,7 @@ final class OutputDestination implements Destination {
 
   @Override
   public int getWindowSize() {
-    return WINDOW_SIZE;
+    return 2 * CONCURRENT_BATCH_COUNT * MAX_BATCH_FILE_COUNT;
   }
 
   @Override
@@ -93,12 +102,11 @@ final class OutputDestination implements Destination {
     // The extension is ignored by default, in case the output is in a synced folder.
     String token = HexFormat.of().toHexDigits(context.environment().random().nextLong());
     String temporaryPath = PathKeys.join(directory, "flette-" + token + ".part");
-    return context
-        .useFile(
-            fileSystem,
-            temporaryPath,
-            FileSystem.OpenMode.CREATE_NEW,
-            file -> downloadVersion(step.version(), file, lane))
+    Download download = new Download(step.version(), temporaryPath, lane, new CompletableFuture<>());
+    long size = download.getItem().content().size();
+    (size > Content.MAX_CHUNK_BYTES ? largeDownloads : smallDownloads).add(download, size);
+    return download
+        .result()
         .thenCompose(_ -> runOnWorker(lane, () -> fileSystem.rename(temporaryPath, step.path())))
         .thenApply(_ -> true)
         .exceptionallyCompose(error ->
@@ -112,45 +120,72 @@ final class OutputDestination implements Destination {
     return runOnWorker(Lane.BULK, () -> fileSystem.sync(directories));
   }
 
-  private CompletableFuture<Void> downloadVersion(Version version, FileHandle file, Lane lane) {
-    Item.File item = (Item.File) version.item();
-    CompletableFuture<Void> written =
-        item.content().size() > Content.MAX_CHUNK_BYTES
-            ? context.content().downloadFile(version, file, null)
-            : downloadSmallVersion(version, item.content().size(), lane)
-                .thenCompose(
-                    bytes -> runOnWorker(lane, () -> file.write(0, ByteBuffer.wrap(bytes))));
-    return written.thenCompose(_ ->
-        runOnWorker(
-            lane,
-            () -> {
-              file.setAttributes(item.modifiedNanos(), item.isExecutable());
-              file.sync();
-            }));
+  private CompletableFuture<Void> downloadLargeFile(Download download) {
+    return completeDownloads(
+        List.of(download),
+        context.useFile(
+            fileSystem,
+            download.temporaryPath(),
+            FileSystem.OpenMode.CREATE_NEW,
+            file ->
+                context
+                    .content()
+                    .downloadFile(download.version(), file, null)
+                    .thenCompose(
+                        _ -> runOnWorker(download.lane(), () -> setAttributes(download, file)))));
   }
 
-  /** Neighbours in a directory are usually adjacent in a pack, so a batch needs few requests. */
-  private CompletableFuture<byte[]> downloadSmallVersion(Version version, long size, Lane lane) {
-    Download download = new Download(version, lane, new CompletableFuture<>());
-    downloads.add(download, size);
-    return download.result();
+  /** Files of one directory are usually adjacent in a pack, so a batch needs few requests. */
+  private CompletableFuture<Void> downloadSmallFiles(List<Download> batch) {
+    Lane lane = batch.getLast().lane();
+    List<CompletableFuture<byte[]>> contents =
+        context.content().downloadBatch(lane, batch.stream().map(Download::version).toList());
+    return completeDownloads(
+        batch,
+        CompletableFuture.allOf(contents.toArray(CompletableFuture<?>[]::new))
+            .handle((_, _) -> contents)
+            .thenCompose(_ -> context.getScheduler().offload(lane, () -> writeFiles(batch, contents)))
+            .thenAccept(errorsByIndex ->
+                errorsByIndex.forEach(
+                    (index, error) -> batch.get(index).result().completeExceptionally(error))));
   }
 
-  private static CompletableFuture<Void> downloadBatch(
-      FolderContext context, List<Download> batch) {
-    Iterator<CompletableFuture<byte[]>> contents =
-        context
-            .content()
-            .downloadBatch(batch.getLast().lane(), batch.stream().map(Download::version).toList())
-            .iterator();
-    List<CompletableFuture<Void>> completions = new ArrayList<>();
-    for (Download download : batch) {
-      completions.add(
-          FolderContext.recover(
-              contents.next().thenAccept(download.result()::complete),
-              download.result()::completeExceptionally));
+  /** Writes the completed {@code contents}, and returns the failures by index. Blocking. */
+  private Map<Integer, IOException> writeFiles(
+      List<Download> batch, List<CompletableFuture<byte[]>> contents) {
+    Map<Integer, IOException> errorsByIndex = new TreeMap<>();
+    for (int index = 0; index < batch.size(); index++) {
+      Download download = batch.get(index);
+      try (FileHandle file =
+          fileSystem.open(download.temporaryPath(), FileSystem.OpenMode.CREATE_NEW)) {
+        file.write(0, ByteBuffer.wrap(contents.get(index).join()));
+        setAttributes(download, file);
+      } catch (IOException | CompletionException error) {
+        errorsByIndex.put(index, Futures.requireIoException(error));
+      }
     }
-    return Futures.awaitAll(completions);
+    return errorsByIndex;
+  }
+
+  /** Syncs the files of {@code batch} that have not failed, with one call. */
+  private CompletableFuture<Void> completeDownloads(
+      List<Download> batch, CompletableFuture<Void> written) {
+    return FolderContext.recover(
+        written
+            .thenCompose(_ -> {
+              List<String> paths =
+                  batch.stream()
+                      .filter(download -> !download.result().isDone())
+                      .map(Download::temporaryPath)
+                      .toList();
+              return runOnWorker(batch.getLast().lane(), () -> fileSystem.sync(paths));
+            })
+            .thenRun(() -> batch.forEach(download -> download.result().complete(null))),
+        error -> batch.forEach(download -> download.result().completeExceptionally(error)));
+  }
+
+  private static void setAttributes(Download download, FileHandle file) throws IOException {
+    file.setAttributes(download.getItem().modifiedNanos(), download.getItem().isExecutable());
   }
 
   private CompletableFuture<Void> runOnWorker(Lane lane, Workers.Action action) {

@@ -1,5 +1,7 @@
 package no.flette.testkit.scenario;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import no.flette.simulation.OperationHook;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -173,6 +175,28 @@ class RestoreScenarioTest extends BaseHistoryScenarioTest {
         .containsOnlyKeys("copy", "copy/empty.txt", "copy/sub", "copy/sub/plan.dwg");
     assertThat(output.readFile("copy/sub/plan.dwg")).asString().isEqualTo("v1");
     assertEverywhere(Map.of("site/sub/plan.dwg", "v2", "site/empty.txt", ""));
+  }
+
+  @Test
+  void failedOutputFileIsSkippedAndTheRestOfItsBatchIsWritten() throws IOException {
+    for (int number = 0; number < 100; number++) {
+      alpha.writeText("site/" + number, "text " + number);
+    }
+    HistoryApi.Time time = markTime();
+    AtomicInteger writeCount = new AtomicInteger();
+    beta.getNode().setOperationHook((operation, _, path) -> {
+      if (operation == OperationHook.Operation.WRITE && path.endsWith(".part") && writeCount.incrementAndGet() == 50) {
+        throw new IOException("injected write error");
+      }
+    });
+
+    assertThat(restoreToOutput(beta, "site", time, "copy").skippedCount()).isEqualTo(1);
+
+    SimulatedDisk output = beta.getNode().getDisk(OUTPUT_DISK);
+    assertThat(output.listNames("copy")).hasSize(99);
+    for (String name : output.listNames("copy")) {
+      assertThat(output.readFile("copy/" + name)).asString().isEqualTo("text " + name);
+    }
   }
 
   @Test
