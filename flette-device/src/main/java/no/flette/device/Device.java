@@ -109,6 +109,11 @@ public final class Device implements DeviceApi, Closeable {
     return folders.getDeviceName();
   }
 
+  /** Completes when no folder is busy with the scan at its start. */
+  public CompletableFuture<Void> awaitFirstScans() {
+    return awaitAllFolders(FolderWaits::awaitFirstScan);
+  }
+
   @Override
   public Status getStatus() {
     return new Status(

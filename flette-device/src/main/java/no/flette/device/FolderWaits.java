@@ -39,6 +39,10 @@ final class FolderWaits {
     this.subscribed = subscribed;
   }
 
+  CompletableFuture<Void> awaitFirstScan() {
+    return monitor.getScanner().awaitFirstScan();
+  }
+
   /** Cancelling the result withdraws its waiter. */
   CompletableFuture<Void> awaitAcknowledged() {
     return Futures.composeCancellable(awaitReadableChanges(), this::requireNoUnreadable);

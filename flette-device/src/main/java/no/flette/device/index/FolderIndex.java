@@ -37,6 +37,7 @@ public final class FolderIndex implements Closeable {
   private final PendingSets pendingSets;
   private final StagedCheckpoint stagedCheckpoint;
   private final UnexplainedCopies unexplainedCopies;
+  private final DirectoryDigests digests;
   private BiConsumer<Entry, Entry> localObserver = (_, _) -> {};
   private @Nullable IndexView view;
   private CompletableFuture<Void> checkpointMerged = new CompletableFuture<>();
@@ -53,6 +54,10 @@ public final class FolderIndex implements Closeable {
     this.metadata = new IndexMetadata(store, transactions);
     this.knowledgeTable = new KnowledgeTable(store, transactions);
     this.stagedCheckpoint = new StagedCheckpoint(store, transactions);
+    this.digests = new DirectoryDigests(store);
+    if (metadata.lacksDigests()) {
+      digests.addAllEntries(this);
+    }
   }
 
   /** Reports each later segment, local or remote, before it is merged. */
@@ -132,6 +137,11 @@ public final class FolderIndex implements Closeable {
         .stream()
         .map(row -> Table.readText(row.key(), 1))
         .toList();
+  }
+
+  /** Returns the {@linkplain DirectoryDigests digest} of the local children of {@code directory}. */
+  public long getDirectoryDigest(String directory) {
+    return digests.getDigest(directory);
   }
 
   public boolean isLocalDirectory(String path) {
@@ -214,6 +224,7 @@ public final class FolderIndex implements Closeable {
     Entry changed = entry.withLocal(local);
     put(entry, changed, _ -> {});
     unexplainedCopies.updatePath(entry, changed);
+    digests.replaceLocal(path, entry.local(), local);
     localObserver.accept(entry, changed);
     if (oldCopy != null) {
       Entry owner = getEntry(oldCopy.ownerPath());
@@ -243,6 +254,7 @@ public final class FolderIndex implements Closeable {
   /** Discards everything but the unacknowledged commits, which stay valid in any working copy. */
   public void reset() {
     entries.flush();
+    digests.flushDeltas();
     entries.clearCache();
     Stream.of(Table.values())
         .filter(table -> table != Table.OUTBOX)
@@ -309,6 +321,7 @@ public final class FolderIndex implements Closeable {
 
   private void flush() {
     entries.flush();
+    digests.flushDeltas();
     metadata.writeRow();
   }
 }

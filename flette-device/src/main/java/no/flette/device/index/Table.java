@@ -11,6 +11,7 @@ import no.flette.platform.store.KeyValueStore;
 enum Table {
   METADATA('m'),
   ENTRIES('e'),
+  DIRECTORY_DIGESTS('d'),
   KNOWLEDGE('k'),
   PENDING_SETS('p'),
   PENDING_PATHS('q'),

@@ -1,5 +1,6 @@
 package no.flette.device.install;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -151,10 +152,7 @@ final class Swapper {
     List<Swap> swaps = new ArrayList<>(jobs.size());
     String directory = context.privateArea().chooseDirectory(lane);
     Slices.runLoop(
-        context.getScheduler(),
-        lane,
-        jobs.size(),
-        position -> journalIntent(jobs.get(position), directory).ifPresent(swaps::add),
+context.environment(), lane, new ArrayDeque<>(jobs), job -> journalIntent(job, directory).ifPresent(swaps::add),
         () -> {
           if (swaps.isEmpty()) {
             onDone.run();
@@ -228,17 +226,11 @@ final class Swapper {
         results -> {
           List<Swap> unknown = new ArrayList<>();
           List<String> garbage = new ArrayList<>();
-          Slices.runLoop(
-              scheduler,
-              lane,
-              swaps.size(),
-              position -> {
-                if (results.get(position).outcome().kind() == Kind.UNKNOWN) {
-                  unknown.add(swaps.get(position));
-                } else {
-                  recorder.recordResult(swaps.get(position), results.get(position), garbage);
-                }
-              },
+var remainingResults = results.iterator();
+Slices.runLoop(context.environment(), lane, new ArrayDeque<>(swaps), swap -> {
+ var result = remainingResults.next();
+ if (result.outcome().kind() == Kind.UNKNOWN) { unknown.add(swap); } else { recorder.recordResult(swap, result, garbage); }
+},
               () -> {
                 discardAfterSync(garbage);
                 if (!unknown.isEmpty()) {

@@ -1,5 +1,6 @@
 package no.flette.device.scan;
 
+import java.util.concurrent.Executor;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,11 +63,12 @@ public final class ChangeDetector {
     return poller;
   }
 
-  void compare(Request request, Observation observation, Lane lane) {
+  /** Passes the steps of a listing's comparison to {@code steps}. */
+  void compare(Request request, Observation observation, Lane lane, Executor steps) {
     String path = request.path();
     switch (observation) {
       case Observation.Path(FileStat stat) -> comparePath(path, stat, lane, request.ticket());
-      case Observation.Listing listing -> compareListing(request, listing);
+      case Observation.Listing listing -> new ListingComparison(index, scanner, steps, request, listing).startComparison();
       case Observation.Unreadable(String reason) -> {
         if (request.scope() == Scope.PATH) {
           scanner.scanDirectory(PathKeys.getParent(path), lane, request.ticket().fork());
@@ -124,66 +126,19 @@ public final class ChangeDetector {
           && !stat.isMountPoint()) {
         scanner.scanTree(path, lane, ticket.fork());
       }
-    } else if (stat == null || DirectoryListing.isIgnored(path, stat)) {
+    } else if (stat == null || DirectoryListing.isIgnored(parent, PathKeys.getName(path), stat)) {
       compareAbsent(entry, lane, ticket);
     } else {
       comparePresent(entry, new DirectoryListing.Child(stat, null), true, () -> lane, ticket);
     }
   }
 
-  private void compareListing(Request request, Observation.Listing observation) {
-    String directory = request.path();
-    if (!index.isLocalDirectory(directory)) {
-      problems.forgetDirectory(directory);
-      scanner.scanPath(directory, Lane.BULK, request.ticket().fork());
-      return;
-    }
-    Map<String, Entry> entries = new LinkedHashMap<>();
-    index.listChildren(directory).forEach(entry -> entries.put(entry.path(), entry));
-    DirectoryListing listing =
-        DirectoryListing.classify(
-            directory, observation.entries(), path -> PathKeys.getName(index.getDiskPath(path)));
-    boolean wasPolled = poller.stopPolling(directory);
-    // A directory that was polled may have subdirectories that were never reached.
-    boolean isRecursive =
-        request.scope() == Scope.TREE || (observation.watchProblem() == null && wasPolled);
-    signs.updateDirectory(directory, observation.entries());
-    listing
-        .children()
-        .forEach((path, child) ->
-            findFilterProblem(entries.getOrDefault(path, Entry.ofEmpty(path)), child.stat())
-                .ifPresent(problem -> listing.blockedReasons().put(path, problem)));
-    problems.recordListing(directory, observation.entries(), listing.blockedReasons());
-    if (observation.watchProblem() != null) {
-      poller.setWatchProblem(observation.watchProblem());
-    }
-    if (observation.watchProblem() != null
-        || listing.unknownPaths().stream().anyMatch(entries::containsKey)) {
-      poller.startPolling(directory);
-    }
-    for (Entry entry : entries.values()) {
-      if (entry.local() != null
-          && !listing.children().containsKey(entry.path())
-          && !listing.unknownPaths().contains(entry.path())) {
-        compareAbsent(entry, scanner.classify(entry.path()), request.ticket());
-      }
-    }
-    compareUnindexedChanges(
-        request,
-        path -> !listing.children().containsKey(path) && !listing.unknownPaths().contains(path));
-    listing
-        .children()
-        .forEach((path, child) ->
-            comparePresent(
-                entries.getOrDefault(path, Entry.ofEmpty(path)),
-                child,
-                isRecursive,
-                () -> scanner.classify(path),
-                request.ticket()));
+  boolean hasQueuedChildren(String directory) {
+    return !changes.listChildPaths(directory).isEmpty();
   }
 
   /** A new file is indexed only when it is sealed, and can be removed while it is uploaded. */
-  private void compareUnindexedChanges(Request request, Predicate<String> isAbsent) {
+  void compareUnindexedChanges(Request request, Predicate<String> isAbsent) {
     for (String path : changes.listChildPaths(request.path())) {
       if (isAbsent.test(path) && index.getEntry(path).local() == null) {
         compareAbsent(index.getEntry(path), scanner.classify(path), request.ticket());
@@ -191,7 +146,7 @@ public final class ChangeDetector {
     }
   }
 
-  private void compareAbsent(Entry entry, Lane lane, Ticket ticket) {
+  void compareAbsent(Entry entry, Lane lane, Ticket ticket) {
     if (entry.local() == null && !changes.contains(entry.path())) {
       return;
     }
@@ -205,7 +160,7 @@ public final class ChangeDetector {
     changes.add(entry, null, null, lane, ticket.fork());
   }
 
-  private void comparePresent(
+  void comparePresent(
       Entry entry,
       DirectoryListing.Child child,
       boolean isRecursive,
@@ -258,7 +213,7 @@ public final class ChangeDetector {
     }
   }
 
-  private Optional<String> findFilterProblem(Entry entry, FileStat stat) {
+  Optional<String> findFilterProblem(Entry entry, FileStat stat) {
     boolean isDirectory = stat.type() == FileStat.Type.DIRECTORY;
     return entry.local() != null
             || context.filter().classify(entry.path(), isDirectory) == PathFilter.Verdict.IGNORED

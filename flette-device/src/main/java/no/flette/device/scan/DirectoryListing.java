@@ -1,5 +1,6 @@
 package no.flette.device.scan;
 
+import java.util.SequencedMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,25 +24,31 @@ import org.jspecify.annotations.Nullable;
  * @param unknownPaths indexed paths about which the listing says nothing
  */
 record DirectoryListing(
-    Map<String, Child> children, Map<String, String> blockedReasons, Set<String> unknownPaths) {
+    SequencedMap<String, Child> children, Map<String, String> blockedReasons, Set<String> unknownPaths) {
   /** A syncable child, with its name on disk if that is not in NFC. */
   record Child(FileStat stat, @Nullable String diskName) {}
 
+  static DirectoryListing createEmpty() {
+    return new DirectoryListing(new LinkedHashMap<>(), new LinkedHashMap<>(), new HashSet<>());
+  }
+
+  boolean isAbsent(String path) {
+    return !children.containsKey(path) && !unknownPaths.contains(path);
+  }
+
   /**
-   * Classifies {@code entries}.
+   * Classifies and adds {@code entries}.
    *
    * @param getIndexedName returns the disk name that the index has for a path; of two names with
    *     the same NFC form, that one is synced
    */
-  static DirectoryListing classify(
+  void addEntries(
       String directory, List<DirectoryEntry> entries, UnaryOperator<String> getIndexedName) {
-    DirectoryListing listing =
-        new DirectoryListing(new LinkedHashMap<>(), new LinkedHashMap<>(), new HashSet<>());
     for (DirectoryEntry entry : entries) {
       String name = PathKeys.normalize(entry.name());
       String path = PathKeys.join(directory, name);
       FileStat stat = entry.stat();
-      if (isIgnored(path, stat)) {
+      if (isIgnored(directory, name, stat)) {
         continue;
       }
       Optional<String> problem =
@@ -49,30 +56,29 @@ record DirectoryListing(
               ? Optional.of("the name is not valid Unicode, or the entry is unreadable")
               : findProblem(path, stat);
       if (stat == null || problem.isPresent()) {
-        listing.blockedReasons.put(PathKeys.join(directory, entry.name()), problem.orElseThrow());
-        listing.unknownPaths.add(path);
+        blockedReasons.put(PathKeys.join(directory, entry.name()), problem.orElseThrow());
+        unknownPaths.add(path);
         continue;
       }
       Child child = new Child(stat, name.equals(entry.name()) ? null : entry.name());
-      Child collidingChild = listing.children.putIfAbsent(path, child);
+      Child collidingChild = children.putIfAbsent(path, child);
       if (collidingChild != null) {
         Child blocked = child;
         if (getIndexedName.apply(path).equals(entry.name())) {
-          listing.children.put(path, child);
+          children.put(path, child);
           blocked = collidingChild;
         }
-        listing.blockedReasons.put(
+        blockedReasons.put(
             PathKeys.join(directory, Objects.requireNonNullElse(blocked.diskName(), name)),
             "another name in this directory differs only in Unicode normalization; rename one of them");
       }
     }
-    return listing;
   }
 
-  static boolean isIgnored(String path, @Nullable FileStat stat) {
-    return path.equals(PathKeys.METADATA_DIRECTORY)
+  static boolean isIgnored(String directory, String name, @Nullable FileStat stat) {
+    return (directory.isEmpty() && name.equals(PathKeys.METADATA_DIRECTORY))
         || IgnoreRules.classify(
-                PathKeys.getName(path), stat != null && stat.type() == FileStat.Type.DIRECTORY)
+                name, stat != null && stat.type() == FileStat.Type.DIRECTORY)
             != IgnoreRules.Tier.SYNCED;
   }
 

@@ -56,9 +56,12 @@ public final class DirectoryPoller {
     }
   }
 
-  /** Returns whether {@code directory} was polled. */
-  boolean stopPolling(String directory) {
-    return polledDirectories.remove(directory);
+  boolean isPolled(String directory) {
+    return polledDirectories.contains(directory);
+  }
+
+  void stopPolling(String directory) {
+    polledDirectories.remove(directory);
   }
 
   void setWatchProblem(String problem) {

@@ -1,5 +1,9 @@
 package no.flette.device.scan;
 
+import no.flette.core.PathKeys;
+import no.flette.device.index.DirectoryDigests;
+import java.util.Objects;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.util.List;
 import no.flette.platform.Errors;
@@ -14,9 +18,44 @@ sealed interface Observation {
   /** The metadata of one path; null if absent. */
   record Path(@Nullable FileStat stat) implements Observation {}
 
-  /** The children of a directory, and why it is not watched, if so. */
-  record Listing(List<DirectoryEntry> entries, @Nullable String watchProblem)
-      implements Observation {}
+  /**
+   * The children of a directory, with all that the loop needs if none of them has changed.
+   *
+   * @param digest the {@linkplain DirectoryDigests digest} of the entries that are not ignored by
+   *     default
+   * @param subdirectories the directories among those entries
+   * @param hasSigns whether an entry matters to {@link ApplicationSigns}
+   * @param watchProblem why the directory is not watched, if so
+   */
+  record Listing(
+      List<DirectoryEntry> entries,
+      long digest,
+      List<DirectoryEntry> subdirectories,
+      boolean hasSigns,
+      @Nullable String watchProblem)
+      implements Observation {
+    /** No indexed file has this type, so a digest that includes it differs from the index's. */
+    private static final FileStat UNREADABLE_STAT =
+        new FileStat(FileStat.Type.OTHER, 0, 0, 0, 0, false, false);
+
+    static Listing summarizeEntries(
+        String directory, List<DirectoryEntry> entries, @Nullable String watchProblem) {
+      long digest = 0;
+      List<DirectoryEntry> subdirectories = new ArrayList<>();
+      boolean hasSigns = false;
+      for (DirectoryEntry entry : entries) {
+        FileStat stat = Objects.requireNonNullElse(entry.stat(), UNREADABLE_STAT);
+        hasSigns |= ApplicationSigns.isSign(entry.name());
+        if (!DirectoryListing.isIgnored(directory, PathKeys.normalize(entry.name()), stat)) {
+          digest += DirectoryDigests.hashChild(entry.name(), stat);
+          if (stat.type() == FileStat.Type.DIRECTORY) {
+            subdirectories.add(entry);
+          }
+        }
+      }
+      return new Listing(entries, digest, subdirectories, hasSigns, watchProblem);
+    }
+  }
 
   /** The path could not be read, which is not evidence of a delete (I7). */
   record Unreadable(String reason) implements Observation {}
@@ -39,7 +78,7 @@ sealed interface Observation {
       } catch (IOException e) {
         watchProblem = Errors.describeError(e);
       }
-      return new Listing(fileSystem.list(diskPath), watchProblem);
+      return Listing.summarizeEntries(diskPath, fileSystem.list(diskPath), watchProblem);
     } catch (IOException e) {
       return new Unreadable(Errors.describeError(e));
     }

@@ -1,5 +1,8 @@
 package no.flette.device.scan;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,10 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Scanner {
   private static final int MAX_BATCH_PATH_COUNT = 512;
   private static final int MAX_BATCH_DIRECTORY_COUNT = 32;
-  private static final int LISTINGS_PER_SLICE = 8;
-
-  private static final int LARGE_DIRECTORY_CHILD_COUNT = 1000;
-  private static final int MAX_BULK_BATCH_COUNT = 3;
+  private static final int MAX_BULK_BATCH_COUNT = 8;
   private static final int MAX_INTERACTIVE_SCAN_COUNT = 256;
 
   /** Beyond this, a path is covered by a scan of its directory, which bounds the queue. */
@@ -46,6 +46,8 @@ public final class Scanner {
 
   /** Vanished directories go first, so that a rename's source is known before its target. */
   private final ScanQueue missingDirectories = new ScanQueue();
+
+  private final CompletableFuture<Void> firstScanEnded = new CompletableFuture<>();
 
   private int interactiveBatchCount;
   private int bulkBatchCount;
@@ -79,6 +81,11 @@ public final class Scanner {
   /** Returns whether directories that may hold the targets of renames are still to be listed. */
   public boolean hasPendingListings() {
     return bulkBatchCount > 0 || !missingDirectories.isEmpty() || !newDirectories.isEmpty();
+  }
+
+  /** Completes when the scan at the start has ended or waits for room in the change queue. */
+  public CompletableFuture<Void> awaitFirstScan() {
+    return firstScanEnded.copy();
   }
 
   /** Continues the scans that waited for room in the change queue. */
@@ -159,6 +166,9 @@ public final class Scanner {
       }
       startBatch(Lane.BULK, bulkBatch);
     }
+    if (bulkBatchCount == 0) {
+      firstScanEnded.complete(null);
+    }
   }
 
   private void startBatch(Lane lane, List<Request> batch) {
@@ -170,15 +180,7 @@ public final class Scanner {
         .observe(
             context.getScheduler().offload(lane, () -> readBatch(batch, diskPaths)),
             observations ->
-                Slices.runInSlices(
-                    context.getScheduler(),
-                    chooseSliceSize(lane, batch),
-                    batch.size(),
-                    index -> detector.compare(batch.get(index), observations.get(index), lane),
-                    () -> {
-                      changeBatchCount(lane, -1);
-                      resume();
-                    }),
+compareBatch(lane, batch, observations),
             error -> {
               changeBatchCount(lane, -1);
               batch.forEach(request ->
@@ -192,22 +194,17 @@ public final class Scanner {
             });
   }
 
-  /** Listings come first in a batch. */
-  private int chooseSliceSize(Lane lane, List<Request> batch) {
-    if (lane == Lane.INTERACTIVE) {
-      return batch.size();
+  private void compareBatch(Lane lane, List<Request> batch, List<Observation> observations) {
+    Deque<Runnable> steps = new ArrayDeque<>();
+    for (int index = 0; index < batch.size(); index++) {
+      Request request = batch.get(index);
+      Observation observation = observations.get(index);
+      steps.add(() -> detector.compare(request, observation, lane, steps::addFirst));
     }
-    if (batch.getFirst().scope() == Scope.PATH) {
-      return Slices.ELEMENT_COUNT;
-    }
-    return batch.stream().anyMatch(this::listsLargeDirectory) ? 1 : LISTINGS_PER_SLICE;
-  }
-
-  /** A listing decodes every indexed child in one loop task. */
-  private boolean listsLargeDirectory(Request request) {
-    return request.scope() != Scope.PATH
-        && !request.path().isEmpty()
-        && context.index().getEntry(request.path()).childCount() > LARGE_DIRECTORY_CHILD_COUNT;
+    Slices.runLoop(context.environment(), lane, steps, Runnable::run, () -> {
+      changeBatchCount(lane, -1);
+      resume();
+    });
   }
 
   private List<Observation> readBatch(List<Request> batch, List<String> diskPaths)

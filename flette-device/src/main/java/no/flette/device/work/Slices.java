@@ -1,42 +1,41 @@
 package no.flette.device.work;
 
-import java.util.function.IntConsumer;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.function.Consumer;
+import no.flette.platform.Environment;
 import no.flette.platform.Lane;
-import no.flette.platform.Scheduler;
 
-/** Splits a loop over a bulk batch into short deferred tasks, between which saves can proceed. */
+/** Splits a loop over a batch into short tasks, between which saves can proceed. */
 public final class Slices {
-  /** An element takes 5 to 30 microseconds, so a slice stays below about 2 ms. */
+  /** Also ends a slice in the simulator, whose clock does not advance during a task. */
   public static final int ELEMENT_COUNT = 64;
+
+  private static final long MAX_SLICE_NANOS = Duration.ofMillis(2).toNanos();
 
   private Slices() {}
 
   /**
-   * Runs {@code action} for each index below {@code count}, in order, and then {@code onDone}. An
-   * interactive batch runs entirely within this call. Each action must leave the index consistent.
+   * Removes each of {@code elements} and passes it to {@code action}, and then runs {@code onDone}.
+   * The first slice runs within this call. An action may add elements, and must leave the index
+   * consistent.
    */
-  public static void runLoop(
-      Scheduler scheduler, Lane lane, int count, IntConsumer action, Runnable onDone) {
-    runInSlices(scheduler, lane == Lane.INTERACTIVE ? count : ELEMENT_COUNT, count, action, onDone);
-  }
-
-  /** The same with {@code sliceSize} elements per task, for elements of another cost. */
-  public static void runInSlices(
-      Scheduler scheduler, int sliceSize, int count, IntConsumer action, Runnable onDone) {
-    new Runnable() {
-      private int nextIndex;
-
-      @Override
-      public void run() {
-        for (int end = Math.min(count, nextIndex + sliceSize); nextIndex < end; nextIndex++) {
-          action.accept(nextIndex);
-        }
-        if (nextIndex < count) {
-          scheduler.executeDeferred(this);
-        } else {
-          onDone.run();
-        }
+  public static <T> void runLoop(
+      Environment environment, Lane lane, Queue<T> elements, Consumer<T> action, Runnable onDone) {
+    long startNanos = environment.clock().getMonotonicNanos();
+    for (int count = 0; count < ELEMENT_COUNT && !elements.isEmpty(); count++) {
+      action.accept(elements.remove());
+      if (environment.clock().getMonotonicNanos() - startNanos >= MAX_SLICE_NANOS) {
+        break;
       }
-    }.run();
+    }
+    Runnable nextSlice = () -> runLoop(environment, lane, elements, action, onDone);
+    if (elements.isEmpty()) {
+      onDone.run();
+    } else if (lane == Lane.INTERACTIVE) {
+      environment.scheduler().execute(nextSlice);
+    } else {
+      environment.scheduler().executeDeferred(nextSlice);
+    }
   }
 }

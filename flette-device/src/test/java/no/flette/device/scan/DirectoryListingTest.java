@@ -32,7 +32,8 @@ class DirectoryListingTest {
   void classifiesOneChild(
       String directory, String name, FileStat.@Nullable Type type, String expected) {
     DirectoryListing listing =
-        DirectoryListing.classify(
+        DirectoryListing.createEmpty();
+listing.addEntries(
             directory,
             List.of(new DirectoryEntry(name, type == null ? null : createStat(type))),
             PathKeys::getName);
@@ -52,7 +53,8 @@ class DirectoryListingTest {
             .toList();
     for (List<DirectoryEntry> order : List.of(entries, entries.reversed())) {
       DirectoryListing listing =
-          DirectoryListing.classify("", order, _ -> isDecomposedIndexed ? DECOMPOSED : COMPOSED);
+          DirectoryListing.createEmpty();
+listing.addEntries("", order, _ -> isDecomposedIndexed ? DECOMPOSED : COMPOSED);
 
       assertThat(listing.children())
           .isEqualTo(

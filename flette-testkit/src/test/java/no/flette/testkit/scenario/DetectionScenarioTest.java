@@ -1,5 +1,6 @@
 package no.flette.testkit.scenario;
 
+import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,6 +39,27 @@ class DetectionScenarioTest extends BaseHistoryScenarioTest {
     beta.start();
     cluster.awaitSynced();
     assertConflictEverywhere("f", "cccc", "dddd");
+  }
+
+  @Test
+  void restartFindsOfflineChangesInEveryPageOfALargeDirectory() throws IOException {
+    Map<String, String> expected = new TreeMap<>();
+    for (int number = 1000; number < 1700; number++) {
+      expected.put("d/" + number, "old");
+      alpha.writeText("d/" + number, "old");
+    }
+    assertEverywhere(expected);
+    runFor(5);
+    beta.getNode().crash();
+    for (int number = 1000; number < 1700; number += 2) {
+      beta.getDisk().rename("d/" + number, "d/" + number + "-renamed");
+      expected.remove("d/" + number);
+      expected.put("d/" + number + "-renamed", "old");
+      beta.writeText("d/" + (number + 1), "new");
+      expected.put("d/" + (number + 1), "new");
+    }
+    beta.start();
+    assertEverywhere(expected);
   }
 
   @Test

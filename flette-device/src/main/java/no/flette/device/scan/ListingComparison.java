@@ -1,0 +1,144 @@
+package no.flette.device.scan;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import no.flette.core.PathKeys;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.scan.DirectoryListing.Child;
+import no.flette.device.scan.ScanQueue.Request;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.DirectoryEntry;
+
+/**
+ * Compares one listing with the index, in steps of bounded size. Other tasks can run between two
+ * steps, so each step reads the entries that it compares.
+ */
+final class ListingComparison {
+  private static final int PAGE_SIZE = 256;
+
+  private final FolderIndex index;
+  private final ChangeDetector detector;
+  private final Scanner scanner;
+  private final Executor steps;
+  private final Request request;
+  private final Observation.Listing observation;
+  private final DirectoryListing listing = DirectoryListing.createEmpty();
+  private final boolean isRecursive;
+  private boolean hasUnknownEntry;
+
+  ListingComparison(
+      FolderIndex index,
+      Scanner scanner,
+      Executor steps,
+      Request request,
+      Observation.Listing observation) {
+    this.index = index;
+    this.detector = scanner.getDetector();
+    this.scanner = scanner;
+    this.steps = steps;
+    this.request = new Request(request.path(), request.scope(), request.ticket().fork());
+    this.observation = observation;
+    // A directory that was polled may have subdirectories that were never reached.
+    this.isRecursive = request.scope() == ScanQueue.Scope.TREE || (observation.watchProblem() == null && detector.getPoller().isPolled(request.path()));
+  }
+
+  void startComparison() {
+    scheduleStep(this::compareDigests);
+  }
+
+  private void compareDigests() {
+ detector.getSigns().updateDirectory(request.path(), observation.hasSigns() ? observation.entries() : List.of());
+    if (observation.digest() != index.getDirectoryDigest(request.path())
+        || detector.hasQueuedChildren(request.path())) {
+      classifyEntries(0);
+      return;
+    }
+    addToListing(observation.subdirectories());
+    compareRemainingChildren();
+  }
+
+  private void classifyEntries(int startIndex) {
+    List<DirectoryEntry> entries = observation.entries();
+    int endIndex = Math.min(entries.size(), startIndex + PAGE_SIZE);
+    addToListing(entries.subList(startIndex, endIndex));
+    if (endIndex < entries.size()) {
+      scheduleStep(() -> classifyEntries(endIndex));
+    } else {
+      // This comes first, because a seal can index a queued path behind the cursor.
+      detector.compareUnindexedChanges(request, listing::isAbsent);
+      compareIndexedChildren("");
+    }
+  }
+
+  /** Absent paths go first, so that a rename's source is known before its target. */
+  private void compareIndexedChildren(String afterPath) {
+    List<Entry> page = index.listChildren(request.path(), afterPath, PAGE_SIZE);
+    for (Entry entry : page) {
+      hasUnknownEntry |= listing.unknownPaths().contains(entry.path());
+      if (entry.local() != null && listing.isAbsent(entry.path())) {
+        detector.compareAbsent(entry, scanner.classify(entry.path()), request.ticket());
+      }
+    }
+    for (Entry entry : page) {
+      Child child = listing.children().remove(entry.path());
+      if (child != null) {
+        compareChild(entry, child);
+      }
+    }
+    if (page.size() == PAGE_SIZE) {
+      scheduleStep(() -> compareIndexedChildren(page.getLast().path()));
+    } else {
+      compareRemainingChildren();
+    }
+  }
+
+  private void compareRemainingChildren() {
+    for (int count = 0; count < PAGE_SIZE && !listing.children().isEmpty(); count++) {
+      Map.Entry<String, Child> child = listing.children().pollFirstEntry();
+      compareChild(index.getEntry(child.getKey()), child.getValue());
+    }
+    if (listing.children().isEmpty()) {
+      recordProblems();
+      request.ticket().close();
+    } else {
+      scheduleStep(this::compareRemainingChildren);
+    }
+  }
+
+  private void compareChild(Entry entry, Child child) {
+    detector
+        .findFilterProblem(entry, child.stat())
+        .ifPresent(problem -> listing.blockedReasons().put(entry.path(), problem));
+    detector.comparePresent(
+        entry, child, isRecursive, () -> scanner.classify(entry.path()), request.ticket());
+  }
+
+  private void recordProblems() {
+    DirectoryPoller poller = detector.getPoller();
+    poller.stopPolling(request.path());
+    detector.getProblems().recordListing(request.path(), observation.entries(), listing.blockedReasons());
+    if (observation.watchProblem() != null) {
+      poller.setWatchProblem(observation.watchProblem());
+    }
+    if (observation.watchProblem() != null || hasUnknownEntry) {
+      poller.startPolling(request.path());
+    }
+  }
+
+  private void addToListing(List<DirectoryEntry> entries) {
+    listing.addEntries(request.path(), entries, path -> PathKeys.getName(index.getDiskPath(path)));
+  }
+
+  private void scheduleStep(Runnable step) {
+    steps.execute(() -> {
+      if (index.isLocalDirectory(request.path())) {
+        step.run();
+      } else {
+        detector.getProblems().forgetDirectory(request.path());
+        scanner.scanPath(request.path(), Lane.BULK, request.ticket());
+      }
+    });
+  }
+}
