@@ -1,5 +1,8 @@
 package no.flette.cli;
 
+import no.flette.cli.daemon.Daemon;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import no.flette.cli.command.FletteCommand;
@@ -9,10 +12,17 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(
-        FletteCommand.executeCommand(
+    int exitCode;
+    // Closing waits for the loads, so that an early exit leaves no extracted library behind.
+    try (ExecutorService threads = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("preload").factory())) {
+      if (arguments.length > 1 && arguments[0].equals("device") && arguments[1].equals("run")) {
+        threads.execute(() -> Daemon.preloadLibraries());
+      }
+      exitCode = FletteCommand.executeCommand(
             new PrintWriter(System.out, true, StandardCharsets.UTF_8),
             new PrintWriter(System.err, true, StandardCharsets.UTF_8),
-            arguments));
+            arguments);
+    }
+    System.exit(exitCode);
   }
 }

@@ -1,5 +1,9 @@
 package no.flette.cli.daemon;
 
+import java.nio.file.Path;
+import no.flette.platform.store.SqliteLibrary;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -48,6 +52,19 @@ public final class Daemon implements Closeable {
     this.home = home;
     this.lock = HomeLock.lockHome(home);
     this.fullDisk = new FullDiskRecovery(home);
+  }
+
+  /**
+   * Loads the native libraries in parallel, while another thread parses the command line. The
+   * initialization of this class precedes it, so no two threads initialize the logger at once.
+   */
+  public static void preloadLibraries() {
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      // The first use of a library repeats a failed load and reports its error.
+      threads.execute(NettyNetwork::preloadLibrary);
+      var _ = threads.submit(() -> { SqliteLibrary.loadLibrary(); return true; });
+      var _ = threads.submit(() -> FileSystems.open(Path.of("")).stat(""));
+    }
   }
 
   /** Runs {@code node} until a signal or a failure ends the process. Returns only by throwing. */

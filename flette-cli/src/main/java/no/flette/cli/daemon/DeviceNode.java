@@ -1,5 +1,6 @@
 package no.flette.cli.daemon;
 
+import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -24,6 +25,8 @@ import no.flette.platform.store.SqliteStore;
 /** Runs a {@link Device} in a home. */
 public record DeviceNode(
     Home home, DeviceSettings settings, CompletableFuture<Node.Loader> successor) implements Node {
+  private static final int MAX_WARM_UP_DELAY_SECONDS = 10;
+
   public static DeviceNode loadNode(Home home) throws IOException {
     return new DeviceNode(home, DeviceSettings.readSettings(home), new CompletableFuture<>());
   }
@@ -49,7 +52,10 @@ public record DeviceNode(
             SqliteStore.createCompactingFactory(home.getStateDirectory()),
             roots,
             new DeviceConfig(settings.selectionsByFolderName()));
-    Thread.ofPlatform().name("warm-up").daemon().start(CodingWarmUp::warmUp);
+    // The warm-up would take the compiler threads from the scans.
+    var _ = device.awaitFirstScans()
+        .orTimeout(MAX_WARM_UP_DELAY_SECONDS, TimeUnit.SECONDS)
+        .whenComplete((_, _) -> Thread.ofPlatform().name("warm-up").daemon().start(CodingWarmUp::warmUp));
     Map<String, LocalApiServer.Handler> routes =
         new HashMap<>(DeviceRoutes.createRoutes(device, context.loop()));
     routes.putAll(

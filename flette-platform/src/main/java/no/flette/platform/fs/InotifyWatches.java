@@ -1,5 +1,8 @@
 package no.flette.platform.fs;
 
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.Lock;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.ArrayList;
@@ -13,11 +16,23 @@ import org.jspecify.annotations.Nullable;
 final class InotifyWatches {
   private record Watch(int number, String path, long inode, long device) {}
 
+  private interface LockScope extends AutoCloseable {
+    @Override
+    void close();
+  }
+
   private final LinuxRoot root;
   private final Descriptor inotify;
   private final int eventMask;
   private final Map<Integer, Watch> watchesByNumber = new HashMap<>();
   private final TreeMap<String, Watch> watchesByPath = new TreeMap<>();
+
+  /**
+   * Additions share this lock and use the monitor for the maps, so their system calls overlap. All
+   * else is exclusive, so the first event of a new watch finds its path.
+   */
+  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
   private boolean isClosed;
 
   InotifyWatches(LinuxRoot root, Descriptor inotify, int eventMask) {
@@ -26,8 +41,41 @@ final class InotifyWatches {
     this.eventMask = eventMask;
   }
 
-  /** Holds the monitor throughout, so that the first event of a new watch finds its path. */
-  synchronized void addWatch(String path) throws IOException {
+  void addWatch(String path) throws IOException {
+    try (var _ = acquireLock(lock.readLock())) {
+      if (tryRecordWatch(createWatch(path))) {
+        return;
+      }
+    }
+    // A directory has moved. Only an addition that overlaps no other is sure to be the newest.
+    try (var _ = acquireLock(lock.writeLock())) {
+      Watch watch = createWatch(path);
+      forgetWatch(watch.number());
+      Watch replaced = watchesByPath.get(path);
+      if (replaced != null) {
+        removeWatch(replaced);
+      }
+      recordWatch(watch);
+    }
+  }
+
+  /** Returns false if the number or the path of {@code watch} belongs to a different watch. */
+  private synchronized boolean tryRecordWatch(Watch watch) {
+    boolean isConsistent =
+        watch.equals(watchesByNumber.getOrDefault(watch.number(), watch))
+            && watch.equals(watchesByPath.getOrDefault(watch.path(), watch));
+    if (isConsistent) {
+      recordWatch(watch);
+    }
+    return isConsistent;
+  }
+
+  private void recordWatch(Watch watch) {
+    watchesByNumber.put(watch.number(), watch);
+    watchesByPath.put(watch.path(), watch);
+  }
+
+  private Watch createWatch(String path) throws IOException {
     try (Descriptor directory = root.open(path, Descriptor.LOOKUP_FLAGS)) {
       if (isClosed) {
         throw new FileSystemException(directory.path(), null, "the watcher is closed");
@@ -41,30 +89,24 @@ final class InotifyWatches {
         throw new FileSystemException(
             directory.path(), null, "watch limit reached; raise fs.inotify.max_user_watches");
       }
-      int number = (int) directory.checkResult(result);
-      forgetWatch(number);
-      Watch replaced = watchesByPath.get(path);
-      if (replaced != null) {
-        removeWatch(replaced);
-      }
-      var watch = new Watch(number, path, stat.inode(), stat.device());
-      watchesByNumber.put(number, watch);
-      watchesByPath.put(path, watch);
+      return new Watch((int) directory.checkResult(result), path, stat.inode(), stat.device());
     }
   }
 
-  synchronized @Nullable String findPath(int number) {
+  @Nullable String findPath(int number) {
+    try (var _ = acquireLock(lock.writeLock())) {
     Watch watch = watchesByNumber.get(number);
     return watch == null ? null : watch.path();
-  }
+  }}
 
   /** Drops the record of a watch. */
-  synchronized void forgetWatch(int number) {
+  void forgetWatch(int number) {
+    try (var _ = acquireLock(lock.writeLock())) {
     Watch watch = watchesByNumber.remove(number);
     if (watch != null) {
       watchesByPath.remove(watch.path());
     }
-  }
+  }}
 
   /**
    * Removes the watches at and below {@code path} whose directory is no longer there. Events lag,
@@ -79,12 +121,15 @@ final class InotifyWatches {
   }
 
   /** Closes the inotify descriptor, which removes every watch. */
-  synchronized void close() throws IOException {
+  void close() throws IOException {
+try (var _ = acquireLock(lock.writeLock())) {
     isClosed = true;
     inotify.close();
+}
   }
 
-  private synchronized List<Watch> listWatches(String path) {
+  private List<Watch> listWatches(String path) {
+try (var _ = acquireLock(lock.writeLock())) {
     if (path.isEmpty()) {
       return List.copyOf(watchesByPath.values());
     }
@@ -97,15 +142,18 @@ final class InotifyWatches {
       watches.add(watch);
     }
     return watches;
+}
   }
 
   /** Compares by identity, because a concurrent {@link #addWatch} may have renewed the watch. */
   @SuppressWarnings("ReferenceEquality")
-  private synchronized void removeWatch(Watch watch) {
+  private void removeWatch(Watch watch) {
+try (var _ = acquireLock(lock.writeLock())) {
     if (watchesByNumber.get(watch.number()) == watch) {
       forgetWatch(watch.number());
       Syscall.INOTIFY_RM_WATCH.invoke(inotify.number(), watch.number());
     }
+}
   }
 
   private boolean isAtRecordedPath(Watch watch) {
@@ -116,5 +164,10 @@ final class InotifyWatches {
       // A stale watch causes a needless scan, whereas a missing one hides changes.
       return true;
     }
+  }
+
+  private static LockScope acquireLock(Lock lock) {
+    lock.lock();
+    return lock::unlock;
   }
 }

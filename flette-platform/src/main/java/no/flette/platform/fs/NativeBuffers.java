@@ -1,5 +1,6 @@
 package no.flette.platform.fs;
 
+import java.nio.LongBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.foreign.MemorySegment;
@@ -51,6 +52,7 @@ final class NativeBuffers {
   final Region firstPath = Region.allocate(MAX_PATH_BYTES);
   final Region secondPath = Region.allocate(MAX_PATH_BYTES);
   final Region structure = Region.allocate(STRUCTURE_BYTES);
+  final LongBuffer structureWords = structure.bytes().asLongBuffer();
 
   /** On Linux the captured call state is one int, errno. */
   private final Region errno = Region.allocate(Long.BYTES);

@@ -22,6 +22,9 @@ record Statx(
   /** STATX_BASIC_STATS, STATX_MNT_ID and STATX_MNT_ID_UNIQUE, which older kernels ignore. */
   private static final int FIELD_MASK = 0x7ff | 0x1000 | 0x4000;
 
+  /** The 64-bit words up to the end of {@code stx_mnt_id}. */
+  private static final int WORD_COUNT = 19;
+
   /** Keeps a time after the year 2262 from overflowing. */
   private static final long MAX_SECONDS = Long.MAX_VALUE / 1_000_000_000 - 1;
 
@@ -73,21 +76,23 @@ record Statx(
         directory, nameAddress, flags, FIELD_MASK, buffers.structure.address());
   }
 
+  /** One bulk copy is far cheaper than a buffer access per field until C2 has compiled this. */
   private static Statx decodeResult() {
-    ByteBuffer bytes = NativeBuffers.getForThread().structure.bytes();
+    long[] words = new long[WORD_COUNT];
+    NativeBuffers.getForThread().structureWords.get(0, words);
+    // Both architectures are little-endian.
     return new Statx(
-        /* mode= */ bytes.getChar(28),
-        /* linkCount= */ bytes.getInt(16),
-        /* inode= */ bytes.getLong(32),
-        /* size= */ bytes.getLong(40),
-        /* changeNanos= */ decodeTime(bytes, 96),
-        /* modifiedNanos= */ decodeTime(bytes, 112),
-        /* device= */ bytes.getLong(136),
-        /* mountId= */ bytes.getLong(144));
+        /* mode= */ (char) (words[3] >>> 32),
+        /* linkCount= */ (int) words[2],
+        /* inode= */ words[4],
+        /* size= */ words[5],
+        /* changeNanos= */ decodeTime(words[12], (int) words[13]),
+        /* modifiedNanos= */ decodeTime(words[14], (int) words[15]),
+        /* device= */ words[17],
+        /* mountId= */ words[18]);
   }
 
-  private static long decodeTime(ByteBuffer bytes, int offset) {
-    long seconds = Math.clamp(bytes.getLong(offset), -MAX_SECONDS, MAX_SECONDS);
-    return TimeUnit.SECONDS.toNanos(seconds) + bytes.getInt(offset + Long.BYTES);
+  private static long decodeTime(long seconds, int nanos) {
+    return Math.clamp(seconds, -MAX_SECONDS, MAX_SECONDS) * 1_000_000_000 + nanos;
   }
 }

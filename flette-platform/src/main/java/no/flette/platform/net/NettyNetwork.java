@@ -1,5 +1,6 @@
 package no.flette.platform.net;
 
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -78,6 +79,11 @@ public final class NettyNetwork implements Network, Closeable {
     clientContext = tlsContexts.createClientContext();
     interactiveThread = createThreads(1);
     bulkThreads = createThreads(BULK_THREAD_COUNT);
+  }
+
+  /** Loads BoringSSL before the constructor needs it. Blocks. */
+  public static void preloadLibrary() {
+    var _ = OpenSsl.isAvailable();
   }
 
   /** Limits the total rates of the connections that are opened from now on. */

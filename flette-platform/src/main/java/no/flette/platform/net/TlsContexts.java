@@ -19,6 +19,9 @@ import javax.net.ssl.X509TrustManager;
 
 /** Creates the mutual TLS 1.3 contexts of one node. */
 final class TlsContexts {
+  /** Netty passes the key through a store in memory. PKCS #12 would run PBKDF2 twice for that. */
+  private static final String KEY_STORE_TYPE = "JKS";
+
   private final PrivateKey privateKey;
   private final X509Certificate certificate;
 
@@ -67,6 +70,7 @@ final class TlsContexts {
   private static SslContext buildContext(SslContextBuilder builder) throws IOException {
     return builder
         .sslProvider(SslProvider.OPENSSL)
+        .keyStoreType(KEY_STORE_TYPE)
         .protocols("TLSv1.3")
         .trustManager(new DeferredTrustManager())
         .build();

@@ -13,7 +13,7 @@ import org.sqlite.SQLiteJDBCLoader;
  * Loads SQLite's native library. The driver extracts it to a temporary file that it deletes only at
  * a normal exit, so this class deletes the file as soon as it is loaded.
  */
-final class SqliteLibrary {
+public final class SqliteLibrary {
   private static final String DIRECTORY_PREFIX = "flette-sqlite-";
 
   /** Younger directories may belong to a process that is still loading the library. */
@@ -23,7 +23,7 @@ final class SqliteLibrary {
 
   private SqliteLibrary() {}
 
-  static synchronized void loadLibrary() throws IOException {
+  public static synchronized void loadLibrary() throws IOException {
     if (isLoaded) {
       return;
     }
