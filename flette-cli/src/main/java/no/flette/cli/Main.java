@@ -1,11 +1,11 @@
 package no.flette.cli;
 
-import no.flette.cli.daemon.Daemon;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import no.flette.cli.command.FletteCommand;
+import no.flette.cli.daemon.Daemon;
 
 /** The entry point of {@code flette}. */
 public final class Main {
@@ -14,14 +14,16 @@ public final class Main {
   public static void main(String[] arguments) {
     int exitCode;
     // Closing waits for the loads, so that an early exit leaves no extracted library behind.
-    try (ExecutorService threads = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("preload").factory())) {
+    try (ExecutorService threads =
+        Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("preload").factory())) {
       if (arguments.length > 1 && arguments[0].equals("device") && arguments[1].equals("run")) {
         threads.execute(() -> Daemon.preloadLibraries());
       }
-      exitCode = FletteCommand.executeCommand(
-            new PrintWriter(System.out, true, StandardCharsets.UTF_8),
-            new PrintWriter(System.err, true, StandardCharsets.UTF_8),
-            arguments);
+      exitCode =
+          FletteCommand.executeCommand(
+              new PrintWriter(System.out, true, StandardCharsets.UTF_8),
+              new PrintWriter(System.err, true, StandardCharsets.UTF_8),
+              arguments);
     }
     System.exit(exitCode);
   }

@@ -1,18 +1,17 @@
 package no.flette.cli.daemon;
 
-import java.nio.file.Path;
-import no.flette.platform.store.SqliteLibrary;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import no.flette.cli.api.LocalApiServer;
@@ -29,6 +28,7 @@ import no.flette.platform.EventLoop;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.FileSystems;
 import no.flette.platform.net.NettyNetwork;
+import no.flette.platform.store.SqliteLibrary;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,7 +62,11 @@ public final class Daemon implements Closeable {
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       // The first use of a library repeats a failed load and reports its error.
       threads.execute(NettyNetwork::preloadLibrary);
-      var _ = threads.submit(() -> { SqliteLibrary.loadLibrary(); return true; });
+      var _ =
+          threads.submit(() -> {
+            SqliteLibrary.loadLibrary();
+            return true;
+          });
       var _ = threads.submit(() -> FileSystems.open(Path.of("")).stat(""));
     }
   }

@@ -1,12 +1,12 @@
 package no.flette.cli.daemon;
 
-import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import no.flette.cli.api.DeviceRoutes;
 import no.flette.cli.api.LocalApiServer;
 import no.flette.cli.api.PageRoutes;
@@ -20,6 +20,7 @@ import no.flette.grid.coding.CodingWarmUp;
 import no.flette.grid.inspect.GridInspector;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.FileSystems;
+import no.flette.platform.net.BandwidthLimit;
 import no.flette.platform.store.SqliteStore;
 
 /** Runs a {@link Device} in a home. */
@@ -42,7 +43,11 @@ public record DeviceNode(
     for (Map.Entry<String, Path> folder : settings.rootsByFolderName().entrySet()) {
       roots.put(folder.getKey(), FileSystems.open(folder.getValue()));
     }
-    context.network().limitBandwidth(settings.uploadLimit(), settings.downloadLimit());
+    context
+        .network()
+        .limitBandwidth(
+            new BandwidthLimit(settings.uploadBytesPerSecond()),
+            new BandwidthLimit(settings.downloadBytesPerSecond()));
     Device device =
         Device.startDevice(
             context.environment(),
@@ -53,9 +58,12 @@ public record DeviceNode(
             roots,
             new DeviceConfig(settings.selectionsByFolderName()));
     // The warm-up would take the compiler threads from the scans.
-    var _ = device.awaitFirstScans()
-        .orTimeout(MAX_WARM_UP_DELAY_SECONDS, TimeUnit.SECONDS)
-        .whenComplete((_, _) -> Thread.ofPlatform().name("warm-up").daemon().start(CodingWarmUp::warmUp));
+    var _ =
+        device
+            .awaitFirstScans()
+            .orTimeout(MAX_WARM_UP_DELAY_SECONDS, TimeUnit.SECONDS)
+            .whenComplete(
+                (_, _) -> Thread.ofPlatform().name("warm-up").daemon().start(CodingWarmUp::warmUp));
     Map<String, LocalApiServer.Handler> routes =
         new HashMap<>(DeviceRoutes.createRoutes(device, context.loop()));
     routes.putAll(

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 public record DeviceSettings(
     Map<String, Path> rootsByFolderName,
     Map<String, Selection> selectionsByFolderName,
-    BandwidthLimit uploadLimit,
-    BandwidthLimit downloadLimit,
+    long uploadBytesPerSecond,
+    long downloadBytesPerSecond,
     @Nullable Address metricsAddress) {
   private static final List<String> KEYS =
       List.of(
@@ -112,7 +112,8 @@ public record DeviceSettings(
     Map<String, Selection> selections = new LinkedHashMap<>(selectionsByFolderName);
     roots.keySet().retainAll(folderNames);
     selections.keySet().retainAll(folderNames);
-    return new DeviceSettings(roots, selections, uploadLimit, downloadLimit, metricsAddress);
+    return new DeviceSettings(
+        roots, selections, uploadBytesPerSecond, downloadBytesPerSecond, metricsAddress);
   }
 
   private static String formatPaths(List<String> paths) {
@@ -159,9 +160,9 @@ public record DeviceSettings(
         .toList();
   }
 
-  private static BandwidthLimit readLimit(ConfigFile config, String key) throws IOException {
+  private static long readLimit(ConfigFile config, String key) throws IOException {
     return config.hasKey(key)
-        ? new BandwidthLimit(config.getValue(key, Rates::parseBytesPerSecond))
-        : BandwidthLimit.NONE;
+        ? config.getValue(key, Rates::parseBytesPerSecond)
+        : BandwidthLimit.UNLIMITED_RATE;
   }
 }

@@ -69,6 +69,21 @@ class DeviceSettingsTest {
         .withMessageContaining(expectedMessage);
   }
 
+  /** A reload restarts the node until the settings that it reads equal the running ones. */
+  @Test
+  void readsEqualSettingsFromAnUnchangedFile() throws IOException {
+    String text =
+        """
+        version = 1
+        folder.a = x
+        include.a = plans
+        exclude.a = plans/old
+        upload_limit = 10 Mbit/s
+        download_limit = 20 Mbit/s
+        """;
+    assertThat(readSettings(text)).isEqualTo(readSettings(text));
+  }
+
   @Test
   void rejectsRootsThatAreNestedThroughASymbolicLink() throws IOException {
     Files.createSymbolicLink(

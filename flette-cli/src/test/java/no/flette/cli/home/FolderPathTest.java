@@ -28,7 +28,11 @@ class FolderPathTest {
     Files.createSymbolicLink(root.resolve("link"), directory);
     settings =
         new DeviceSettings(
-            Map.of("a", root), Map.of(), BandwidthLimit.NONE, BandwidthLimit.NONE, null);
+            Map.of("a", root),
+            Map.of(),
+            BandwidthLimit.UNLIMITED_RATE,
+            BandwidthLimit.UNLIMITED_RATE,
+            null);
   }
 
   @ParameterizedTest

@@ -1,18 +1,15 @@
 package no.flette.device.history;
 
-import no.flette.platform.Scheduler;
-import java.util.concurrent.CompletionException;
-import java.util.TreeMap;
-import java.util.Map;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import no.flette.core.Content;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
@@ -23,6 +20,7 @@ import no.flette.device.work.FolderContext;
 import no.flette.device.work.Permits;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
 import no.flette.platform.Workers;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileOperations;
@@ -102,7 +100,8 @@ final class OutputDestination implements Destination {
     // The extension is ignored by default, in case the output is in a synced folder.
     String token = HexFormat.of().toHexDigits(context.environment().random().nextLong());
     String temporaryPath = PathKeys.join(directory, "flette-" + token + ".part");
-    Download download = new Download(step.version(), temporaryPath, lane, new CompletableFuture<>());
+    Download download =
+        new Download(step.version(), temporaryPath, lane, new CompletableFuture<>());
     long size = download.getItem().content().size();
     (size > Content.MAX_CHUNK_BYTES ? largeDownloads : smallDownloads).add(download, size);
     return download
@@ -144,7 +143,8 @@ final class OutputDestination implements Destination {
         batch,
         CompletableFuture.allOf(contents.toArray(CompletableFuture<?>[]::new))
             .handle((_, _) -> contents)
-            .thenCompose(_ -> context.getScheduler().offload(lane, () -> writeFiles(batch, contents)))
+            .thenCompose(
+                _ -> context.getScheduler().offload(lane, () -> writeFiles(batch, contents)))
             .thenAccept(errorsByIndex ->
                 errorsByIndex.forEach(
                     (index, error) -> batch.get(index).result().completeExceptionally(error))));

@@ -139,7 +139,9 @@ public final class FolderIndex implements Closeable {
         .toList();
   }
 
-  /** Returns the {@linkplain DirectoryDigests digest} of the local children of {@code directory}. */
+  /**
+   * Returns the {@linkplain DirectoryDigests digest} of the local children of {@code directory}.
+   */
   public long getDirectoryDigest(String directory) {
     return digests.getDigest(directory);
   }

@@ -152,7 +152,10 @@ final class Swapper {
     List<Swap> swaps = new ArrayList<>(jobs.size());
     String directory = context.privateArea().chooseDirectory(lane);
     Slices.runLoop(
-context.environment(), lane, new ArrayDeque<>(jobs), job -> journalIntent(job, directory).ifPresent(swaps::add),
+        context.environment(),
+        lane,
+        new ArrayDeque<>(jobs),
+        job -> journalIntent(job, directory).ifPresent(swaps::add),
         () -> {
           if (swaps.isEmpty()) {
             onDone.run();
@@ -226,11 +229,19 @@ context.environment(), lane, new ArrayDeque<>(jobs), job -> journalIntent(job, d
         results -> {
           List<Swap> unknown = new ArrayList<>();
           List<String> garbage = new ArrayList<>();
-var remainingResults = results.iterator();
-Slices.runLoop(context.environment(), lane, new ArrayDeque<>(swaps), swap -> {
- var result = remainingResults.next();
- if (result.outcome().kind() == Kind.UNKNOWN) { unknown.add(swap); } else { recorder.recordResult(swap, result, garbage); }
-},
+          var remainingResults = results.iterator();
+          Slices.runLoop(
+              context.environment(),
+              lane,
+              new ArrayDeque<>(swaps),
+              swap -> {
+                var result = remainingResults.next();
+                if (result.outcome().kind() == Kind.UNKNOWN) {
+                  unknown.add(swap);
+                } else {
+                  recorder.recordResult(swap, result, garbage);
+                }
+              },
               () -> {
                 discardAfterSync(garbage);
                 if (!unknown.isEmpty()) {

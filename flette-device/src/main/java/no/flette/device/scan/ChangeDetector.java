@@ -1,11 +1,9 @@
 package no.flette.device.scan;
 
-import java.util.concurrent.Executor;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import no.flette.core.PathKeys;
@@ -68,7 +66,8 @@ public final class ChangeDetector {
     String path = request.path();
     switch (observation) {
       case Observation.Path(FileStat stat) -> comparePath(path, stat, lane, request.ticket());
-      case Observation.Listing listing -> new ListingComparison(index, scanner, steps, request, listing).startComparison();
+      case Observation.Listing listing ->
+          new ListingComparison(index, scanner, steps, request, listing).startComparison();
       case Observation.Unreadable(String reason) -> {
         if (request.scope() == Scope.PATH) {
           scanner.scanDirectory(PathKeys.getParent(path), lane, request.ticket().fork());

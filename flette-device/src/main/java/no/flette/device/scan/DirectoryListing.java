@@ -1,12 +1,12 @@
 package no.flette.device.scan;
 
-import java.util.SequencedMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import no.flette.core.IgnoreRules;
@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param unknownPaths indexed paths about which the listing says nothing
  */
 record DirectoryListing(
-    SequencedMap<String, Child> children, Map<String, String> blockedReasons, Set<String> unknownPaths) {
+    SequencedMap<String, Child> children,
+    Map<String, String> blockedReasons,
+    Set<String> unknownPaths) {
   /** A syncable child, with its name on disk if that is not in NFC. */
   record Child(FileStat stat, @Nullable String diskName) {}
 
@@ -77,8 +79,7 @@ record DirectoryListing(
 
   static boolean isIgnored(String directory, String name, @Nullable FileStat stat) {
     return (directory.isEmpty() && name.equals(PathKeys.METADATA_DIRECTORY))
-        || IgnoreRules.classify(
-                name, stat != null && stat.type() == FileStat.Type.DIRECTORY)
+        || IgnoreRules.classify(name, stat != null && stat.type() == FileStat.Type.DIRECTORY)
             != IgnoreRules.Tier.SYNCED;
   }
 

@@ -41,7 +41,10 @@ final class ListingComparison {
     this.request = new Request(request.path(), request.scope(), request.ticket().fork());
     this.observation = observation;
     // A directory that was polled may have subdirectories that were never reached.
-    this.isRecursive = request.scope() == ScanQueue.Scope.TREE || (observation.watchProblem() == null && detector.getPoller().isPolled(request.path()));
+    this.isRecursive =
+        request.scope() == ScanQueue.Scope.TREE
+            || (observation.watchProblem() == null
+                && detector.getPoller().isPolled(request.path()));
   }
 
   void startComparison() {
@@ -49,7 +52,10 @@ final class ListingComparison {
   }
 
   private void compareDigests() {
- detector.getSigns().updateDirectory(request.path(), observation.hasSigns() ? observation.entries() : List.of());
+    detector
+        .getSigns()
+        .updateDirectory(
+            request.path(), observation.hasSigns() ? observation.entries() : List.of());
     if (observation.digest() != index.getDirectoryDigest(request.path())
         || detector.hasQueuedChildren(request.path())) {
       classifyEntries(0);
@@ -118,7 +124,9 @@ final class ListingComparison {
   private void recordProblems() {
     DirectoryPoller poller = detector.getPoller();
     poller.stopPolling(request.path());
-    detector.getProblems().recordListing(request.path(), observation.entries(), listing.blockedReasons());
+    detector
+        .getProblems()
+        .recordListing(request.path(), observation.entries(), listing.blockedReasons());
     if (observation.watchProblem() != null) {
       poller.setWatchProblem(observation.watchProblem());
     }

@@ -1,11 +1,11 @@
 package no.flette.device.scan;
 
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import no.flette.core.PathKeys;
 import no.flette.device.index.DirectoryDigests;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.util.List;
 import no.flette.platform.Errors;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileStat;

@@ -1,13 +1,13 @@
 package no.flette.device.scan;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
 import no.flette.device.publish.ChangeQueue;
 import no.flette.device.scan.ScanQueue.Request;
@@ -179,8 +179,7 @@ public final class Scanner {
         .getScheduler()
         .observe(
             context.getScheduler().offload(lane, () -> readBatch(batch, diskPaths)),
-            observations ->
-compareBatch(lane, batch, observations),
+            observations -> compareBatch(lane, batch, observations),
             error -> {
               changeBatchCount(lane, -1);
               batch.forEach(request ->
@@ -201,10 +200,15 @@ compareBatch(lane, batch, observations),
       Observation observation = observations.get(index);
       steps.add(() -> detector.compare(request, observation, lane, steps::addFirst));
     }
-    Slices.runLoop(context.environment(), lane, steps, Runnable::run, () -> {
-      changeBatchCount(lane, -1);
-      resume();
-    });
+    Slices.runLoop(
+        context.environment(),
+        lane,
+        steps,
+        Runnable::run,
+        () -> {
+          changeBatchCount(lane, -1);
+          resume();
+        });
   }
 
   private List<Observation> readBatch(List<Request> batch, List<String> diskPaths)

@@ -1,12 +1,12 @@
 package no.flette.device.index;
 
-import no.flette.device.proto.MetadataProto;
-import no.flette.core.DotSet;
 import static no.flette.device.index.DirectoryDigests.hashChild;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import no.flette.core.DotSet;
+import no.flette.device.proto.MetadataProto;
 import no.flette.device.work.QueueBudgets;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileStat.Type;
@@ -18,7 +18,13 @@ import org.junit.jupiter.api.Test;
 class DirectoryDigestsTest {
   private static final FileStat STAT = new FileStat(Type.FILE, 1, 2, 3, 4, false, false);
   private static final LocalFile LOCAL =
-      new LocalFile(null, DotSet.EMPTY, null, new Snapshot(STAT, Snapshot.DIRECTORY_HASH, false), null, false);
+      new LocalFile(
+          null,
+          DotSet.EMPTY,
+          null,
+          new Snapshot(STAT, Snapshot.DIRECTORY_HASH, false),
+          null,
+          false);
 
   private final SimulatedNode node = new SimulatedWorld(1).addNode("device");
 
@@ -48,7 +54,8 @@ class DirectoryDigestsTest {
     FolderIndex index = openIndex();
     index.setLocal("d/a", null);
     index.setLocal("d/\u00e5", LOCAL.withDiskName("a\u030a"));
-    assertThat(index.getDirectoryDigest("d")).isEqualTo(hashChild("b", STAT) + hashChild("a\u030a", STAT));
+    assertThat(index.getDirectoryDigest("d"))
+        .isEqualTo(hashChild("b", STAT) + hashChild("a\u030a", STAT));
     index.reset();
     assertThat(index.getDirectoryDigest("d")).isZero();
   }
@@ -57,7 +64,8 @@ class DirectoryDigestsTest {
   void differsFromTheDiskWhileAFileIsRacyOrUnpublished() throws IOException {
     FolderIndex index = openIndex();
     for (LocalFile local :
-        List.of(LOCAL.withSnapshot(LOCAL.snapshot().markRacy()), LOCAL.markUnpublished(DotSet.EMPTY))) {
+        List.of(
+            LOCAL.withSnapshot(LOCAL.snapshot().markRacy()), LOCAL.markUnpublished(DotSet.EMPTY))) {
       index.setLocal("a", local);
       assertThat(index.getDirectoryDigest("")).isNotIn(0L, hashChild("a", STAT));
     }
@@ -70,7 +78,9 @@ class DirectoryDigestsTest {
     }
     try (KeyValueStore store = new ChecksummedStore(node.getStores().open("index"))) {
       Table.DIRECTORY_DIGESTS.clear(store);
-      store.put(Table.METADATA.getStartKey(), MetadataProto.newBuilder().setFormatVersion(6).build().toByteArray());
+      store.put(
+          Table.METADATA.getStartKey(),
+          MetadataProto.newBuilder().setFormatVersion(6).build().toByteArray());
       store.commit();
     }
     for (int startCount = 0; startCount < 2; startCount++) {
@@ -83,6 +93,8 @@ class DirectoryDigestsTest {
 
   private FolderIndex openIndex() throws IOException {
     return new FolderIndex(
-        node.getEnvironment().scheduler(), node.getStores().open("index"), QueueBudgets.createDefault().cachedEntries());
+        node.getEnvironment().scheduler(),
+        node.getStores().open("index"),
+        QueueBudgets.createDefault().cachedEntries());
   }
 }

@@ -31,12 +31,11 @@ class DirectoryListingTest {
   })
   void classifiesOneChild(
       String directory, String name, FileStat.@Nullable Type type, String expected) {
-    DirectoryListing listing =
-        DirectoryListing.createEmpty();
-listing.addEntries(
-            directory,
-            List.of(new DirectoryEntry(name, type == null ? null : createStat(type))),
-            PathKeys::getName);
+    DirectoryListing listing = DirectoryListing.createEmpty();
+    listing.addEntries(
+        directory,
+        List.of(new DirectoryEntry(name, type == null ? null : createStat(type))),
+        PathKeys::getName);
 
     String path = PathKeys.join(directory, name);
     assertThat(listing.children().containsKey(path)).isEqualTo(expected.equals("synced"));
@@ -52,9 +51,8 @@ listing.addEntries(
             .map(name -> new DirectoryEntry(name, createStat(FileStat.Type.FILE)))
             .toList();
     for (List<DirectoryEntry> order : List.of(entries, entries.reversed())) {
-      DirectoryListing listing =
-          DirectoryListing.createEmpty();
-listing.addEntries("", order, _ -> isDecomposedIndexed ? DECOMPOSED : COMPOSED);
+      DirectoryListing listing = DirectoryListing.createEmpty();
+      listing.addEntries("", order, _ -> isDecomposedIndexed ? DECOMPOSED : COMPOSED);
 
       assertThat(listing.children())
           .isEqualTo(

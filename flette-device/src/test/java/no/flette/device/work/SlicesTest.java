@@ -2,6 +2,7 @@ package no.flette.device.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +13,6 @@ import no.flette.platform.Lane;
 import no.flette.simulation.SimulatedWorld;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
 
 class SlicesTest {
   @ParameterizedTest

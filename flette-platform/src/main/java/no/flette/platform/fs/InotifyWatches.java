@@ -1,8 +1,5 @@
 package no.flette.platform.fs;
 
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.Lock;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.ArrayList;
@@ -10,6 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 
 /** The watches of one inotify instance. A watch follows its inode, while events need its path. */
@@ -95,18 +95,20 @@ final class InotifyWatches {
 
   @Nullable String findPath(int number) {
     try (var _ = acquireLock(lock.writeLock())) {
-    Watch watch = watchesByNumber.get(number);
-    return watch == null ? null : watch.path();
-  }}
+      Watch watch = watchesByNumber.get(number);
+      return watch == null ? null : watch.path();
+    }
+  }
 
   /** Drops the record of a watch. */
   void forgetWatch(int number) {
     try (var _ = acquireLock(lock.writeLock())) {
-    Watch watch = watchesByNumber.remove(number);
-    if (watch != null) {
-      watchesByPath.remove(watch.path());
+      Watch watch = watchesByNumber.remove(number);
+      if (watch != null) {
+        watchesByPath.remove(watch.path());
+      }
     }
-  }}
+  }
 
   /**
    * Removes the watches at and below {@code path} whose directory is no longer there. Events lag,
@@ -122,38 +124,38 @@ final class InotifyWatches {
 
   /** Closes the inotify descriptor, which removes every watch. */
   void close() throws IOException {
-try (var _ = acquireLock(lock.writeLock())) {
-    isClosed = true;
-    inotify.close();
-}
+    try (var _ = acquireLock(lock.writeLock())) {
+      isClosed = true;
+      inotify.close();
+    }
   }
 
   private List<Watch> listWatches(String path) {
-try (var _ = acquireLock(lock.writeLock())) {
-    if (path.isEmpty()) {
-      return List.copyOf(watchesByPath.values());
+    try (var _ = acquireLock(lock.writeLock())) {
+      if (path.isEmpty()) {
+        return List.copyOf(watchesByPath.values());
+      }
+      List<Watch> watches = new ArrayList<>();
+      for (String descendant : PathRules.getDescendants(watchesByPath.navigableKeySet(), path)) {
+        watches.add(watchesByPath.get(descendant));
+      }
+      Watch watch = watchesByPath.get(path);
+      if (watch != null) {
+        watches.add(watch);
+      }
+      return watches;
     }
-    List<Watch> watches = new ArrayList<>();
-    for (String descendant : PathRules.getDescendants(watchesByPath.navigableKeySet(), path)) {
-      watches.add(watchesByPath.get(descendant));
-    }
-    Watch watch = watchesByPath.get(path);
-    if (watch != null) {
-      watches.add(watch);
-    }
-    return watches;
-}
   }
 
   /** Compares by identity, because a concurrent {@link #addWatch} may have renewed the watch. */
   @SuppressWarnings("ReferenceEquality")
   private void removeWatch(Watch watch) {
-try (var _ = acquireLock(lock.writeLock())) {
-    if (watchesByNumber.get(watch.number()) == watch) {
-      forgetWatch(watch.number());
-      Syscall.INOTIFY_RM_WATCH.invoke(inotify.number(), watch.number());
+    try (var _ = acquireLock(lock.writeLock())) {
+      if (watchesByNumber.get(watch.number()) == watch) {
+        forgetWatch(watch.number());
+        Syscall.INOTIFY_RM_WATCH.invoke(inotify.number(), watch.number());
+      }
     }
-}
   }
 
   private boolean isAtRecordedPath(Watch watch) {

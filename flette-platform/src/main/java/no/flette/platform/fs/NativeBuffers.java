@@ -1,11 +1,11 @@
 package no.flette.platform.fs;
 
-import java.nio.LongBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.nio.file.FileSystemException;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,6 @@
 package no.flette.platform.fs;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of Linux's {@code struct statx}, whose layout is the same on every architecture. */

@@ -5,7 +5,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** One direction's rate limit, shared by all connections of a node. Thread-safe. */
 public final class BandwidthLimit {
-  public static final BandwidthLimit NONE = new BandwidthLimit(Long.MAX_VALUE);
+  public static final long UNLIMITED_RATE = Long.MAX_VALUE;
+  public static final BandwidthLimit NONE = new BandwidthLimit(UNLIMITED_RATE);
 
   /** Unused capacity accumulates for this long, which absorbs timer jitter and small messages. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -18,7 +19,7 @@ public final class BandwidthLimit {
   }
 
   boolean isUnlimited() {
-    return bytesPerSecond == Long.MAX_VALUE;
+    return bytesPerSecond == UNLIMITED_RATE;
   }
 
   /** Accounts for {@code bytes} and returns how long the caller must pause, in nanoseconds. */

@@ -1,7 +1,5 @@
 package no.flette.testkit.scenario;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import no.flette.simulation.OperationHook;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -10,11 +8,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.HistoryApi.HistoryEntry;
 import no.flette.device.history.HistoryApi.MassDelete;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
 import no.flette.simulation.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -184,11 +184,14 @@ class RestoreScenarioTest extends BaseHistoryScenarioTest {
     }
     HistoryApi.Time time = markTime();
     AtomicInteger writeCount = new AtomicInteger();
-    beta.getNode().setOperationHook((operation, _, path) -> {
-      if (operation == OperationHook.Operation.WRITE && path.endsWith(".part") && writeCount.incrementAndGet() == 50) {
-        throw new IOException("injected write error");
-      }
-    });
+    beta.getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == OperationHook.Operation.WRITE
+              && path.endsWith(".part")
+              && writeCount.incrementAndGet() == 50) {
+            throw new IOException("injected write error");
+          }
+        });
 
     assertThat(restoreToOutput(beta, "site", time, "copy").skippedCount()).isEqualTo(1);
 
