@@ -151,7 +151,8 @@ final class CommandRow {
               .formatted(remainingCount, conflictCount, paths.size()));
     }
     figures.addFigure("conflict_count", conflictCount);
-    Directories.deleteRecursively(writer.getRoot(MAIN_FOLDER).resolve(CONFLICT_DIRECTORY));
+    // In a recursive delete, conflict copies would take the names of the files deleted first.
+    Files.move(writer.getRoot(MAIN_FOLDER).resolve(CONFLICT_DIRECTORY), trial.getDirectory().resolve(CONFLICT_DIRECTORY));
     trial.waitUntilSynced(trial.listDevices());
   }
 
