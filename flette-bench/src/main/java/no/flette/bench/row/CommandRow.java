@@ -14,7 +14,6 @@ import no.flette.bench.workload.StagedTree;
 import no.flette.bench.workload.Trial;
 import no.flette.cli.api.ApiMessages.ConflictList;
 import no.flette.cli.api.WaitCondition;
-import no.flette.cli.home.Directories;
 import no.flette.cli.home.Json;
 import no.flette.device.history.HistoryApi.History;
 import no.flette.testkit.process.ClusterDevice;
@@ -152,7 +151,9 @@ final class CommandRow {
     }
     figures.addFigure("conflict_count", conflictCount);
     // In a recursive delete, conflict copies would take the names of the files deleted first.
-    Files.move(writer.getRoot(MAIN_FOLDER).resolve(CONFLICT_DIRECTORY), trial.getDirectory().resolve(CONFLICT_DIRECTORY));
+    Files.move(
+        writer.getRoot(MAIN_FOLDER).resolve(CONFLICT_DIRECTORY),
+        trial.getDirectory().resolve(CONFLICT_DIRECTORY));
     trial.waitUntilSynced(trial.listDevices());
   }
 

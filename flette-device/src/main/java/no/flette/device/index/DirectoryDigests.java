@@ -2,7 +2,6 @@ package no.flette.device.index;
 
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import no.flette.core.PathKeys;

@@ -9,14 +9,13 @@ import no.flette.core.DotSet;
 import no.flette.device.proto.MetadataProto;
 import no.flette.device.work.QueueBudgets;
 import no.flette.platform.fs.FileStat;
-import no.flette.platform.fs.FileStat.Type;
 import no.flette.platform.store.KeyValueStore;
 import no.flette.simulation.SimulatedNode;
 import no.flette.simulation.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 
 class DirectoryDigestsTest {
-  private static final FileStat STAT = new FileStat(Type.FILE, 1, 2, 3, 4, false, false);
+  private static final FileStat STAT = new FileStat(FileStat.Type.FILE, 1, 2, 3, 4, false, false);
   private static final LocalFile LOCAL =
       new LocalFile(
           null,
@@ -34,15 +33,15 @@ class DirectoryDigestsTest {
             List.of(
                 hashChild("ab", STAT),
                 hashChild("ba", STAT),
-                hashChild("ab", new FileStat(Type.SYMLINK, 1, 2, 3, 4, false, false)),
-                hashChild("ab", new FileStat(Type.OTHER, 1, 2, 3, 4, false, false)),
-                hashChild("ab", new FileStat(Type.DIRECTORY, 1, 2, 3, 4, false, false)),
-                hashChild("ab", new FileStat(Type.DIRECTORY, 1, 2, 3, 4, false, true)),
-                hashChild("ab", new FileStat(Type.FILE, 9, 2, 3, 4, false, false)),
-                hashChild("ab", new FileStat(Type.FILE, 1, 9, 3, 4, false, false)),
-                hashChild("ab", new FileStat(Type.FILE, 1, 2, 9, 4, false, false)),
-                hashChild("ab", new FileStat(Type.FILE, 1, 2, 3, 9, false, false)),
-                hashChild("ab", new FileStat(Type.FILE, 1, 2, 3, 4, true, false))))
+                hashChild("ab", new FileStat(FileStat.Type.SYMLINK, 1, 2, 3, 4, false, false)),
+                hashChild("ab", new FileStat(FileStat.Type.OTHER, 1, 2, 3, 4, false, false)),
+                hashChild("ab", new FileStat(FileStat.Type.DIRECTORY, 1, 2, 3, 4, false, false)),
+                hashChild("ab", new FileStat(FileStat.Type.DIRECTORY, 1, 2, 3, 4, false, true)),
+                hashChild("ab", new FileStat(FileStat.Type.FILE, 9, 2, 3, 4, false, false)),
+                hashChild("ab", new FileStat(FileStat.Type.FILE, 1, 9, 3, 4, false, false)),
+                hashChild("ab", new FileStat(FileStat.Type.FILE, 1, 2, 9, 4, false, false)),
+                hashChild("ab", new FileStat(FileStat.Type.FILE, 1, 2, 3, 9, false, false)),
+                hashChild("ab", new FileStat(FileStat.Type.FILE, 1, 2, 3, 4, true, false))))
         .doesNotHaveDuplicates();
   }
 
