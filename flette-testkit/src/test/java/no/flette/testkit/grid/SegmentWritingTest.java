@@ -31,6 +31,9 @@ import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import no.flette.simulation.SimulatedNetwork;
+import no.flette.grid.content.FolderContent;
+import no.flette.core.Hash;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class SegmentWritingTest {
@@ -142,6 +145,25 @@ class SegmentWritingTest {
         .isEqualTo(placement);
     assertThat(cluster.getWorld().getNetwork().getSentBytes() - initialBytes)
         .isLessThan(2L * large.length * 11 / 3);
+  }
+
+  @Test
+  void uploadOnASlowLinkLeavesItToASaveAndIsReadable() throws IOException {
+    SimulatedCluster cluster = startServers(10);
+    SimulatedNetwork network = cluster.getWorld().getNetwork();
+    network.setLatency(DelayRange.of(Duration.ofMillis(20), Duration.ofMillis(25)));
+    TestClient writer = new TestClient(cluster, 0);
+    network.limitUplink(writer.host.getNode(), 2_500_000);
+    byte[] large = generateBytes(1 << 20);
+    List<FolderContent.SmallFile> batch = List.of(new FolderContent.SmallFile(large, Hash.compute(large)));
+    long initialBytes = network.getSentBytes();
+
+    CompletableFuture<Upload> upload = writer.content.uploadBatch(Lane.BULK, batch);
+    writer.save(FILE);
+
+    assertThat(network.getSentBytes() - initialBytes).as("bytes ahead of the save").isLessThan(2_000_000);
+    CommittedSegment segment = writer.commit(writer.prepare(cluster.getWorld().await(upload)));
+    assertThat(new TestClient(cluster, 1).read(segment, 0)).isEqualTo(large);
   }
 
   @Test
