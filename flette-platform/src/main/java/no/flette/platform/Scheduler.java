@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * may be called from another thread.
  */
 public interface Scheduler extends Executor {
+  int MAX_LOOP_COMPUTATION_BYTES = 32 << 10;
+
   /** A scheduled task. */
   interface Timer {
     /** Prevents the task from running. Has no effect after it ran. */
@@ -40,6 +42,26 @@ public interface Scheduler extends Executor {
    * access loop-confined state or wait for other work.
    */
   <T extends @Nullable Object> CompletableFuture<T> offload(Lane lane, Callable<T> work);
+
+  /**
+   * Like {@link #offload}, for {@code work} that processes {@code byteCount} bytes and never blocks.
+   * Small interactive work runs on the loop, since it costs less than two thread switches.
+   */
+  default <T extends @Nullable Object> CompletableFuture<T> runComputation(
+      Lane lane, long byteCount, Callable<T> work) {
+    if (lane == Lane.BULK || byteCount > MAX_LOOP_COMPUTATION_BYTES) {
+      return offload(lane, work);
+    }
+    CompletableFuture<T> result = new CompletableFuture<>();
+    execute(() -> {
+      try {
+        result.complete(work.call());
+      } catch (Exception e) {
+        result.completeExceptionally(e);
+      }
+    });
+    return result;
+  }
 
   /**
    * Ends a future chain. An {@link IOException} goes to {@code onFailure}. Any other exception,

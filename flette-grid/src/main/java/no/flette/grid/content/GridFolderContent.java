@@ -134,14 +134,14 @@ public final class GridFolderContent implements FolderContent {
       ServerSet placement = store.choosePlacement(ServerSet.EMPTY);
       int maxDeferredBytes = store.getMaxDeferredShareBytes(placement);
       return scheduler
-          .offload(lane, () -> encodeBatch(keys, files, totalSize))
+          .runComputation(lane, totalSize, () -> encodeBatch(keys, files, totalSize))
           .thenCompose(batch -> storeBatch(lane, batch, placement, maxDeferredBytes));
     } catch (IOException e) {
       return failedFuture(e);
     }
   }
 
-  /** Runs on a worker. Equal files share one chunk. */
+  /** May run on a worker. Equal files share one chunk. */
   private EncodedBatch encodeBatch(FolderKeys keys, List<SmallFile> files, int totalSize)
       throws IOException {
     PackBuilder builder = new PackBuilder(environment.random(), keys);

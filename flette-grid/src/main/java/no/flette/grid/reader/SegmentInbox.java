@@ -42,6 +42,9 @@ public final class SegmentInbox implements SegmentLoader.Listener {
   /** A new entry is urgent if there are at most this many, or it is one of this many live ones. */
   private static final int MAX_STEADY_STATE_COUNT = 32;
 
+  /** Checking a signature takes about as long as decoding this much content. */
+  private static final long VERIFICATION_COST_BYTES = 32 << 10;
+
   /** Includes the signature, so that a forged copy cannot shadow the real commit. */
   private record Key(ByteString payload, ByteString signature) {
     Key(Signed signed) {
@@ -285,8 +288,8 @@ public final class SegmentInbox implements SegmentLoader.Listener {
     Membership membership = permissions.getMembership();
     List<SignedCommit> commits = segments.stream().map(AnnouncedSegment::getCommit).toList();
     scheduler.observe(
-        scheduler.offload(
-            lane, () -> commits.stream().map(commit -> verifyCommit(commit, membership)).toList()),
+        scheduler.runComputation(
+            lane, commits.size() * VERIFICATION_COST_BYTES, () -> commits.stream().map(commit -> verifyCommit(commit, membership)).toList()),
         outcomes -> {
           List<AnnouncedSegment> verified = new ArrayList<>();
           for (int index = 0; index < segments.size(); index++) {

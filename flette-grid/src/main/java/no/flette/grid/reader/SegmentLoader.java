@@ -149,8 +149,8 @@ public final class SegmentLoader {
     ShareDecoding decoding = new ShareDecoding(commit.body().getFirst(), shares, 0);
     scheduler.observe(
         scheduler
-            .offload(
-                Lane.INTERACTIVE, () -> parseBody(commit, decoding.decode(new ChunkDecoder(keys))))
+            .runComputation(
+                Lane.INTERACTIVE, segment.getBodyBytes(), () -> parseBody(commit, decoding.decode(new ChunkDecoder(keys))))
             .thenCompose(body -> completeBody(Lane.INTERACTIVE, commit, body)),
         decoded -> listener.onLoaded(segment, decoded),
         _ -> readBodies(Lane.INTERACTIVE, List.of(segment)));

@@ -223,8 +223,9 @@ final class ChunkFetch {
       decodings.add(
           new ShareDecoding(target.read.chunk(), List.copyOf(target.shares), target.rejectedCount));
     }
+    long byteCount = decodings.stream().mapToLong(ShareDecoding::estimateDecodedBytes).sum();
     scheduler.observe(
-        scheduler.offload(lane, () -> decodeAll(decodings, new ChunkDecoder(keys))),
+        scheduler.runComputation(lane, byteCount, () -> decodeAll(decodings, new ChunkDecoder(keys))),
         outcomes -> {
           for (int index = 0; index < targets.size(); index++) {
             finishDecoding(targets.get(index), decodings.get(index), outcomes.get(index));

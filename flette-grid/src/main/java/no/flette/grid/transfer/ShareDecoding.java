@@ -10,13 +10,19 @@ import no.flette.grid.coding.CorruptChunkException;
 import no.flette.grid.coding.ShareSlice;
 
 /**
- * The search for 3 shares that decode to a chunk. Runs on a worker.
+ * The search for 3 shares that decode to a chunk.
  *
  * @param rejectedCount the length of the prefix of {@code shares} in which no 3 shares decode
  */
 public record ShareDecoding(ChunkRef chunk, List<ReceivedShare> shares, int rejectedCount) {
   /** One server's share of one chunk. */
   public record ReceivedShare(int serverNumber, ByteString data) {}
+
+  /** Returns the size of the chunk times the number of combinations of 3 shares. */
+  long estimateDecodedBytes() {
+    long count = shares.size();
+    return chunk.size() * (count * (count - 1) * (count - 2) / 6);
+  }
 
   /**
    * Returns the verified plaintext. Requires at least 3 shares from distinct servers.

@@ -35,6 +35,7 @@ import no.flette.grid.proto.Share;
 import no.flette.grid.transfer.ChunkFetch.Target;
 import no.flette.grid.trust.FolderPermissions;
 import no.flette.platform.Environment;
+import no.flette.grid.coding.ReedSolomon;
 import no.flette.platform.Lane;
 
 /** Places, stores and reads the shares of one folder. Confined to the event loop. */
@@ -193,8 +194,9 @@ public final class ShareTransfer implements ChunkStore {
    */
   public Function<Integer, CompletableFuture<List<Share>>> encodeShares(
       Lane lane, List<Pack> packs, ServerSet placement) {
+    long byteCount = ReedSolomon.FRAGMENT_COUNT * packs.stream().mapToLong(pack -> pack.getRange().length()).sum();
     CompletableFuture<List<List<Share>>> planned =
-        environment.scheduler().offload(lane, () -> createShares(packs, placement.numbers()));
+        environment.scheduler().runComputation(lane, byteCount, () -> createShares(packs, placement.numbers()));
     return number -> {
       int index = placement.numbers().indexOf(number);
       return index >= 0

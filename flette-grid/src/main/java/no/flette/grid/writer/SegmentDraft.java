@@ -46,7 +46,12 @@ record SegmentDraft(
   /** A Prepare request must fit in one frame together with a full batch of shares. */
   private static final int MAX_HEADER_BYTES = 7 << 20;
 
-  /** Encodes and encrypts {@code segment}. Runs on a worker. */
+  /** Returns a rough upper bound on the encoded size of {@code segment}. */
+  static long estimateBytes(Segment segment) {
+    return 1024L * segment.records().size() + 32L * segment.context().countIntervals();
+  }
+
+  /** Encodes and encrypts {@code segment}. Thread-safe. */
   static SegmentDraft encode(
       Segment segment,
       List<BaseVector> bases,

@@ -179,8 +179,8 @@ public final class SegmentWriter {
     void encodeSegment() {
       List<BaseVector> bases = transfer.getBaseVectors().listCandidates();
       scheduler.observe(
-          scheduler.offload(
-              Lane.INTERACTIVE,
+          scheduler.runComputation(
+              Lane.INTERACTIVE, SegmentDraft.estimateBytes(segment),
               () -> SegmentDraft.encode(segment, bases, deferredPacks, keys, environment.random())),
           this::prepareOnServers,
           this::discardSegment);
