@@ -12,6 +12,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
+import java.util.Collections;
 import no.flette.platform.Scheduler;
 
 /**
@@ -71,6 +72,9 @@ public final class CongestionWindow {
 
   /** Has one element per slice that timed out. These servers get no slice until they answer. */
   private final List<Destination> stalledDestinations = new ArrayList<>();
+
+  /** Their minimum is the link's queue, which delays every ping. A busy server delays only its own. */
+  private final Deque<Long> recentDelayNanos = new ArrayDeque<>();
 
   private int windowBytes = MIN_WINDOW_BYTES;
   private int inTransitBytes;
@@ -190,7 +194,12 @@ public final class CongestionWindow {
 
     /** In one round trip, the slices together correct half of the window's error. */
     void adjustWindow() {
-      long roundTripNanos = Math.max(1, environment.clock().getMonotonicNanos() - startNanos);
+      long minNanos = destination.getMinRoundTripNanos();
+      recentDelayNanos.add(environment.clock().getMonotonicNanos() - startNanos - minNanos);
+      if (recentDelayNanos.size() > SLICE_COUNT_PER_WINDOW) {
+        recentDelayNanos.remove();
+      }
+      long roundTripNanos = Math.max(1, minNanos + Collections.min(recentDelayNanos));
       double growth = Math.min(1, (double) computeTargetNanos() / roundTripNanos - 1) / 2;
       if (growth < 0 || !bulkUploads.isEmpty() || !interactiveUploads.isEmpty()) {
         windowBytes =

@@ -14,6 +14,7 @@ import no.flette.platform.Lane;
 import no.flette.simulation.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import no.flette.platform.Futures;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CongestionWindowTest {
@@ -29,6 +30,8 @@ class CongestionWindowTest {
 
   /** A server behind one FIFO link with an unlimited buffer. */
   private class Server implements CongestionWindow.Destination {
+    Duration responseDelay = Duration.ZERO;
+
     @Override
     public long getMinRoundTripNanos() {
       return ROUND_TRIP.toNanos();
@@ -47,7 +50,7 @@ class CongestionWindowTest {
       CompletableFuture<Void> response = new CompletableFuture<>();
       environment
           .scheduler()
-          .schedule(ROUND_TRIP.plusNanos(linkIdleNanos - nowNanos), () -> response.complete(null));
+          .schedule(ROUND_TRIP.plus(responseDelay).plusNanos(linkIdleNanos - nowNanos), () -> response.complete(null));
       return response;
     }
   }
@@ -86,6 +89,19 @@ class CongestionWindowTest {
     }
     world.await(uploadToAllServers(linkBytesPerSecond));
     assertThat(Duration.ofNanos(world.getNanos())).isLessThan(Duration.ofSeconds(11));
+  }
+
+  @Test
+  void busyServersDoNotShrinkTheWindow() throws IOException {
+    linkBytesPerSecond = 12_500_000;
+    List<CompletableFuture<Void>> uploads = new ArrayList<>();
+    for (int index = 0; index < SERVER_COUNT; index++) {
+      Server server = new Server();
+      server.responseDelay = Duration.ofMillis(index % 3 == 0 ? 0 : 100);
+      uploads.add(startUpload(server, Lane.BULK, 3 * linkBytesPerSecond));
+    }
+    world.await(Futures.awaitAll(uploads));
+    assertThat(Duration.ofNanos(world.getNanos())).as("85% of the link").isLessThan(Duration.ofMillis(30_000 * 100 / 85));
   }
 
   @Test
