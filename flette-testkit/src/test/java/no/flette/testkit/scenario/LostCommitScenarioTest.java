@@ -89,7 +89,7 @@ class LostCommitScenarioTest extends BaseScenarioTest {
     network.heal();
     cluster.startAll();
 
-    waitUntil(() -> containsText(beta, "new"));
+    waitUntil(() -> containsText(beta, "new") && containsText(gamma, "new"));
 
     assertEverywhere(Map.of("old", "old", "new", "new"));
   }
