@@ -44,8 +44,8 @@ public interface Scheduler extends Executor {
   <T extends @Nullable Object> CompletableFuture<T> offload(Lane lane, Callable<T> work);
 
   /**
-   * Like {@link #offload}, for {@code work} that processes {@code byteCount} bytes and never blocks.
-   * Small interactive work runs on the loop, since it costs less than two thread switches.
+   * Like {@link #offload}, for {@code work} that processes {@code byteCount} bytes and never
+   * blocks. Small interactive work runs on the loop, since it costs less than two thread switches.
    */
   default <T extends @Nullable Object> CompletableFuture<T> runComputation(
       Lane lane, long byteCount, Callable<T> work) {

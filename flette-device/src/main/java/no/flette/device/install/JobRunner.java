@@ -10,8 +10,10 @@ import no.flette.core.Item;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.install.Outcome.Kind;
+import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
+import no.flette.platform.Lane;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
 
@@ -61,8 +63,11 @@ final class JobRunner {
           switch (outcome.kind()) {
             case APPLIED -> resolution.result().complete(null);
             case OPEN -> resolution.fail(task.path + " is open in an application; close it first");
-            case CHANGED, OBSOLETE ->
-                resolution.fail(task.path + " changed; list the conflict again");
+            case CHANGED -> resolution.fail(task.path + " changed; list the conflict again");
+            case OBSOLETE ->
+                context
+                    .getScheduler()
+                    .schedule(Backoff.getDelay(0), () -> retryResolution(task.path, resolution));
             default -> resolution.fail(outcome.reason());
           }
         });
@@ -143,6 +148,18 @@ final class JobRunner {
       } else {
         swapper.add(job);
       }
+    }
+  }
+
+  /**
+   * A check that finds the file unchanged also makes a job obsolete. The planner validates again.
+   */
+  private void retryResolution(String path, Resolution resolution) {
+    Task task = tasks.require(path, Lane.INTERACTIVE, context.remoteWork().openTicket());
+    if (task.resolution == null && resolution.remainingRetryCount() > 0) {
+      task.resolution = resolution.createRetry();
+    } else {
+      resolution.fail(path + " changed; list the conflict again");
     }
   }
 

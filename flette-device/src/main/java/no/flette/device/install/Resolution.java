@@ -16,7 +16,10 @@ import no.flette.device.index.LocalFile;
  * @param kept the chosen file as it was at the time of the choice
  * @param shownDots all dots that the working copy showed then
  */
-record Resolution(LocalFile kept, DotSet shownDots, CompletableFuture<Void> result) {
+record Resolution(
+    LocalFile kept, DotSet shownDots, CompletableFuture<Void> result, int remainingRetryCount) {
+  private static final int MAX_RETRY_COUNT = 3;
+
   /** Validates a choice against the index. */
   static Resolution create(FolderIndex index, String path, String keepPath) throws IOException {
     Entry entry = index.getEntry(path);
@@ -49,7 +52,12 @@ record Resolution(LocalFile kept, DotSet shownDots, CompletableFuture<Void> resu
     return new Resolution(
         kept,
         shown.values().stream().map(LocalFile::base).reduce(DotSet.EMPTY, DotSet::union),
-        new CompletableFuture<>());
+        new CompletableFuture<>(),
+        MAX_RETRY_COUNT);
+  }
+
+  Resolution createRetry() {
+    return new Resolution(kept, shownDots, result, remainingRetryCount - 1);
   }
 
   void fail(String reason) {

@@ -3,6 +3,7 @@ package no.flette.grid.pool;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +13,6 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
-import java.util.Collections;
 import no.flette.platform.Scheduler;
 
 /**
@@ -73,7 +73,9 @@ public final class CongestionWindow {
   /** Has one element per slice that timed out. These servers get no slice until they answer. */
   private final List<Destination> stalledDestinations = new ArrayList<>();
 
-  /** Their minimum is the link's queue, which delays every ping. A busy server delays only its own. */
+  /**
+   * Their minimum is the link's queue, which delays every ping. A busy server delays only its own.
+   */
   private final Deque<Long> recentDelayNanos = new ArrayDeque<>();
 
   private int windowBytes = MIN_WINDOW_BYTES;

@@ -289,7 +289,9 @@ public final class SegmentInbox implements SegmentLoader.Listener {
     List<SignedCommit> commits = segments.stream().map(AnnouncedSegment::getCommit).toList();
     scheduler.observe(
         scheduler.runComputation(
-            lane, commits.size() * VERIFICATION_COST_BYTES, () -> commits.stream().map(commit -> verifyCommit(commit, membership)).toList()),
+            lane,
+            commits.size() * VERIFICATION_COST_BYTES,
+            () -> commits.stream().map(commit -> verifyCommit(commit, membership)).toList()),
         outcomes -> {
           List<AnnouncedSegment> verified = new ArrayList<>();
           for (int index = 0; index < segments.size(); index++) {

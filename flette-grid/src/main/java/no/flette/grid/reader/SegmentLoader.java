@@ -150,7 +150,9 @@ public final class SegmentLoader {
     scheduler.observe(
         scheduler
             .runComputation(
-                Lane.INTERACTIVE, segment.getBodyBytes(), () -> parseBody(commit, decoding.decode(new ChunkDecoder(keys))))
+                Lane.INTERACTIVE,
+                segment.getBodyBytes(),
+                () -> parseBody(commit, decoding.decode(new ChunkDecoder(keys))))
             .thenCompose(body -> completeBody(Lane.INTERACTIVE, commit, body)),
         decoded -> listener.onLoaded(segment, decoded),
         _ -> readBodies(Lane.INTERACTIVE, List.of(segment)));

@@ -225,7 +225,8 @@ final class ChunkFetch {
     }
     long byteCount = decodings.stream().mapToLong(ShareDecoding::estimateDecodedBytes).sum();
     scheduler.observe(
-        scheduler.runComputation(lane, byteCount, () -> decodeAll(decodings, new ChunkDecoder(keys))),
+        scheduler.runComputation(
+            lane, byteCount, () -> decodeAll(decodings, new ChunkDecoder(keys))),
         outcomes -> {
           for (int index = 0; index < targets.size(); index++) {
             finishDecoding(targets.get(index), decodings.get(index), outcomes.get(index));

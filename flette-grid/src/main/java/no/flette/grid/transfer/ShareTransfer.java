@@ -20,6 +20,7 @@ import no.flette.core.SharedBudget;
 import no.flette.grid.FolderId;
 import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.coding.Pack;
+import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.content.ChunkStore;
 import no.flette.grid.content.PackUpload;
 import no.flette.grid.format.PackRanges;
@@ -35,7 +36,6 @@ import no.flette.grid.proto.Share;
 import no.flette.grid.transfer.ChunkFetch.Target;
 import no.flette.grid.trust.FolderPermissions;
 import no.flette.platform.Environment;
-import no.flette.grid.coding.ReedSolomon;
 import no.flette.platform.Lane;
 
 /** Places, stores and reads the shares of one folder. Confined to the event loop. */
@@ -194,9 +194,13 @@ public final class ShareTransfer implements ChunkStore {
    */
   public Function<Integer, CompletableFuture<List<Share>>> encodeShares(
       Lane lane, List<Pack> packs, ServerSet placement) {
-    long byteCount = ReedSolomon.FRAGMENT_COUNT * packs.stream().mapToLong(pack -> pack.getRange().length()).sum();
+    long byteCount =
+        ReedSolomon.FRAGMENT_COUNT
+            * packs.stream().mapToLong(pack -> pack.getRange().length()).sum();
     CompletableFuture<List<List<Share>>> planned =
-        environment.scheduler().runComputation(lane, byteCount, () -> createShares(packs, placement.numbers()));
+        environment
+            .scheduler()
+            .runComputation(lane, byteCount, () -> createShares(packs, placement.numbers()));
     return number -> {
       int index = placement.numbers().indexOf(number);
       return index >= 0

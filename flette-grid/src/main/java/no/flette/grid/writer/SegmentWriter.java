@@ -180,7 +180,8 @@ public final class SegmentWriter {
       List<BaseVector> bases = transfer.getBaseVectors().listCandidates();
       scheduler.observe(
           scheduler.runComputation(
-              Lane.INTERACTIVE, SegmentDraft.estimateBytes(segment),
+              Lane.INTERACTIVE,
+              SegmentDraft.estimateBytes(segment),
               () -> SegmentDraft.encode(segment, bases, deferredPacks, keys, environment.random())),
           this::prepareOnServers,
           this::discardSegment);

@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.platform.Environment;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.simulation.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import no.flette.platform.Futures;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CongestionWindowTest {
@@ -50,7 +50,9 @@ class CongestionWindowTest {
       CompletableFuture<Void> response = new CompletableFuture<>();
       environment
           .scheduler()
-          .schedule(ROUND_TRIP.plus(responseDelay).plusNanos(linkIdleNanos - nowNanos), () -> response.complete(null));
+          .schedule(
+              ROUND_TRIP.plus(responseDelay).plusNanos(linkIdleNanos - nowNanos),
+              () -> response.complete(null));
       return response;
     }
   }
@@ -101,7 +103,9 @@ class CongestionWindowTest {
       uploads.add(startUpload(server, Lane.BULK, 3 * linkBytesPerSecond));
     }
     world.await(Futures.awaitAll(uploads));
-    assertThat(Duration.ofNanos(world.getNanos())).as("85% of the link").isLessThan(Duration.ofMillis(30_000 * 100 / 85));
+    assertThat(Duration.ofNanos(world.getNanos()))
+        .as("85% of the link")
+        .isLessThan(Duration.ofMillis(30_000 * 100 / 85));
   }
 
   @Test

@@ -16,10 +16,12 @@ import java.util.stream.IntStream;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.core.Segment;
 import no.flette.core.ServerSet;
+import no.flette.grid.content.FolderContent;
 import no.flette.grid.content.Upload;
 import no.flette.grid.format.SegmentCodec;
 import no.flette.grid.log.FolderLog.PreparedSegment;
@@ -27,13 +29,11 @@ import no.flette.grid.proto.Signed;
 import no.flette.grid.trust.MembershipEdit;
 import no.flette.platform.Lane;
 import no.flette.simulation.DelayRange;
+import no.flette.simulation.SimulatedNetwork;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import no.flette.simulation.SimulatedNetwork;
-import no.flette.grid.content.FolderContent;
-import no.flette.core.Hash;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class SegmentWritingTest {
@@ -155,13 +155,16 @@ class SegmentWritingTest {
     TestClient writer = new TestClient(cluster, 0);
     network.limitUplink(writer.host.getNode(), 2_500_000);
     byte[] large = generateBytes(1 << 20);
-    List<FolderContent.SmallFile> batch = List.of(new FolderContent.SmallFile(large, Hash.compute(large)));
+    List<FolderContent.SmallFile> batch =
+        List.of(new FolderContent.SmallFile(large, Hash.compute(large)));
     long initialBytes = network.getSentBytes();
 
     CompletableFuture<Upload> upload = writer.content.uploadBatch(Lane.BULK, batch);
     writer.save(FILE);
 
-    assertThat(network.getSentBytes() - initialBytes).as("bytes ahead of the save").isLessThan(2_000_000);
+    assertThat(network.getSentBytes() - initialBytes)
+        .as("bytes ahead of the save")
+        .isLessThan(2_000_000);
     CommittedSegment segment = writer.commit(writer.prepare(cluster.getWorld().await(upload)));
     assertThat(new TestClient(cluster, 1).read(segment, 0)).isEqualTo(large);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,18 @@ class ConflictScenarioTest extends BaseScenarioTest {
     createConflict("f");
     resolveConflict(alpha, "f", findPath(alpha, "from beta"));
     assertEverywhere(Map.of("f", "from beta"));
+  }
+
+  @Test
+  void resolveSucceedsWhileTheUnchangedFileIsChecked() throws IOException {
+    for (int delayMillis = 0; delayMillis < 40; delayMillis++) {
+      String path = "f" + delayMillis;
+      createConflict(path);
+      cluster.getWorld().runFor(Duration.ofMillis(delayMillis));
+      resolveConflict(alpha, path, findPath(alpha, "from beta"));
+      assertThat(alpha.readAllTexts()).containsEntry(path, "from beta");
+      writeAndSync(alpha, path, "done");
+    }
   }
 
   @Test
