@@ -132,6 +132,10 @@ final class AdoptionRun {
     }
   }
 
+  void syncBeforeClose() {
+    shownLog.syncBeforeClose();
+  }
+
   Phase getPhase() {
     return phase;
   }

@@ -107,6 +107,7 @@ final class FolderSync implements Closeable {
 
   @Override
   public void close() throws IOException {
+    adoption.syncBeforeClose();
     monitor.close();
   }
 

@@ -80,6 +80,18 @@ public final class ShownVersionLog {
     scheduleStep();
   }
 
+  /** Runs a pending sync at once, so that the next start need not rewrite the log. Blocking. */
+  public void syncBeforeClose() {
+    if (isSyncScheduled && !isBusy && !needsRewrite) {
+      try {
+        file.syncRecords();
+        index.getMetadata().setShownLogSize(size);
+      } catch (IOException error) {
+        warnOfRewrite(error);
+      }
+    }
+  }
+
   private void loadTable(CompletableFuture<ShownVersionTable> table, int attempt) {
     scheduler.observe(
         scheduler.offload(Lane.INTERACTIVE, file::recoverTable),
@@ -206,11 +218,7 @@ public final class ShownVersionLog {
   /** A log that lacks a record could identify a file that was since deleted and put back. */
   private void discardLog(IOException cause) {
     if (failureCount == 0) {
-      LoggerFactory.getLogger(ShownVersionLog.class)
-          .warn(
-              "folder {}: the log of shown versions will be rewritten: {}",
-              context.folderName(),
-              cause.getMessage());
+      warnOfRewrite(cause);
     }
     needsRewrite = true;
     rewriteCursor = null;
@@ -221,5 +229,13 @@ public final class ShownVersionLog {
         Workers.run(scheduler, Lane.BULK, file::deleteRecords),
         _ -> scheduler.schedule(delay, this::advance),
         error -> scheduler.schedule(delay, () -> discardLog(error)));
+  }
+
+  private void warnOfRewrite(IOException cause) {
+    LoggerFactory.getLogger(ShownVersionLog.class)
+        .warn(
+            "folder {}: the log of shown versions will be rewritten: {}",
+            context.folderName(),
+            cause.getMessage());
   }
 }

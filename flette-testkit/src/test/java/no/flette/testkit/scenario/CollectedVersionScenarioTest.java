@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
+import no.flette.platform.fs.FileStat;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.SimulatedNode;
@@ -67,6 +68,21 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     gamma.getNode().setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY);
 
     assertEverywhere(Map.of(deepPath, "deep", "target", "text"));
+  }
+
+  @Test
+  void orderlyStopBeforeTheDelayedSyncCausesNoRewrite() throws IOException {
+    runFor(5);
+    writeAndSync(alpha, "plan", "1");
+    runFor(1);
+    FileStat expected = gamma.getDisk().stat(LOG_PATH);
+
+    gamma.getProgram().close();
+    gamma.getNode().crash();
+    gamma.start();
+    runFor(5);
+
+    assertThat(gamma.getDisk().stat(LOG_PATH)).isNotNull().isEqualTo(expected);
   }
 
   @Test
