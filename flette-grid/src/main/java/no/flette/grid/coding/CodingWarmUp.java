@@ -51,7 +51,7 @@ public final class CodingWarmUp {
     byte[] data = new byte[ContentChunker.MIN_CHUNK_BYTES * 4];
     random.nextBytes(data);
     for (int i = 0; i < CHUNKER_CALL_COUNT; i++) {
-      ContentChunker.findChunkEnd(data, random.nextInt(data.length));
+      ContentChunker.findChunkEnd(data, random.nextInt(data.length), data.length);
     }
   }
 

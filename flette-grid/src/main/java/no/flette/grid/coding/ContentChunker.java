@@ -32,31 +32,41 @@ public final class ContentChunker {
   }
 
   /** Consecutive chunks of a file, and the file position after the last one. */
-  public record Block(List<Chunk> chunks, long endPosition) {}
+  public record Block(List<Chunk> chunks, long endPosition) {
+    public byte[] getBuffer() {
+      return chunks.getFirst().buffer();
+    }
+  }
 
   private ContentChunker() {}
+
+  /** Returns a pool for {@link #readBlock}. */
+  public static BufferPool createBlockPool() {
+    return new BufferPool(BLOCK_BYTES);
+  }
 
   /**
    * Reads the next chunks of the first {@code size} bytes of {@code file}. Blocks.
    *
    * @param position 0, or the end position of the previous block; less than {@code size}
+   * @param pool supplies the block's buffer, which the caller may release
    * @throws EOFException if the file is shorter than {@code size}
    */
-  public static Block readBlock(FileHandle file, long size, long position) throws IOException {
-    byte[] buffer = new byte[(int) Math.min(BLOCK_BYTES, size - position)];
-    int readCount = file.read(position, buffer, 0, buffer.length);
-    if (readCount < buffer.length) {
+  public static Block readBlock(FileHandle file, long size, long position, BufferPool pool) throws IOException {
+    int length = (int) Math.min(BLOCK_BYTES, size - position);
+byte[] buffer = pool.acquireBuffer(length);
+if (file.read(position, buffer, 0, length) < length) {
       throw new EOFException("the file became shorter than " + size + " bytes while it was read");
     }
     if (size <= MAX_CHUNK_BYTES) {
-      return new Block(List.of(new Chunk(buffer, 0, buffer.length)), size);
+      return new Block(List.of(new Chunk(buffer, 0, length)), size);
     }
-    boolean isLastBlock = position + buffer.length == size;
+    boolean isLastBlock = position + length == size;
     List<Chunk> chunks = new ArrayList<>();
     int offset = 0;
-    while (offset < buffer.length) {
-      int end = findChunkEnd(buffer, offset);
-      if (end == buffer.length && !isLastBlock) {
+    while (offset < length) {
+      int end = findChunkEnd(buffer, offset, length);
+if (end == length && !isLastBlock) {
         break; // The chunk may continue, so the next block reads it again.
       }
       chunks.add(new Chunk(buffer, offset, end - offset));
@@ -66,9 +76,9 @@ public final class ContentChunker {
   }
 
   /** Returns the first allowed end whose 64 preceding bytes match, or the last allowed end. */
-  static int findChunkEnd(byte[] buffer, int start) {
+  static int findChunkEnd(byte[] buffer, int start, int length) {
     int from = start + MIN_CHUNK_BYTES;
-    int limit = Math.min(buffer.length, start + MAX_CHUNK_BYTES);
+    int limit = Math.min(length, start + MAX_CHUNK_BYTES);
     if (from >= limit) {
       return limit;
     }

@@ -17,10 +17,12 @@ public final class ContentHasher {
   /** Hashes the first {@code size} bytes of {@code file}. Blocks; fails if the file is shorter. */
   public static Hash hashFile(FileHandle file, long size) throws IOException {
     List<Hash> chunkHashes = new ArrayList<>();
-    for (long position = 0; position < size; ) {
-      ContentChunker.Block block = ContentChunker.readBlock(file, size, position);
+    BufferPool pool = ContentChunker.createBlockPool();
+for (long position = 0; position < size; ) {
+      ContentChunker.Block block = ContentChunker.readBlock(file, size, position, pool);
       block.chunks().forEach(chunk -> chunkHashes.add(chunk.computeHash()));
-      position = block.endPosition();
+      pool.releaseBuffer(block.getBuffer());
+position = block.endPosition();
     }
     return combineHashes(chunkHashes);
   }

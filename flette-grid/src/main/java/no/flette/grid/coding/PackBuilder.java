@@ -1,5 +1,6 @@
 package no.flette.grid.coding;
 
+import org.jspecify.annotations.Nullable;
 import static no.flette.grid.coding.ReedSolomon.FRAGMENT_COUNT;
 
 import java.io.IOException;
@@ -18,6 +19,7 @@ public final class PackBuilder {
   private final PackId packId;
   private final int keyEpoch;
   private final ChunkCipher cipher;
+private final BufferLease buffers;
   private final byte[][] planes = new byte[FRAGMENT_COUNT][0];
   private byte[] framed = new byte[0];
   private int shareLength;
@@ -28,17 +30,27 @@ public final class PackBuilder {
    * @param random the source of the pack ID, which must never repeat within a folder
    */
   public PackBuilder(RandomGenerator random, FolderKeys keys) throws IOException {
+    this(random, keys, null);
+  }
+
+  /** Starts a pack whose arrays and shares come from {@code pool}, if there is one. */
+  public PackBuilder(RandomGenerator random, FolderKeys keys, @Nullable BufferPool pool) throws IOException {
+    this.buffers = new BufferLease(pool);
     this.packId = new PackId(random.nextLong(), random.nextLong());
     this.keyEpoch = keys.getCurrentEpoch();
     this.cipher = new ChunkCipher(keys.getKey(keyEpoch), packId);
   }
 
+  /** Returns a pool for packs that each hold one block of {@link ContentChunker}. */
+  public static BufferPool createSharePool() {
+    int maxChunkCount = ContentChunker.BLOCK_BYTES / ContentChunker.MIN_CHUNK_BYTES;
+    return new BufferPool(computeMaxShareLength(maxChunkCount, ContentChunker.BLOCK_BYTES));
+  }
+
   /** Allocates space for {@code chunkCount} more chunks that total {@code totalSize} bytes. */
   public void reserve(int chunkCount, int totalSize) {
     ensureCapacity(
-        shareLength
-            + ChunkCipher.computeShareLength(totalSize)
-            + chunkCount * ChunkCipher.computeShareLength(1));
+        shareLength + computeMaxShareLength(chunkCount, totalSize));
   }
 
   /** Appends one chunk of 1 to {@link Content#MAX_CHUNK_BYTES} bytes. */
@@ -72,13 +84,19 @@ public final class PackBuilder {
 
   /** Returns the pack of the chunks appended so far. */
   public Pack build() {
-    return new Pack(packId, planes.clone(), shareLength);
+    return new Pack(packId, planes.clone(), shareLength, buffers);
+  }
+
+  private static int computeMaxShareLength(int chunkCount, int totalSize) {
+    return ChunkCipher.computeShareLength(totalSize) + chunkCount * ChunkCipher.computeShareLength(1);
   }
 
   private PackRange appendPayload(byte[] payload, int offset, int length) {
     PackRange range = new PackRange(packId, shareLength, ChunkCipher.computeShareLength(length));
     if (framed.length < FRAGMENT_COUNT * range.length()) {
-      framed = new byte[FRAGMENT_COUNT * range.length()];
+      // One pooled array, which has the length of a plane, serves every chunk of a block.
+int minLength = buffers.isPooled() ? planes[0].length : 0;
+framed = buffers.acquireBuffer(Math.max(FRAGMENT_COUNT * range.length(), minLength));
     }
     cipher.encrypt(range.offset(), payload, offset, length, framed);
     ensureCapacity(range.getEnd());
@@ -93,7 +111,9 @@ public final class PackBuilder {
     if (capacity > planes[0].length) {
       int newCapacity = Math.max(capacity, 2 * planes[0].length);
       for (int i = 0; i < FRAGMENT_COUNT; i++) {
-        planes[i] = Arrays.copyOf(planes[i], newCapacity);
+        byte[] plane = buffers.acquireBuffer(newCapacity);
+System.arraycopy(planes[i], 0, plane, 0, shareLength);
+planes[i] = plane;
       }
     }
   }

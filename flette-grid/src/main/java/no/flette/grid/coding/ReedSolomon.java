@@ -1,5 +1,6 @@
 package no.flette.grid.coding;
 
+import java.util.function.IntFunction;
 import static no.flette.grid.coding.GaloisField.divide;
 import static no.flette.grid.coding.GaloisField.multiply;
 
@@ -23,7 +24,13 @@ public final class ReedSolomon {
 
   /** Returns the share of the first {@code length} fragment bytes for each of {@code servers}. */
   public static List<byte[]> encode(byte[][] fragments, int length, List<Integer> servers) {
-    byte[][] shares = new byte[servers.size()][length];
+    return encode(fragments, length, servers, byte[]::new);
+  }
+
+  /** Writes each share to the start of an array from {@code allocator}. */
+  static List<byte[]> encode(byte[][] fragments, int length, List<Integer> servers, IntFunction<byte[]> allocator) {
+    byte[][] shares = new byte[servers.size()][];
+    Arrays.setAll(shares, _ -> allocator.apply(length));
     int[][] factors = new int[FRAGMENT_COUNT][shares.length];
     for (int j = 0; j < shares.length; j++) {
       int server = servers.get(j);

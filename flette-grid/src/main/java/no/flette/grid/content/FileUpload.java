@@ -1,5 +1,6 @@
 package no.flette.grid.content;
 
+import no.flette.grid.coding.BufferPool;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static no.flette.grid.coding.ContentChunker.BLOCK_BYTES;
@@ -70,7 +71,9 @@ final class FileUpload implements BlockPipeline.Source {
   private final Map<Hash, ChunkRef> reusableChunks = new HashMap<>();
   private final List<CompletableFuture<List<ChunkRef>>> chunksByBlock = new ArrayList<>();
   private final Set<ServerSet> packHolders = new HashSet<>();
-  private ServerSet placement;
+  private final BufferPool blockPool = ContentChunker.createBlockPool();
+private final BufferPool sharePool = PackBuilder.createSharePool();
+private ServerSet placement;
   private long position;
   private boolean hasReusedChunks;
 
@@ -116,7 +119,7 @@ final class FileUpload implements BlockPipeline.Source {
     long start = position;
     return environment
         .scheduler()
-        .offload(Lane.BULK, () -> ContentChunker.readBlock(source, size, start))
+        .offload(Lane.BULK, () -> ContentChunker.readBlock(source, size, start, blockPool))
         .thenApply(block -> {
           position = block.endPosition();
           return new StartedBlock(storeBlock(() -> encodeBlock(block)));
@@ -125,8 +128,8 @@ final class FileUpload implements BlockPipeline.Source {
 
   /** Runs on a worker. */
   private EncodedBlock encodeBlock(Block block) throws IOException {
-    PackBuilder builder = new PackBuilder(environment.random(), keys);
-    List<Hash> hashes = block.chunks().stream().map(Chunk::computeHash).toList();
+    PackBuilder builder = new PackBuilder(environment.random(), keys, sharePool);
+List<Hash> hashes = block.chunks().stream().map(Chunk::computeHash).toList();
     int newChunkCount = 0;
     int newByteCount = 0;
     for (int i = 0; i < hashes.size(); i++) {
@@ -145,7 +148,8 @@ final class FileUpload implements BlockPipeline.Source {
               ? reused
               : builder.append(chunk.buffer(), chunk.offset(), chunk.length(), hashes.get(i)));
     }
-    return new EncodedBlock(builder.build(), chunks, newChunkCount < chunks.size());
+    blockPool.releaseBuffer(block.getBuffer());
+return new EncodedBlock(builder.build(), chunks, newChunkCount < chunks.size());
   }
 
   /** Runs on a worker. */
