@@ -72,9 +72,9 @@ final class ChunkCipher {
     }
   }
 
-  /** Returns the payload of the {@code framed} chunk at {@code packOffset}. */
-  byte[] decrypt(int packOffset, byte[] framed) throws CorruptChunkException {
-    byte[] payload = new byte[readPayloadLength(framed)];
+  /** Returns the payload of the chunk at {@code packOffset}, a prefix of {@code framed}. */
+  byte[] decrypt(int packOffset, byte[] framed, int framedLength) throws CorruptChunkException {
+    byte[] payload = new byte[readPayloadLength(framed, framedLength)];
     int position = HEADER_BYTES;
     try {
       for (int start = 0; start < payload.length; start += RECORD_BYTES) {
@@ -91,12 +91,12 @@ final class ChunkCipher {
     return payload;
   }
 
-  private static int readPayloadLength(byte[] framed) throws CorruptChunkException {
+  private static int readPayloadLength(byte[] framed, int framedLength) throws CorruptChunkException {
     if (framed[0] != FORMAT_VERSION) {
       throw new CorruptChunkException("unsupported chunk format version " + (framed[0] & 0xff));
     }
     int paddingLength = framed[1] & 0xff;
-    int unpaddedLength = framed.length - paddingLength;
+    int unpaddedLength = framedLength - paddingLength;
     int recordCount = Math.ceilDiv(unpaddedLength - HEADER_BYTES, RECORD_BYTES + TAG_BYTES);
     int payloadLength = unpaddedLength - HEADER_BYTES - recordCount * TAG_BYTES;
     if (paddingLength >= FRAGMENT_COUNT
@@ -104,7 +104,7 @@ final class ChunkCipher {
         || computeUnpaddedLength(payloadLength) != unpaddedLength) {
       throw new CorruptChunkException("invalid padding length " + paddingLength);
     }
-    for (int i = unpaddedLength; i < framed.length; i++) {
+    for (int i = unpaddedLength; i < framedLength; i++) {
       if (framed[i] != 0) {
         throw new CorruptChunkException("padding is not zero");
       }

@@ -18,6 +18,7 @@ public final class ChunkDecoder {
 
   private final FolderKeys keys;
   private @Nullable CachedCipher cachedCipher;
+private byte[] framed = new byte[0];
 
   public ChunkDecoder(FolderKeys keys) {
     this.keys = keys;
@@ -34,8 +35,12 @@ public final class ChunkDecoder {
     PackRange range = chunk.range();
     try {
       checkLengths(chunk, shares);
-      byte[] framed = ReedSolomon.decode(shares, range.length());
-      byte[] payload = getCipher(range.packId(), chunk.keyEpoch()).decrypt(range.offset(), framed);
+      int framedLength = ReedSolomon.FRAGMENT_COUNT * range.length();
+if (framed.length < framedLength) {
+framed = new byte[framedLength];
+}
+ReedSolomon.decode(shares, range.length(), framed);
+      byte[] payload = getCipher(range.packId(), chunk.keyEpoch()).decrypt(range.offset(), framed, framedLength);
       byte[] plaintext =
           payload.length == chunk.size() ? payload : Compression.decompress(payload, chunk.size());
       if (!Hash.compute(plaintext).equals(chunk.hash())) {
@@ -61,7 +66,7 @@ public final class ChunkDecoder {
           "invalid plaintext size " + chunk.size() + " or share length " + length);
     }
     for (ShareSlice share : shares) {
-      if (share.bytes().length - share.offset() < length) {
+      if (share.maxLength() < length) {
         throw new CorruptChunkException("truncated share from server " + share.serverNumber());
       }
     }

@@ -46,9 +46,14 @@ public final class ReedSolomon {
   /** Returns the concatenated fragments of 3 {@code shares} of {@code length} bytes each. */
   public static byte[] decode(List<ShareSlice> shares, int length) {
     byte[] output = new byte[FRAGMENT_COUNT * length];
-    Row[] fragments = {new Row(output, 0), new Row(output, length), new Row(output, 2 * length)};
+    decode(shares, length, output);
+return output;
+}
+
+/** Writes the concatenated fragments to the start of {@code output}. */
+static void decode(List<ShareSlice> shares, int length, byte[] output) {
+Row[] fragments = {new Row(output, 0), new Row(output, length), new Row(output, 2 * length)};
     MatrixKernel.multiply(computeLagrangeBasis(shares), toRows(shares), fragments, length);
-    return output;
   }
 
   /** Computes the share of {@code server} from the same range of 3 {@code shares}. */

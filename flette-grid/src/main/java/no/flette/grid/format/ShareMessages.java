@@ -1,5 +1,6 @@
 package no.flette.grid.format;
 
+import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,10 +55,16 @@ public final class ShareMessages {
     return slices;
   }
 
-  /** Returns the CRC-32C of {@code data}. */
+  /** Returns a view of {@code data} as the share of one server. */
+public static ShareSlice createSlice(int serverNumber, ByteString data) {
+ByteBuffer view = ByteStrings.getArrayView(data);
+return new ShareSlice(serverNumber, view.array(), view.position(), view.remaining());
+}
+
+/** Returns the CRC-32C of {@code data}. */
   public static int computeChecksum(ByteString data) {
     CRC32C checksum = new CRC32C();
-    data.asReadOnlyByteBufferList().forEach(checksum::update);
+    checksum.update(ByteStrings.getArrayView(data));
     return (int) checksum.getValue();
   }
 }

@@ -1,5 +1,6 @@
 package no.flette.grid.transfer;
 
+import no.flette.grid.format.ShareMessages;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
@@ -32,7 +33,7 @@ public record ShareDecoding(ChunkRef chunk, List<ReceivedShare> shares, int reje
   public byte[] decode(ChunkDecoder decoder) throws IOException {
     List<ShareSlice> slices =
         shares.stream()
-            .map(share -> new ShareSlice(share.serverNumber(), share.data().toByteArray()))
+            .map(share -> ShareMessages.createSlice(share.serverNumber(), share.data()))
             .toList();
     CorruptChunkException lastMismatch = null;
     for (int third = Math.max(2, rejectedCount); third < slices.size(); third++) {
