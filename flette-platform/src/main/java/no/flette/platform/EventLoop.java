@@ -247,16 +247,19 @@ public final class EventLoop implements Scheduler, Closeable {
   private final class ScheduledTask implements Timer {
     private final long sequenceNumber = timerCount.getAndIncrement();
     private final long deadlineNanos;
-    private final Runnable task;
+    private Runnable task;
 
-    ScheduledTask(long deadlineNanos, Runnable task) {
+ScheduledTask(long deadlineNanos, Runnable task) {
       this.deadlineNanos = deadlineNanos;
       this.task = task;
     }
 
     @Override
     public void cancel() {
-      timers.remove(this);
+      if (timers.remove(this)) {
+// Removed nodes of the skip list link to newer ones, so one in the old generation would keep all later tasks and their data alive until a full collection.
+task = () -> {};
+}
     }
   }
 }
