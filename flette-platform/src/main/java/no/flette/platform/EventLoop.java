@@ -249,7 +249,7 @@ public final class EventLoop implements Scheduler, Closeable {
     private final long deadlineNanos;
     private Runnable task;
 
-ScheduledTask(long deadlineNanos, Runnable task) {
+    ScheduledTask(long deadlineNanos, Runnable task) {
       this.deadlineNanos = deadlineNanos;
       this.task = task;
     }
@@ -257,9 +257,10 @@ ScheduledTask(long deadlineNanos, Runnable task) {
     @Override
     public void cancel() {
       if (timers.remove(this)) {
-// Removed nodes of the skip list link to newer ones, so one in the old generation would keep all later tasks and their data alive until a full collection.
-task = () -> {};
-}
+        // Removed nodes of the skip list link to newer ones, so one in the old generation would
+        // keep all later tasks and their data alive until a full collection.
+        task = () -> {};
+      }
     }
   }
 }

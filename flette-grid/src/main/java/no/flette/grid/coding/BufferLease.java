@@ -16,10 +16,10 @@ final class BufferLease {
   }
 
   boolean isPooled() {
-return pool != null;
-}
+    return pool != null;
+  }
 
-synchronized byte[] acquireBuffer(int minLength) {
+  synchronized byte[] acquireBuffer(int minLength) {
     if (pool == null) {
       return new byte[minLength];
     }

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  * once. Thread-safe.
  */
 public final class BufferPool {
-  
 
   private final int bufferLength;
   private final Deque<byte[]> freeBuffers = new ArrayDeque<>();

@@ -91,7 +91,8 @@ final class ChunkCipher {
     return payload;
   }
 
-  private static int readPayloadLength(byte[] framed, int framedLength) throws CorruptChunkException {
+  private static int readPayloadLength(byte[] framed, int framedLength)
+      throws CorruptChunkException {
     if (framed[0] != FORMAT_VERSION) {
       throw new CorruptChunkException("unsupported chunk format version " + (framed[0] & 0xff));
     }

@@ -18,7 +18,7 @@ public final class ChunkDecoder {
 
   private final FolderKeys keys;
   private @Nullable CachedCipher cachedCipher;
-private byte[] framed = new byte[0];
+  private byte[] framed = new byte[0];
 
   public ChunkDecoder(FolderKeys keys) {
     this.keys = keys;
@@ -36,11 +36,12 @@ private byte[] framed = new byte[0];
     try {
       checkLengths(chunk, shares);
       int framedLength = ReedSolomon.FRAGMENT_COUNT * range.length();
-if (framed.length < framedLength) {
-framed = new byte[framedLength];
-}
-ReedSolomon.decode(shares, range.length(), framed);
-      byte[] payload = getCipher(range.packId(), chunk.keyEpoch()).decrypt(range.offset(), framed, framedLength);
+      if (framed.length < framedLength) {
+        framed = new byte[framedLength];
+      }
+      ReedSolomon.decode(shares, range.length(), framed);
+      byte[] payload =
+          getCipher(range.packId(), chunk.keyEpoch()).decrypt(range.offset(), framed, framedLength);
       byte[] plaintext =
           payload.length == chunk.size() ? payload : Compression.decompress(payload, chunk.size());
       if (!Hash.compute(plaintext).equals(chunk.hash())) {

@@ -52,10 +52,11 @@ public final class ContentChunker {
    * @param pool supplies the block's buffer, which the caller may release
    * @throws EOFException if the file is shorter than {@code size}
    */
-  public static Block readBlock(FileHandle file, long size, long position, BufferPool pool) throws IOException {
+  public static Block readBlock(FileHandle file, long size, long position, BufferPool pool)
+      throws IOException {
     int length = (int) Math.min(BLOCK_BYTES, size - position);
-byte[] buffer = pool.acquireBuffer(length);
-if (file.read(position, buffer, 0, length) < length) {
+    byte[] buffer = pool.acquireBuffer(length);
+    if (file.read(position, buffer, 0, length) < length) {
       throw new EOFException("the file became shorter than " + size + " bytes while it was read");
     }
     if (size <= MAX_CHUNK_BYTES) {
@@ -66,7 +67,7 @@ if (file.read(position, buffer, 0, length) < length) {
     int offset = 0;
     while (offset < length) {
       int end = findChunkEnd(buffer, offset, length);
-if (end == length && !isLastBlock) {
+      if (end == length && !isLastBlock) {
         break; // The chunk may continue, so the next block reads it again.
       }
       chunks.add(new Chunk(buffer, offset, end - offset));

@@ -18,11 +18,11 @@ public final class ContentHasher {
   public static Hash hashFile(FileHandle file, long size) throws IOException {
     List<Hash> chunkHashes = new ArrayList<>();
     BufferPool pool = ContentChunker.createBlockPool();
-for (long position = 0; position < size; ) {
+    for (long position = 0; position < size; ) {
       ContentChunker.Block block = ContentChunker.readBlock(file, size, position, pool);
       block.chunks().forEach(chunk -> chunkHashes.add(chunk.computeHash()));
       pool.releaseBuffer(block.getBuffer());
-position = block.endPosition();
+      position = block.endPosition();
     }
     return combineHashes(chunkHashes);
   }

@@ -10,10 +10,10 @@ public final class Pack {
 
   // Plane i is the concatenation of fragment i of every chunk, so one pass codes the whole pack.
   private final byte[][] planes;
-private final BufferLease buffers;
+  private final BufferLease buffers;
 
   Pack(PackId id, byte[][] planes, int shareLength, BufferLease buffers) {
-this.buffers = buffers;
+    this.buffers = buffers;
     this.range = new PackRange(id, 0, shareLength);
     this.planes = planes;
   }
@@ -27,13 +27,17 @@ this.buffers = buffers;
     return range;
   }
 
-  /** Computes the shares of {@code servers}, in order. If the pack was built with a pool, each share is a prefix of its array. */
+  /**
+   * Computes the shares of {@code servers}, in order. If the pack was built with a pool, each share
+   * is a prefix of its array.
+   */
   public List<byte[]> encodeShares(List<Integer> servers) {
     return ReedSolomon.encode(planes, range.length(), servers, buffers::acquireBuffer);
   }
 
   /**
-   * If the pack was built with a pool, returns its arrays and those of its shares to it. Neither such a pack nor its shares may be read afterwards.
+   * If the pack was built with a pool, returns its arrays and those of its shares to it. Neither
+   * such a pack nor its shares may be read afterwards.
    */
   public void releaseBuffers() {
     buffers.releaseBuffers();

@@ -1,11 +1,9 @@
 package no.flette.grid.coding;
 
-import org.jspecify.annotations.Nullable;
 import static no.flette.grid.coding.ReedSolomon.FRAGMENT_COUNT;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import no.flette.core.ChunkRef;
@@ -13,13 +11,14 @@ import no.flette.core.Content;
 import no.flette.core.Hash;
 import no.flette.core.PackId;
 import no.flette.core.PackRange;
+import org.jspecify.annotations.Nullable;
 
 /** Compresses and encrypts chunks into one new pack. Single-use and not thread-safe. */
 public final class PackBuilder {
   private final PackId packId;
   private final int keyEpoch;
   private final ChunkCipher cipher;
-private final BufferLease buffers;
+  private final BufferLease buffers;
   private final byte[][] planes = new byte[FRAGMENT_COUNT][0];
   private byte[] framed = new byte[0];
   private int shareLength;
@@ -34,7 +33,8 @@ private final BufferLease buffers;
   }
 
   /** Starts a pack whose arrays and shares come from {@code pool}, if there is one. */
-  public PackBuilder(RandomGenerator random, FolderKeys keys, @Nullable BufferPool pool) throws IOException {
+  public PackBuilder(RandomGenerator random, FolderKeys keys, @Nullable BufferPool pool)
+      throws IOException {
     this.buffers = new BufferLease(pool);
     this.packId = new PackId(random.nextLong(), random.nextLong());
     this.keyEpoch = keys.getCurrentEpoch();
@@ -49,8 +49,7 @@ private final BufferLease buffers;
 
   /** Allocates space for {@code chunkCount} more chunks that total {@code totalSize} bytes. */
   public void reserve(int chunkCount, int totalSize) {
-    ensureCapacity(
-        shareLength + computeMaxShareLength(chunkCount, totalSize));
+    ensureCapacity(shareLength + computeMaxShareLength(chunkCount, totalSize));
   }
 
   /** Appends one chunk of 1 to {@link Content#MAX_CHUNK_BYTES} bytes. */
@@ -88,15 +87,16 @@ private final BufferLease buffers;
   }
 
   private static int computeMaxShareLength(int chunkCount, int totalSize) {
-    return ChunkCipher.computeShareLength(totalSize) + chunkCount * ChunkCipher.computeShareLength(1);
+    return ChunkCipher.computeShareLength(totalSize)
+        + chunkCount * ChunkCipher.computeShareLength(1);
   }
 
   private PackRange appendPayload(byte[] payload, int offset, int length) {
     PackRange range = new PackRange(packId, shareLength, ChunkCipher.computeShareLength(length));
     if (framed.length < FRAGMENT_COUNT * range.length()) {
       // One pooled array, which has the length of a plane, serves every chunk of a block.
-int minLength = buffers.isPooled() ? planes[0].length : 0;
-framed = buffers.acquireBuffer(Math.max(FRAGMENT_COUNT * range.length(), minLength));
+      int minLength = buffers.isPooled() ? planes[0].length : 0;
+      framed = buffers.acquireBuffer(Math.max(FRAGMENT_COUNT * range.length(), minLength));
     }
     cipher.encrypt(range.offset(), payload, offset, length, framed);
     ensureCapacity(range.getEnd());
@@ -112,8 +112,8 @@ framed = buffers.acquireBuffer(Math.max(FRAGMENT_COUNT * range.length(), minLeng
       int newCapacity = Math.max(capacity, 2 * planes[0].length);
       for (int i = 0; i < FRAGMENT_COUNT; i++) {
         byte[] plane = buffers.acquireBuffer(newCapacity);
-System.arraycopy(planes[i], 0, plane, 0, shareLength);
-planes[i] = plane;
+        System.arraycopy(planes[i], 0, plane, 0, shareLength);
+        planes[i] = plane;
       }
     }
   }

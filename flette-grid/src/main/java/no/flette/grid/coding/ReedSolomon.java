@@ -1,11 +1,11 @@
 package no.flette.grid.coding;
 
-import java.util.function.IntFunction;
 import static no.flette.grid.coding.GaloisField.divide;
 import static no.flette.grid.coding.GaloisField.multiply;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import no.flette.grid.coding.MatrixKernel.Row;
 
 /**
@@ -28,7 +28,8 @@ public final class ReedSolomon {
   }
 
   /** Writes each share to the start of an array from {@code allocator}. */
-  static List<byte[]> encode(byte[][] fragments, int length, List<Integer> servers, IntFunction<byte[]> allocator) {
+  static List<byte[]> encode(
+      byte[][] fragments, int length, List<Integer> servers, IntFunction<byte[]> allocator) {
     byte[][] shares = new byte[servers.size()][];
     Arrays.setAll(shares, _ -> allocator.apply(length));
     int[][] factors = new int[FRAGMENT_COUNT][shares.length];
@@ -47,12 +48,12 @@ public final class ReedSolomon {
   public static byte[] decode(List<ShareSlice> shares, int length) {
     byte[] output = new byte[FRAGMENT_COUNT * length];
     decode(shares, length, output);
-return output;
-}
+    return output;
+  }
 
-/** Writes the concatenated fragments to the start of {@code output}. */
-static void decode(List<ShareSlice> shares, int length, byte[] output) {
-Row[] fragments = {new Row(output, 0), new Row(output, length), new Row(output, 2 * length)};
+  /** Writes the concatenated fragments to the start of {@code output}. */
+  static void decode(List<ShareSlice> shares, int length, byte[] output) {
+    Row[] fragments = {new Row(output, 0), new Row(output, length), new Row(output, 2 * length)};
     MatrixKernel.multiply(computeLagrangeBasis(shares), toRows(shares), fragments, length);
   }
 

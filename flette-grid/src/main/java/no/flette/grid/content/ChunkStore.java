@@ -27,7 +27,10 @@ public interface ChunkStore {
   /** Returns the largest share that may travel to {@code placement} inside a Prepare request. */
   int getMaxDeferredShareBytes(ServerSet placement);
 
-  /** Stores {@code pack} on {@code placement} or substitutes, and returns the 10 holders. May call {@link Pack#releaseBuffers}. */
+  /**
+   * Stores {@code pack} on {@code placement} or substitutes, and returns the 10 holders. May call
+   * {@link Pack#releaseBuffers}.
+   */
   CompletableFuture<ServerSet> storePack(Lane lane, Pack pack, ServerSet placement);
 
   /**

@@ -1,6 +1,5 @@
 package no.flette.grid.content;
 
-import no.flette.grid.coding.BufferPool;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static no.flette.grid.coding.ContentChunker.BLOCK_BYTES;
@@ -20,6 +19,7 @@ import no.flette.core.Content;
 import no.flette.core.Hash;
 import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
+import no.flette.grid.coding.BufferPool;
 import no.flette.grid.coding.ContentChunker;
 import no.flette.grid.coding.ContentChunker.Block;
 import no.flette.grid.coding.ContentChunker.Chunk;
@@ -72,8 +72,8 @@ final class FileUpload implements BlockPipeline.Source {
   private final List<CompletableFuture<List<ChunkRef>>> chunksByBlock = new ArrayList<>();
   private final Set<ServerSet> packHolders = new HashSet<>();
   private final BufferPool blockPool = ContentChunker.createBlockPool();
-private final BufferPool sharePool = PackBuilder.createSharePool();
-private ServerSet placement;
+  private final BufferPool sharePool = PackBuilder.createSharePool();
+  private ServerSet placement;
   private long position;
   private boolean hasReusedChunks;
 
@@ -129,7 +129,7 @@ private ServerSet placement;
   /** Runs on a worker. */
   private EncodedBlock encodeBlock(Block block) throws IOException {
     PackBuilder builder = new PackBuilder(environment.random(), keys, sharePool);
-List<Hash> hashes = block.chunks().stream().map(Chunk::computeHash).toList();
+    List<Hash> hashes = block.chunks().stream().map(Chunk::computeHash).toList();
     int newChunkCount = 0;
     int newByteCount = 0;
     for (int i = 0; i < hashes.size(); i++) {
@@ -149,7 +149,7 @@ List<Hash> hashes = block.chunks().stream().map(Chunk::computeHash).toList();
               : builder.append(chunk.buffer(), chunk.offset(), chunk.length(), hashes.get(i)));
     }
     blockPool.releaseBuffer(block.getBuffer());
-return new EncodedBlock(builder.build(), chunks, newChunkCount < chunks.size());
+    return new EncodedBlock(builder.build(), chunks, newChunkCount < chunks.size());
   }
 
   /** Runs on a worker. */

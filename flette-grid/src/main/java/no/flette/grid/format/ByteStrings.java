@@ -15,7 +15,10 @@ import java.util.List;
 public final class ByteStrings {
   private ByteStrings() {}
 
-  /** Returns a buffer with an accessible array, which the caller must not modify. Copies only discontiguous {@code data}. */
+  /**
+   * Returns a buffer with an accessible array, which the caller must not modify. Copies only
+   * discontiguous {@code data}.
+   */
   public static ByteBuffer getArrayView(ByteString data) {
     PartCollector collector = new PartCollector();
     try {

@@ -1,7 +1,7 @@
 package no.flette.grid.format;
 
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -56,12 +56,13 @@ public final class ShareMessages {
   }
 
   /** Returns a view of {@code data} as the share of one server. */
-public static ShareSlice createSlice(int serverNumber, ByteString data) {
-ByteBuffer view = ByteStrings.getArrayView(data);
-return new ShareSlice(serverNumber, view.array(), view.position(), view.remaining());
-}
+  public static ShareSlice createSlice(int serverNumber, ByteString data) {
+    ByteBuffer view = ByteStrings.getArrayView(data);
+    return new ShareSlice(
+        serverNumber, view.array(), view.arrayOffset() + view.position(), view.remaining());
+  }
 
-/** Returns the CRC-32C of {@code data}. */
+  /** Returns the CRC-32C of {@code data}. */
   public static int computeChecksum(ByteString data) {
     CRC32C checksum = new CRC32C();
     checksum.update(ByteStrings.getArrayView(data));

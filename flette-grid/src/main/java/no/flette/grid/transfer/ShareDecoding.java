@@ -1,6 +1,5 @@
 package no.flette.grid.transfer;
 
-import no.flette.grid.format.ShareMessages;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
@@ -9,6 +8,7 @@ import no.flette.core.ChunkRef;
 import no.flette.grid.coding.ChunkDecoder;
 import no.flette.grid.coding.CorruptChunkException;
 import no.flette.grid.coding.ShareSlice;
+import no.flette.grid.format.ShareMessages;
 
 /**
  * The search for 3 shares that decode to a chunk.

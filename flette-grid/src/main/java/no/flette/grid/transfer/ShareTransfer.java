@@ -97,21 +97,25 @@ public final class ShareTransfer implements ChunkStore {
     Function<Integer, CompletableFuture<List<Share>>> shares =
         encodeShares(lane, List.of(pack), placement);
     List<Integer> triedNumbers = new ArrayList<>();
-CompletableFuture<ServerSet> write = writeIfPossible(lane, placement, attempt -> {
-triedNumbers.add(attempt.getServer().getNumber());
-return shares
-                .apply(attempt.getServer().getNumber())
-                .thenCompose(packShares ->
-                    createSteps(attempt, lane, placement)
-                        .putShare(packShares.getFirst(), pool.getCongestionWindow()));
-});
-return write.thenApply(holders -> {
-// Otherwise a worker or a connection may still be reading the pack or one of its shares.
-if (holders.equals(placement) && holders.numbers().containsAll(triedNumbers)) {
-pack.releaseBuffers();
-}
-return holders;
-});
+    CompletableFuture<ServerSet> write =
+        writeIfPossible(
+            lane,
+            placement,
+            attempt -> {
+              triedNumbers.add(attempt.getServer().getNumber());
+              return shares
+                  .apply(attempt.getServer().getNumber())
+                  .thenCompose(packShares ->
+                      createSteps(attempt, lane, placement)
+                          .putShare(packShares.getFirst(), pool.getCongestionWindow()));
+            });
+    return write.thenApply(holders -> {
+      // Otherwise a worker or a connection may still be reading the pack or one of its shares.
+      if (holders.equals(placement) && holders.numbers().containsAll(triedNumbers)) {
+        pack.releaseBuffers();
+      }
+      return holders;
+    });
   }
 
   /** On a slow link, a large Prepare would delay every later save in the folder. */
@@ -225,7 +229,8 @@ return holders;
     for (Pack pack : packs) {
       List<byte[]> encoded = pack.encodeShares(serverNumbers);
       for (int index = 0; index < encoded.size(); index++) {
-        ByteString data = UnsafeByteOperations.unsafeWrap(encoded.get(index), 0, pack.getRange().length());
+        ByteString data =
+            UnsafeByteOperations.unsafeWrap(encoded.get(index), 0, pack.getRange().length());
         sharesByServer.get(index).add(ShareMessages.createShare(pack.getRange(), data));
       }
     }

@@ -78,7 +78,9 @@ class ContentChunkerTest {
     FileHandle file = openFile(content);
     List<Chunk> chunks = new ArrayList<>();
     for (long position = 0; position < content.length; ) {
-      ContentChunker.Block block = ContentChunker.readBlock(file, content.length, position, ContentChunker.createBlockPool());
+      ContentChunker.Block block =
+          ContentChunker.readBlock(
+              file, content.length, position, ContentChunker.createBlockPool());
       chunks.addAll(block.chunks());
       position = block.endPosition();
     }

@@ -6,6 +6,7 @@ import static no.flette.grid.coding.CodingFixtures.createRandomBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -143,6 +144,30 @@ class PackTest {
     byte[] expected = pack.encodeShares(List.of(7)).getFirst();
     builder.append(createRandomBytes(2, 1000));
     assertThat(pack.encodeShares(List.of(3, 7)).getLast()).isEqualTo(expected);
+  }
+
+  @Test
+  void packInReusedArraysDecodes() throws IOException {
+    BufferPool pool = PackBuilder.createSharePool();
+    PackBuilder first = new PackBuilder(new SplittableRandom(1), KEYS, pool);
+    first.reserve(4, 4 << 20);
+    first.appendSplit(createRandomBytes(1, 4 << 20));
+    Pack released = first.build();
+    List<byte[]> releasedShares = released.encodeShares(List.of(0, 1, 2, 3, 4, 5, 6, 7, 8, 9));
+    released.releaseBuffers();
+
+    byte[] input = createRandomBytes(2, 3 << 20);
+    PackBuilder second = new PackBuilder(new SplittableRandom(2), KEYS, pool);
+    second.reserve(3, input.length);
+    ChunkRef chunk = second.appendSplit(input).getLast();
+    Pack pack = second.build();
+
+    byte[] share = pack.encodeShares(List.of(0)).getFirst();
+    assertThat(releasedShares)
+        .anySatisfy(releasedShare -> assertThat(releasedShare).isSameAs(share));
+    assertThat(decoder.decode(chunk, readShares(pack, chunk)))
+        .isEqualTo(Arrays.copyOfRange(input, 2 << 20, input.length));
+    assertThatIllegalStateException().isThrownBy(() -> released.encodeShares(List.of(0)));
   }
 
   @Test
