@@ -43,7 +43,7 @@ public final class GridClient implements Closeable {
     this.identity = identity;
     this.membershipStore = membershipStore;
     this.pool = new ServerPool(environment, network, identity.getFingerprint(), membershipStore);
-    this.budget = new TransferBudget(environment);
+    this.budget = new TransferBudget(environment, Runtime.getRuntime().maxMemory());
     pool.start();
   }
 

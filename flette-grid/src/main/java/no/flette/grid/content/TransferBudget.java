@@ -13,16 +13,20 @@ import no.flette.platform.Lane;
  * (the pack and its 10 shares) and 3 in a download.
  */
 public final class TransferBudget {
-  private final TransferWindow interactiveUploads;
+  private static final long HEAP_BYTES_PER_BLOCK = 48 << 20;
+
+private final TransferWindow interactiveUploads;
   private final TransferWindow interactiveDownloads;
   private final TransferWindow bulkUploads;
   private final TransferWindow bulkDownloads;
 
-  public TransferBudget(Environment environment) {
+  /** A larger {@code maxHeapBytes} allows larger bulk windows, which hide the servers' fsyncs. */
+public TransferBudget(Environment environment, long maxHeapBytes) {
+int maxBulkBytes = Math.clamp(maxHeapBytes / HEAP_BYTES_PER_BLOCK, 6, 16) * BLOCK_BYTES;
     interactiveUploads = new TransferWindow(environment, BLOCK_BYTES, BLOCK_BYTES);
     interactiveDownloads = new TransferWindow(environment, 2 * BLOCK_BYTES, 2 * BLOCK_BYTES);
-    bulkUploads = new TransferWindow(environment, 2 * BLOCK_BYTES, 6 * BLOCK_BYTES);
-    bulkDownloads = new TransferWindow(environment, 2 * BLOCK_BYTES, 6 * BLOCK_BYTES);
+    bulkUploads = new TransferWindow(environment, 2 * BLOCK_BYTES, maxBulkBytes);
+    bulkDownloads = new TransferWindow(environment, 2 * BLOCK_BYTES, maxBulkBytes);
   }
 
   TransferWindow getUploadWindow(Lane lane) {

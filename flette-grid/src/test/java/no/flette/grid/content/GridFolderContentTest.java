@@ -47,7 +47,7 @@ class GridFolderContentTest {
   private final SimulatedDisk disk = node.getDisk("disk");
   private final FakeChunkStore store = new FakeChunkStore(environment);
   private final FolderContent folder =
-      new GridFolderContent(environment, store, new TransferBudget(environment));
+      new GridFolderContent(environment, store, new TransferBudget(environment, 256 << 20));
   private int fileCount;
 
   @ParameterizedTest
@@ -205,7 +205,17 @@ class GridFolderContentTest {
   }
 
   @Test
-  void smallTransfersOvertakeALargeOneOnASlowLink() throws IOException {
+void largerHeapAllowsALargerBoundedWindow() throws IOException {
+FolderContent content = new GridFolderContent(environment, store, new TransferBudget(environment, 8L << 30));
+FileHandle source = createFile(ORIGINAL);
+CompletableFuture<?>[] uploads = new CompletableFuture<?>[12];
+Arrays.setAll(uploads, _ -> content.uploadFile(source, ORIGINAL.length, null));
+world.await(CompletableFuture.allOf(uploads));
+assertThat(store.maxInFlightByteCount).isBetween(7L * BLOCK_BYTES, 17L * BLOCK_BYTES);
+}
+
+@Test
+void smallTransfersOvertakeALargeOneOnASlowLink() throws IOException {
     store.uplinkBytesPerSecond = 750_000;
     FileHandle largeFile = createFile(createRandomBytes(2, 16 * BLOCK_BYTES));
     CompletableFuture<Upload> largeUpload = folder.uploadFile(largeFile, 16L * BLOCK_BYTES, null);
