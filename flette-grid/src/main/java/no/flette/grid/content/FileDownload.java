@@ -1,9 +1,9 @@
 package no.flette.grid.content;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static no.flette.grid.coding.ContentChunker.BLOCK_BYTES;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,12 +25,16 @@ final class FileDownload {
   private final ChunkReader reader;
   private final Version version;
   private final FileHandle target;
+  private final long size;
+  private final ExtentWriter writer;
 
   FileDownload(Scheduler scheduler, ChunkReader reader, Version version, FileHandle target) {
     this.scheduler = scheduler;
     this.reader = reader;
     this.version = version;
     this.target = target;
+    this.size = ChunkLayout.getContent(version).size();
+    this.writer = new ExtentWriter(target, (int) Math.min(size, BLOCK_BYTES));
   }
 
   CompletableFuture<Void> run(@Nullable LocalCopy localCopy) {
@@ -44,8 +48,9 @@ final class FileDownload {
                 .thenApply(localChunks -> new LocalChunks(localCopy.file(), localChunks))
                 .thenCompose(
                     local -> chunksFuture.thenCompose(chunks -> copyOrDownload(chunks, local)));
-    return transfer.thenCompose(
-        _ -> runOnWorker(() -> target.truncate(ChunkLayout.getContent(version).size())));
+    return transfer
+        .whenComplete((_, _) -> writer.close())
+        .thenCompose(_ -> runOnWorker(() -> target.truncate(size)));
   }
 
   private CompletableFuture<Void> copyOrDownload(List<ChunkRef> chunks, LocalChunks local) {
@@ -72,7 +77,7 @@ final class FileDownload {
       }
     }
     if (!found.isEmpty()) {
-      writeExtents(found, plaintexts);
+      writer.writeExtents(found, plaintexts);
     }
     return missing;
   }
@@ -83,20 +88,7 @@ final class FileDownload {
     }
     return reader
         .readExtents(extents, version.holders())
-        .thenCompose(plaintexts -> runOnWorker(() -> writeExtents(extents, plaintexts)));
-  }
-
-  private void writeExtents(List<Extent> extents, List<byte[]> plaintexts) throws IOException {
-    // Linux serializes buffered writes to one file, and its waiters spin where these sleep.
-    synchronized (this) {
-      for (int i = 0; i < extents.size(); i++) {
-        target.write(extents.get(i).position(), ByteBuffer.wrap(plaintexts.get(i)));
-      }
-    }
-    // Keeps the disk busy during the transfer, so that the caller's final sync is short.
-    long start = extents.getFirst().position();
-    target.startWriteback(
-        start, extents.getLast().position() + extents.getLast().getSize() - start);
+        .thenCompose(plaintexts -> runOnWorker(() -> writer.writeExtents(extents, plaintexts)));
   }
 
   private interface FileOperation {

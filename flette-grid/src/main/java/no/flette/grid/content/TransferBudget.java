@@ -15,14 +15,14 @@ import no.flette.platform.Lane;
 public final class TransferBudget {
   private static final long HEAP_BYTES_PER_BLOCK = 48 << 20;
 
-private final TransferWindow interactiveUploads;
+  private final TransferWindow interactiveUploads;
   private final TransferWindow interactiveDownloads;
   private final TransferWindow bulkUploads;
   private final TransferWindow bulkDownloads;
 
   /** A larger {@code maxHeapBytes} allows larger bulk windows, which hide the servers' fsyncs. */
-public TransferBudget(Environment environment, long maxHeapBytes) {
-int maxBulkBytes = Math.clamp(maxHeapBytes / HEAP_BYTES_PER_BLOCK, 6, 16) * BLOCK_BYTES;
+  public TransferBudget(Environment environment, long maxHeapBytes) {
+    int maxBulkBytes = Math.clamp(maxHeapBytes / HEAP_BYTES_PER_BLOCK, 6, 16) * BLOCK_BYTES;
     interactiveUploads = new TransferWindow(environment, BLOCK_BYTES, BLOCK_BYTES);
     interactiveDownloads = new TransferWindow(environment, 2 * BLOCK_BYTES, 2 * BLOCK_BYTES);
     bulkUploads = new TransferWindow(environment, 2 * BLOCK_BYTES, maxBulkBytes);

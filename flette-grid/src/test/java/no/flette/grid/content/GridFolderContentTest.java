@@ -205,17 +205,18 @@ class GridFolderContentTest {
   }
 
   @Test
-void largerHeapAllowsALargerBoundedWindow() throws IOException {
-FolderContent content = new GridFolderContent(environment, store, new TransferBudget(environment, 8L << 30));
-FileHandle source = createFile(ORIGINAL);
-CompletableFuture<?>[] uploads = new CompletableFuture<?>[12];
-Arrays.setAll(uploads, _ -> content.uploadFile(source, ORIGINAL.length, null));
-world.await(CompletableFuture.allOf(uploads));
-assertThat(store.maxInFlightByteCount).isBetween(7L * BLOCK_BYTES, 17L * BLOCK_BYTES);
-}
+  void largerHeapAllowsALargerBoundedWindow() throws IOException {
+    FolderContent content =
+        new GridFolderContent(environment, store, new TransferBudget(environment, 8L << 30));
+    FileHandle source = createFile(ORIGINAL);
+    CompletableFuture<?>[] uploads = new CompletableFuture<?>[12];
+    Arrays.setAll(uploads, _ -> content.uploadFile(source, ORIGINAL.length, null));
+    world.await(CompletableFuture.allOf(uploads));
+    assertThat(store.maxInFlightByteCount).isBetween(7L * BLOCK_BYTES, 17L * BLOCK_BYTES);
+  }
 
-@Test
-void smallTransfersOvertakeALargeOneOnASlowLink() throws IOException {
+  @Test
+  void smallTransfersOvertakeALargeOneOnASlowLink() throws IOException {
     store.uplinkBytesPerSecond = 750_000;
     FileHandle largeFile = createFile(createRandomBytes(2, 16 * BLOCK_BYTES));
     CompletableFuture<Upload> largeUpload = folder.uploadFile(largeFile, 16L * BLOCK_BYTES, null);

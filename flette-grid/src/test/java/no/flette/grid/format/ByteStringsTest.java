@@ -15,7 +15,7 @@ class ByteStringsTest {
     ByteBuffer view =
         ByteStrings.getArrayView(UnsafeByteOperations.unsafeWrap(bytes).substring(1, 4));
     assertThat(view.arrayOffset() + view.position()).isEqualTo(1);
-assertThat(view.array()).isSameAs(bytes);
+    assertThat(view.array()).isSameAs(bytes);
     assertThat(view).isEqualTo(ByteBuffer.wrap(new byte[] {2, 3, 4}));
   }
 

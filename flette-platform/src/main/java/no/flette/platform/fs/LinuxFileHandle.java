@@ -1,6 +1,7 @@
 package no.flette.platform.fs;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
 import java.util.Objects;
@@ -56,10 +57,15 @@ final class LinuxFileHandle implements FileHandle {
     try {
       long writePosition = position;
       while (source.hasRemaining()) {
-        int requestBytes = Math.min(source.remaining(), data.bytes().capacity());
-        data.bytes().put(0, source, source.position(), requestBytes);
-        long result =
-            Syscall.PWRITE64.invoke(file.number(), data.address(), requestBytes, writePosition);
+        int requestBytes = source.remaining();
+        long address = data.address();
+        if (source.isDirect()) {
+          address = MemorySegment.ofBuffer(source).address();
+        } else {
+          requestBytes = Math.min(requestBytes, data.bytes().capacity());
+          data.bytes().put(0, source, source.position(), requestBytes);
+        }
+        long result = Syscall.PWRITE64.invoke(file.number(), address, requestBytes, writePosition);
         writePosition += file.checkResult(result);
         source.position(source.position() + (int) result);
       }
