@@ -1,18 +1,19 @@
 package no.flette.grid.coding;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reuses arrays of one length within one transfer. A new array of this size costs page faults and
- * collections; see journal/large-files.md. The pool holds at most as many arrays as were in use at
- * once. Thread-safe.
+ * Reuses arrays of one length. A new array of this size costs page faults and collections; see
+ * journal/large-files.md. Free arrays are weakly referenced, so they never exhaust the heap or keep
+ * an idle one large. Thread-safe.
  */
 public final class BufferPool {
 
   private final int bufferLength;
-  private final Deque<byte[]> freeBuffers = new ArrayDeque<>();
+  private final Deque<WeakReference<byte[]>> freeBuffers = new ArrayDeque<>();
 
   BufferPool(int bufferLength) {
     this.bufferLength = bufferLength;
@@ -20,7 +21,8 @@ public final class BufferPool {
 
   /** Returns an array of at least {@code minLength} bytes, whose content is undefined. */
   byte[] acquireBuffer(int minLength) {
-    if (minLength > bufferLength || minLength < bufferLength / 2) {
+    // The windows count used bytes, so a short block must not occupy long arrays.
+    if (minLength > bufferLength || minLength < bufferLength / 4 * 3) {
       return new byte[minLength];
     }
     byte[] buffer = pollBuffer();
@@ -30,11 +32,15 @@ public final class BufferPool {
   /** Takes back an acquired array, which nothing may use afterwards. */
   public synchronized void releaseBuffer(byte[] buffer) {
     if (buffer.length == bufferLength) {
-      freeBuffers.push(buffer);
+      freeBuffers.push(new WeakReference<>(buffer));
     }
   }
 
   private synchronized byte @Nullable [] pollBuffer() {
-    return freeBuffers.poll();
+    byte[] buffer = null;
+    while (buffer == null && !freeBuffers.isEmpty()) {
+      buffer = freeBuffers.pop().get();
+    }
+    return buffer;
   }
 }

@@ -18,11 +18,11 @@ final class ChunkLayout {
   record Extent(long position, ChunkRef chunk) {
     int getSize() {
       return chunk.size();
-}
+    }
 
-long getEnd() {
-return position + chunk.size();
-}
+    long getEnd() {
+      return position + chunk.size();
+    }
   }
 
   private ChunkLayout() {}

@@ -1,13 +1,13 @@
 package no.flette.grid.content;
 
-import java.util.concurrent.Semaphore;
-import java.util.Objects;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import no.flette.grid.content.ChunkLayout.Extent;
 import no.flette.platform.fs.FileHandle;
 
@@ -20,8 +20,8 @@ final class ExtentWriter implements AutoCloseable {
   private final int maxBlockBytes;
   private final Arena arena = Arena.ofShared();
   private final Queue<ByteBuffer> freeBuffers = new ConcurrentLinkedQueue<>();
-// One buffer is filled while the other is written.
-private final Semaphore bufferPermits = new Semaphore(2);
+  // One buffer is filled while the other is written.
+  private final Semaphore bufferPermits = new Semaphore(2);
 
   ExtentWriter(FileHandle target, int maxBlockBytes) {
     this.target = target;
@@ -31,7 +31,9 @@ private final Semaphore bufferPermits = new Semaphore(2);
   /** Writes {@code extents}, which are from one block and in file order. */
   void writeExtents(List<Extent> extents, List<byte[]> plaintexts) throws IOException {
     bufferPermits.acquireUninterruptibly();
-    ByteBuffer buffer = Objects.requireNonNullElseGet(freeBuffers.poll(), () -> arena.allocate(maxBlockBytes).asByteBuffer());
+    ByteBuffer buffer =
+        Objects.requireNonNullElseGet(
+            freeBuffers.poll(), () -> arena.allocate(maxBlockBytes).asByteBuffer());
     try {
       writeThroughBuffer(extents, plaintexts, buffer);
     } finally {
@@ -49,7 +51,8 @@ private final Semaphore bufferPermits = new Semaphore(2);
     arena.close();
   }
 
-  private void writeThroughBuffer(List<Extent> extents, List<byte[]> plaintexts, ByteBuffer buffer) throws IOException {
+  private void writeThroughBuffer(List<Extent> extents, List<byte[]> plaintexts, ByteBuffer buffer)
+      throws IOException {
     for (int i = 0; i < extents.size(); i++) {
       buffer.put(plaintexts.get(i));
       long end = extents.get(i).getEnd();

@@ -71,8 +71,8 @@ final class FileUpload implements BlockPipeline.Source {
   private final Map<Hash, ChunkRef> reusableChunks = new HashMap<>();
   private final List<CompletableFuture<List<ChunkRef>>> chunksByBlock = new ArrayList<>();
   private final Set<ServerSet> packHolders = new HashSet<>();
-  private final BufferPool blockPool = ContentChunker.createBlockPool();
-  private final BufferPool sharePool = PackBuilder.createSharePool();
+  private final BufferPool blockPool;
+  private final BufferPool sharePool;
   private ServerSet placement;
   private long position;
   private boolean hasReusedChunks;
@@ -80,14 +80,16 @@ final class FileUpload implements BlockPipeline.Source {
   FileUpload(
       Environment environment,
       ChunkStore store,
-      TransferWindow window,
+      TransferBudget budget,
       FileHandle source,
       long size,
       ServerSet preferredHolders)
       throws IOException {
     this.environment = environment;
     this.store = store;
-    this.window = window;
+    this.window = budget.getUploadWindow(Lane.BULK);
+    this.blockPool = budget.getBlockPool();
+    this.sharePool = budget.getSharePool();
     this.keys = store.getKeys();
     this.source = source;
     this.size = size;

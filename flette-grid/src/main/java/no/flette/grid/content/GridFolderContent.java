@@ -119,8 +119,8 @@ public final class GridFolderContent implements FolderContent {
       FileHandle source, long size, ServerSet preferredHolders, List<ChunkRef> storedChunks) {
     try {
       checkFileSize(size);
-      TransferWindow window = budget.getUploadWindow(Lane.BULK);
-      return new FileUpload(environment, store, window, source, size, preferredHolders)
+
+      return new FileUpload(environment, store, budget, source, size, preferredHolders)
           .run(storedChunks);
     } catch (IOException e) {
       return failedFuture(e);

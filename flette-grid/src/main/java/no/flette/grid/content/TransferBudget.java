@@ -2,6 +2,9 @@ package no.flette.grid.content;
 
 import static no.flette.grid.coding.ContentChunker.BLOCK_BYTES;
 
+import no.flette.grid.coding.BufferPool;
+import no.flette.grid.coding.ContentChunker;
+import no.flette.grid.coding.PackBuilder;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
 
@@ -13,12 +16,14 @@ import no.flette.platform.Lane;
  * (the pack and its 10 shares) and 3 in a download.
  */
 public final class TransferBudget {
-  private static final long HEAP_BYTES_PER_BLOCK = 48 << 20;
+  private static final long HEAP_BYTES_PER_BLOCK = 64 << 20;
 
   private final TransferWindow interactiveUploads;
   private final TransferWindow interactiveDownloads;
   private final TransferWindow bulkUploads;
   private final TransferWindow bulkDownloads;
+  private final BufferPool blockPool = ContentChunker.createBlockPool();
+  private final BufferPool sharePool = PackBuilder.createSharePool();
 
   /** A larger {@code maxHeapBytes} allows larger bulk windows, which hide the servers' fsyncs. */
   public TransferBudget(Environment environment, long maxHeapBytes) {
@@ -27,6 +32,14 @@ public final class TransferBudget {
     interactiveDownloads = new TransferWindow(environment, 2 * BLOCK_BYTES, 2 * BLOCK_BYTES);
     bulkUploads = new TransferWindow(environment, 2 * BLOCK_BYTES, maxBulkBytes);
     bulkDownloads = new TransferWindow(environment, 2 * BLOCK_BYTES, maxBulkBytes);
+  }
+
+  BufferPool getBlockPool() {
+    return blockPool;
+  }
+
+  BufferPool getSharePool() {
+    return sharePool;
   }
 
   TransferWindow getUploadWindow(Lane lane) {

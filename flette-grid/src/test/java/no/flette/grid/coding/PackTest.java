@@ -156,9 +156,9 @@ class PackTest {
     List<byte[]> releasedShares = released.encodeShares(List.of(0, 1, 2, 3, 4, 5, 6, 7, 8, 9));
     released.releaseBuffers();
 
-    byte[] input = createRandomBytes(2, 3 << 20);
+    byte[] input = createRandomBytes(2, 7 << 19);
     PackBuilder second = new PackBuilder(new SplittableRandom(2), KEYS, pool);
-    second.reserve(3, input.length);
+    second.reserve(4, input.length);
     ChunkRef chunk = second.appendSplit(input).getLast();
     Pack pack = second.build();
 
@@ -166,7 +166,7 @@ class PackTest {
     assertThat(releasedShares)
         .anySatisfy(releasedShare -> assertThat(releasedShare).isSameAs(share));
     assertThat(decoder.decode(chunk, readShares(pack, chunk)))
-        .isEqualTo(Arrays.copyOfRange(input, 2 << 20, input.length));
+        .isEqualTo(Arrays.copyOfRange(input, 3 << 20, input.length));
     assertThatIllegalStateException().isThrownBy(() -> released.encodeShares(List.of(0)));
   }
 

@@ -76,15 +76,16 @@ public abstract class FileSystemContract {
   }
 
   @Test
-void writesTheRemainingBytesOfADirectBuffer() throws IOException {
-try (FileHandle file = fileSystem.open("file", OpenMode.CREATE_NEW)) {
-file.write(0, ByteBuffer.allocateDirect(8).put("abcdefgh".getBytes(UTF_8)).position(2).limit(6));
-}
-assertThat(readFile("file")).isEqualTo("cdef");
-}
+  void writesTheRemainingBytesOfADirectBuffer() throws IOException {
+    try (FileHandle file = fileSystem.open("file", OpenMode.CREATE_NEW)) {
+      file.write(
+          0, ByteBuffer.allocateDirect(8).put("abcdefgh".getBytes(UTF_8)).position(2).limit(6));
+    }
+    assertThat(readFile("file")).isEqualTo("cdef");
+  }
 
-@Test
-void readOnlyAndClosedHandlesRejectOperations() throws IOException {
+  @Test
+  void readOnlyAndClosedHandlesRejectOperations() throws IOException {
     writeFile("file", "a");
     FileHandle file = fileSystem.open("file", OpenMode.READ);
     assertThatIOException().isThrownBy(() -> file.write(0, ByteBuffer.allocate(1)));
