@@ -130,3 +130,22 @@ Each has a case in `LostCommitScenarioTest`.
 Resending from every device would make the checkpoint unnecessary. It was rejected because servers refuse the commit once its
 author is revoked, which is likely after a lost laptop, and because it adds an index row to every merge. So one case remains:
 only read-only devices merged the commit, and its author lost write access, or its segment was aborted, before the resend.
+
+### Review of the replaced test set-up
+
+`c4a19c0` replaced the set-up of `LostCommitScenarioTest` after it had failed during that work. A reviewer who wrote neither
+version checked it. **Verdict: the old set-up was wrong, and the new test is at least as strict.**
+
+The old set-up wiped the writer when it sent its second `PutCommit`, and relied on the first one arriving all the same. The new one
+lets only the first be accepted, and wipes the writer 1 s later. The seed, the 60 s limit and the assertions are unchanged.
+
+| Check, on `188b60d` | Old set-up | New set-up |
+|---|---|---|
+| The committed seed | Passes, also on `c4a19c0` and its parent | Passes |
+| 20 seeds each | 10 fail, all in the set-up: `beta` never gets the commit, so there is nothing to repair | 20 pass |
+| `LostCommitRepair` requests no checkpoint | Both cases fail | The same two fail, and the successor case |
+| No resend, and no override of the throttling | Undetected | 4 cases fail |
+
+A later change made the case of the unread commit wait for `gamma` too, and was checked by reading. The old case expected a barrier
+to cover an unacknowledged commit, which is not promised. Both readers must now have the file within the same 60 s, and the final
+barrier and comparison remain.
