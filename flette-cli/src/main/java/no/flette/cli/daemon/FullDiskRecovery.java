@@ -27,6 +27,9 @@ final class FullDiskRecovery {
   private final Home home;
   private final long startNanos = System.nanoTime();
 
+  /** Registered while no event loop runs, so that a requested stop has nothing to wait for. */
+  private final Thread stopHook = new Thread(() -> Runtime.getRuntime().halt(0));
+
   FullDiskRecovery(Home home) {
     this.home = home;
   }
@@ -34,8 +37,6 @@ final class FullDiskRecovery {
   void waitForSpace() throws IOException {
     if (home.getNodeKind() == NodeKind.DEVICE && DiskSpace.isDiskFull(home)) {
       LOGGER.warn(DiskSpace.describeFullDisk(home));
-      // Nothing is open yet, so a requested stop is clean.
-      Thread stopHook = new Thread(() -> Runtime.getRuntime().halt(0));
       Runtime.getRuntime().addShutdownHook(stopHook);
       while (DiskSpace.isDiskFull(home)) {
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
@@ -50,11 +51,14 @@ final class FullDiskRecovery {
       if (home.getNodeKind() == NodeKind.DEVICE
           && LinuxProcess.isSupported()
           && isCausedByFullDisk(error)) {
+        // The new process image would not know of a stop signal that arrives during the delay.
+        Runtime.getRuntime().addShutdownHook(stopHook);
         LOGGER.warn("restarting because the disk is full: {}", Errors.describeError(error));
         LockSupport.parkNanos(startNanos + MIN_RESTART_INTERVAL.toNanos() - System.nanoTime());
         LinuxProcess.restartProgram();
       }
     } catch (IOException restartError) {
+      Runtime.getRuntime().removeShutdownHook(stopHook);
       LOGGER.error("the restart failed: {}", Errors.describeError(restartError));
     }
   }
