@@ -113,6 +113,19 @@ documented behavior, but not their extent. Each row now has a history in `Checke
 
 The second waiver was also in the recorder, so the record could not show how often it applied.
 
+With the narrower waivers, the documented plans ran on separate machines on ec1d6a6 and 9796337. The plans for power loss (80
+daemons), full disks and two wipes had no violation. The plan for lost indexes ran without its final reader, and had none in
+what remained: its slowest import took 44 and 49 s. One start of the wipe plan failed before its workload, because the
+machine's ephemeral ports began at 16384, in the range from which free ports are drawn. `--base-port` avoids that.
+
+**The manual found what the faults did not.** Listing each documented promise with its test left a few without one. Running the
+manual's commands on a fresh clone broke two:
+
+| Promise | Failure | Why no test saw it | Fix |
+|---|---|---|---|
+| `flette reload` applies the configuration | With a bandwidth limit, the node restarted until the command's timeout, because two equal limits compared as different. | No test ran a daemon with a limit. | 53b099f |
+| A restored device continues as if it had been offline | After a restore with tar, a deleted file returned and an old version caused a conflict. Tar keeps whole seconds, and the changed times counted as edits. | The simulator's backups kept exact times, and the checker rolls back only the index. | 98e5b09 |
+
 **Not explained.** On a machine with a load average above 100 from other work, one path was installed 52 s late, and a
 3,000-file import was not complete elsewhere until two minutes after it was written. Other saves flowed meanwhile. A
 stalled bulk sync on the shared disk would explain both, but was not confirmed. Dedicated machines did not show it.
