@@ -15,6 +15,9 @@ final class LinuxSync {
   /** syncfs also writes other programs' dirty data, and concurrent saves queue behind that. */
   private static final long MAX_SYNCFS_DIRTY_KIB = 128 << 10;
 
+  /** Raises that limit by the data that a disk writes in the time of each avoided fsync. */
+  private static final long DIRTY_KIB_PER_PATH = 512;
+
   private static final Pattern DIRTY_LINE = Pattern.compile("\\nDirty: +([0-9]+) kB");
 
   private LinuxSync() {}
@@ -33,11 +36,11 @@ final class LinuxSync {
   private static void syncLargeBatch(LinuxRoot root, Collection<String> paths) throws IOException {
     // Opened first, because syncfs reports the write errors since its descriptor was opened.
     try (Descriptor directory = root.open("", Descriptor.LIST_FLAGS)) {
-      boolean hasBacklog = hasDirtyBacklog();
+      boolean hasBacklog = hasDirtyBacklog(paths.size());
       if (hasBacklog) {
         // The batch's own pages then no longer count as dirty.
         startWriteback(root, paths);
-        hasBacklog = hasDirtyBacklog();
+        hasBacklog = hasDirtyBacklog(paths.size());
       }
       if (hasBacklog) {
         syncEachPath(root, paths);
@@ -60,9 +63,9 @@ final class LinuxSync {
   }
 
   /** Tests the system's dirty page cache, which excludes pages already under writeback. */
-  private static boolean hasDirtyBacklog() throws IOException {
+  private static boolean hasDirtyBacklog(int pathCount) throws IOException {
     Matcher line = DIRTY_LINE.matcher(Files.readString(Path.of("/proc/meminfo")));
-    return !line.find() || Long.parseLong(line.group(1)) > MAX_SYNCFS_DIRTY_KIB;
+    return !line.find() || Long.parseLong(line.group(1)) > MAX_SYNCFS_DIRTY_KIB + pathCount * DIRTY_KIB_PER_PATH;
   }
 
   private static void startWriteback(LinuxRoot root, Collection<String> paths) throws IOException {
