@@ -46,12 +46,23 @@ final class Swapper {
   private static final int MAX_BULK_BATCH_SIZE = 1024;
   private static final int CONCURRENT_BATCH_COUNT = 4;
 
+  // A bulk sync covers the whole file system, so few large ones are the cheapest.
+  private static final int MAX_BULK_SYNC_SIZE = 8192;
+  private static final int CONCURRENT_BULK_SYNC_COUNT = 2;
+
+  /** One step of the pipeline. */
+  private interface Stage {
+    void processBatch(Lane lane, List<Job> jobs, Runnable onDone);
+  }
+
   private final FolderContext context;
   private final FolderIndex index;
   private final Installer.LocalChanges localChanges;
   private final SwapRecorder recorder;
-  private final BatchQueue<Job> interactive;
-  private final BatchQueue<Job> bulk;
+  private final BatchQueue<Job> interactiveSyncs;
+  private final BatchQueue<Job> interactiveSwaps;
+  private final BatchQueue<Job> bulkSyncs;
+  private final BatchQueue<Job> bulkSwaps;
 
   /** Creates a swapper that reports paths without a job to {@code onPathChanged}. */
   Swapper(
@@ -60,12 +71,31 @@ final class Swapper {
     this.index = context.index();
     this.localChanges = localChanges;
     this.recorder = new SwapRecorder(context, localChanges, onPathChanged);
-    this.interactive = createQueue(Lane.INTERACTIVE, MAX_INTERACTIVE_BATCH_SIZE);
-    this.bulk = createQueue(Lane.BULK, MAX_BULK_BATCH_SIZE);
+    this.interactiveSyncs =
+        createQueue(
+            Lane.INTERACTIVE,
+            CONCURRENT_BATCH_COUNT,
+            MAX_INTERACTIVE_BATCH_SIZE,
+            this::syncStagedFiles);
+    this.interactiveSwaps =
+        createQueue(
+            Lane.INTERACTIVE,
+            CONCURRENT_BATCH_COUNT,
+            MAX_INTERACTIVE_BATCH_SIZE,
+            this::journalIntents);
+    this.bulkSyncs =
+        createQueue(
+            Lane.BULK, CONCURRENT_BULK_SYNC_COUNT, MAX_BULK_SYNC_SIZE, this::syncStagedFiles);
+    this.bulkSwaps =
+        createQueue(Lane.BULK, CONCURRENT_BATCH_COUNT, MAX_BULK_BATCH_SIZE, this::journalIntents);
   }
 
   void add(Job job) {
-    (job.lane == Lane.INTERACTIVE ? interactive : bulk).add(job, 0);
+    if (job.staged != null && job.staged.needsSync()) {
+      (job.lane == Lane.INTERACTIVE ? interactiveSyncs : bulkSyncs).add(job, 0);
+    } else {
+      addDurableJob(job);
+    }
   }
 
   /** Locks the paths of the previous run's intents, and resolves them. */
@@ -88,43 +118,38 @@ final class Swapper {
     }
   }
 
-  private BatchQueue<Job> createQueue(Lane lane, int maxBatchSize) {
+  private BatchQueue<Job> createQueue(
+      Lane lane, int concurrentCount, int maxBatchSize, Stage stage) {
     return new BatchQueue<>(
         context.getScheduler(),
-        new Permits(context.getScheduler(), CONCURRENT_BATCH_COUNT),
+        new Permits(context.getScheduler(), concurrentCount),
         maxBatchSize,
         jobs -> {
           CompletableFuture<Void> done = new CompletableFuture<>();
-          syncStagedFiles(lane, jobs, () -> done.complete(null));
+          stage.processBatch(lane, jobs, () -> done.complete(null));
           return done;
         });
   }
 
+  private void addDurableJob(Job job) {
+    SaveTrace.CAPTURED.record(context, job.operation.path());
+    (job.lane == Lane.INTERACTIVE ? interactiveSwaps : bulkSwaps).add(job, 0);
+  }
+
   private void syncStagedFiles(Lane lane, List<Job> jobs, Runnable onDone) {
-    List<String> files =
-        jobs.stream()
-            .map(job -> job.staged)
-            .filter(Objects::nonNull)
-            .filter(Job.StagedFile::needsSync)
-            .map(Job.StagedFile::path)
-            .toList();
-    if (files.isEmpty()) {
-      journalIntents(lane, jobs, onDone);
-      return;
-    }
+    List<String> stagedPaths =
+        jobs.stream().map(job -> Objects.requireNonNull(job.staged).path()).toList();
     context
         .getScheduler()
         .observe(
-            syncWithDirectories(lane, files),
-            _ -> journalIntents(lane, jobs, onDone),
+            syncWithDirectories(lane, stagedPaths),
+            _ -> {
+              jobs.forEach(this::addDurableJob);
+              onDone.run();
+            },
             error -> {
               // After a failed fsync the page cache no longer tells what is on disk.
-              discardAfterSync(
-                  jobs.stream()
-                      .map(job -> job.staged)
-                      .filter(Objects::nonNull)
-                      .map(Job.StagedFile::path)
-                      .toList());
+              discardAfterSync(stagedPaths);
               for (Job job : jobs) {
                 job.staged = null;
                 job.finish(Outcome.of(Kind.FAILED, error));

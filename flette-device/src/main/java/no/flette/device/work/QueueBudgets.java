@@ -23,8 +23,8 @@ public record QueueBudgets(
     return new QueueBudgets(
         new SharedBudget(120_000, 4096),
         new SharedBudget(120_000, 4096),
-        new SharedBudget(8192, 1024),
-        new SharedBudget(8192, 2048),
+        new SharedBudget(16_384, 1024),
+        new SharedBudget(32_768, 2048),
         new MergeGate());
   }
 }

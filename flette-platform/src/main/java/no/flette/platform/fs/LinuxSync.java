@@ -65,7 +65,8 @@ final class LinuxSync {
   /** Tests the system's dirty page cache, which excludes pages already under writeback. */
   private static boolean hasDirtyBacklog(int pathCount) throws IOException {
     Matcher line = DIRTY_LINE.matcher(Files.readString(Path.of("/proc/meminfo")));
-    return !line.find() || Long.parseLong(line.group(1)) > MAX_SYNCFS_DIRTY_KIB + pathCount * DIRTY_KIB_PER_PATH;
+    return !line.find()
+        || Long.parseLong(line.group(1)) > MAX_SYNCFS_DIRTY_KIB + pathCount * DIRTY_KIB_PER_PATH;
   }
 
   private static void startWriteback(LinuxRoot root, Collection<String> paths) throws IOException {
