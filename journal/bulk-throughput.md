@@ -125,5 +125,4 @@ import: encoding index rows and intents took 0.9 s, reading rows 0.8 s, planning
 for the watch events of its own installs 0.3 s. One optimizing compiler thread was busy for the whole time as well, so much
 of this ran as profiled code. That profile predates the row format without protobuf.
 
-A large file takes the sum of its upload and its download. The upload's time on the idle machine was not broken down; the
-writer used 16 to 19 CPU seconds and the servers 21 to 23.
+A large file takes the sum of its upload and its download. [large-files.md](large-files.md) breaks both down.

@@ -83,4 +83,4 @@ Without a maximum, the serial collector never ran a full collection and the clie
 7 GiB. The launcher therefore sets a maximum of 1 GiB.
 
 The goal of 2 s is not met within a bounded heap. The windows keep tens of MiB of arrays alive, so a small young generation promotes them, and
-each full collection takes about 50 ms. Pooled or off-heap buffers for blocks and shares are the next thing to try.
+each full collection takes about 50 ms. [large-files.md](large-files.md) continues with pooled buffers.
