@@ -70,6 +70,25 @@ refinement thread, which wakes 20 times a second.
 No checkpoint timer runs while a checkpoint covers the knowledge. The checkpoint that follows an import took about 7 CPU seconds
 at 400,000 files and fell into the `m3` row's idle window, so that row now waits 3 minutes instead of 30 s.
 
+### Readings above the target
+
+`m3` still read 2.3% and 0.57%. Two more runs, which read 0.3% and 0.6%, sampled each thread's `schedstat` every 10 s.
+
+| What runs | Cost |
+|---|---|
+| G1's refinement thread | 0.10-0.17% of a core, always |
+| Heartbeats and the JVM's other timers | 0.13-0.28%, always |
+| C2, minutes after the import, probably when heartbeat code reaches its thresholds | Up to 0.19 s and 20 MiB within one sample, or 0.6% of the 30 s window; 0.09 s and 1 MiB with shallow inlining |
+| `HeapTrimmer`'s collection and the uncommit, once per burst | 0.2-0.3 s |
+
+The 0.6% was the constant part plus one such compilation. The guess was a late checkpoint or trim, but both had ended over 2 minutes before
+the window. A device that is second in the checkpoint order waits up to 140 s longer, so they may explain the 2.3%, which did not recur.
+
+`-XX:-G1UseConcRefinement` removes the first row. Two new devices side by side, still compiling, used 0.69, 0.56 and 0.45% with the thread and
+0.54, 0.52 and 0.25% without it. Pauses now process all dirty cards, but did not get longer: in two alternating imports of 30,000 files, young
+pauses on the writer and the reader took 361, 257, 390 and 306 ms in total with the thread, and 363, 234, 372 and 286 ms without it. The longest
+were 50 and 24 ms. Save latency was not measured for this option by itself.
+
 ## Index size
 
 The 373 bytes per file at 4,000 files were no sign of large rows: a store keeps up to 1 MiB in its commit log, and now flushes it

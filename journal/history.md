@@ -86,3 +86,9 @@ A partial result is repeated only while connections change, because a search of 
 stops retrying after the first file that used all its retries; otherwise 50,000 unreadable files would wait 12 s per window.
 
 `RestoreFaultScenarioTest` resets or stalls one or all connections at the start of each phase.
+
+## Restoring a tree to an output
+
+`restore --output` kept 64 files in progress, each with five worker tasks and its own fsync. It now downloads, writes and syncs batches of up
+to 512 small files, 8 at a time. A tree of 50,000 files took 21.0, 18.5 and 18.7 s before, and 4.9, 5.2 and 3.8 s after: alternating runs on two
+devices of one 30-server cluster, on ext4 and 18 shared cores at a load average of about 50.
