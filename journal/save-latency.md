@@ -114,13 +114,97 @@ The drift between runs exceeds the differences, so the options stay. Shenandoah 
 but the p99 is set elsewhere, and its idle footprint was not measured. Commit 08c31d3 has the thread priorities; on Linux
 they also need `-XX:ThreadPriorityPolicy=1`. A larger initial heap and larger regions halved G1's pauses in one run.
 
+## A slow uplink
+
+`bin/bench s1 --link 20mbit,40ms --servers 10 --readers 1 --rate 14 --scale 0.05` had a p99 of 1.4 to 4.1 s. The trace showed
+two causes:
+
+- Prepare took 150 ms and the commit 100 ms at the median, against 40 and 20 ms of propagation. Ten bulk connections kept
+  the link's buffer full, and each round trip of a save waited in it.
+- Sealing had a p99 of 1.75 s. The import's first 48 files counted as saves and travelled inside one Prepare, at half of the
+  link's rate, while the folder's next segment waited.
+
+| Option | Outcome |
+|---|---|
+| Pause bulk writes while a save is in flight | Not built. The bytes in front of the save are already in the kernel and the router. |
+| Let only two bulk connections send at a time | Not built. It helps on a fair queue, such as the benchmark's proxy, but one connection fills a FIFO buffer. |
+| Send shares in slices, within a window that keeps a ping 30 ms above its minimum (`CongestionWindow`) | Chosen |
+
+The window applies only to servers that are at least 10 ms away. On loopback a late ping means a busy processor, and the window
+would throttle an import for nothing. A batch of saves above 96 KiB also uses the window, ahead of bulk slices, instead of
+Prepare. Separately, new files beyond 2 MiB in a burst are now bulk. The benchmark's first 48 files have only 0.4 MB, so no row
+shows that rule; with 1 MiB files they would take 67 s of the link.
+
+The first version lost throughput twice:
+
+| Variant | `s4` on the link, 10 MiB, one run each | Simulated 100 Mbit/s link, 6 of 10 servers answer 100 ms late |
+|---|---|---|
+| No window | 14.5 s | |
+| Window | 15.3 s | |
+| Also paced: slices that start together end together on a fair link, which then idles | 14.7 s | 12% of the link |
+| Also the minimum of the last 4 delays | | 85% of the link |
+
+LINKRESULTS
+
+The costs: more requests, which took the writer from 0.9 to 3.5 CPU seconds and the servers from 3.1 to 7.7 in that `s4` run,
+and one index row per slice. A server chooses its volume by request size, so small slices share the fsyncs of saves. The minimum
+round-trip time is kept per connection, so a route that gets 30 ms longer holds the window at 128 KiB until a reconnect. Downloads
+have no such window.
+
+## Where an idle save's time goes
+
+Medians of `s2e` with 12 servers at a3bad24, three runs on a 32-core machine that ran four such clusters at once:
+
+| Stage | ms | Fsyncs in sequence |
+|---|---|---|
+| Detect, capture, encode, seal | 2.7-3.4 | 2 |
+| Prepare | 9.5-11.9 | 1, the slowest of 10 |
+| Sign and persist the commit | 1.4-1.5 | 1 |
+| Announce, verify, decode, merge | 6.1-6.8 | |
+| Plan and stage | 1.6-3.0 | |
+| Sync the staged file, its directory and the intent | 3.0-3.5 | 3 |
+
+The roofline is about 5 ms: four fsyncs that cannot overlap at 0.9 ms each, four loopback messages, and one signature with two
+checks in sequence. The rest is CPU time with cold caches. A server spends 5 ms per save, in a flat profile: index scans 9%,
+SHA-256 4%, the signature 3%. So the guess that signatures matter was wrong.
+
+### Compile thresholds
+
+At 14 saves per second, a server of 30 needs 40 s for the 200 calls after which the JVM compiles a method. In one trace, 32 of the
+40 slowest steps were in the first 2 s. In the same runs as above:
+
+| Options | p50, ms | p98, ms | Servers' CPU, s |
+|---|---|---|---|
+| Default | 36.1, 32.0, 30.4 | 117, 104, 121 | 23.1, 22.0, 21.4 |
+| Compile after 8 calls | 32.1, 28.0, 27.2 | 80, 66, 71 | 16.5, 16.0, 15.0 |
+| `AOTCompileEagerly` | 33.0, 29.9, 30.0 | 91, 81, 58 | 17.9, 16.8, 16.4 |
+| Both | 30.2, 29.5, 28.5 | 104, 70, 67 | 15.8, 16.1, 15.3 |
+| After 8 calls, devices without C2 | 29.8, 27.5, 26.3 | 81, 63, 66 | 16.3, 15.9, 15.5 |
+| After 8 calls, huge pages | 28.9, 28.8, 27.5 | 132, 103, 71 | 15.3, 15.7, 15.1 |
+
+JITRESULTS
+
+### Overlapping fsyncs and fewer thread switches
+
+These are stage medians of `s2e --servers 10 --readers 1 --rate 6 --scale 0.3`. The variants ran at the same time on 14 cores of a
+machine at load averages of 47 to 75, three times. The noise in the totals exceeded each gain.
+
+| Change | Stage | Before, ms | After, ms |
+|---|---|---|---|
+| The source's sync overlaps Prepare, and the signature waits for it | Stored | 2.6, 1.7, 1.0 | 1.2, 0.9, 0.8 |
+| The staged file and its directory are synced in parallel | Journaled | 8.0, 5.3, 3.4 | 6.2, 4.5, 2.5 |
+| Six computations of up to 32 KiB run on the loop | Stored, prepared, merged and staged | 28.4, 19.7, 17.2 | 28.9, 16.7, 15.1 |
+
+| Not adopted | Result |
+|---|---|
+| Sync the intent together with the staged file | Unsafe. Recovery reads a missing or different staged file as a completed swap. |
+| All interactive work on the loop, as an upper bound, on tmpfs | p50 13.3 against 16.9 ms in one run: about 0.2 ms per hand-off. Disk calls must not block the loop. |
+| The loop spins for 0.4 ms before it parks | p50 18.0 against 16.9 ms in one run |
+| Warm up signatures and frames at start | The first 20 saves had a p50 of 71, 44, 60 ms against 54, 36, 33 ms. Its runs overlapped the others' start, but showed no gain. |
+
+The faster reader exposed a race: a `resolve` during the check that follows a save failed with "changed". It is now retried.
+
 ## What is left
 
-- In 8 of those 9 runs, most of the 7 slowest saves were in the first 1.7 s, when every JVM first runs the save and import
-  code together. S1 has no warm-up.
-- A save passes seven fsyncs in sequence: the source file and its directory, Prepare, the commit, the staged file and its
-  directory, and the intent. One takes about 8 ms while the import saturates the disk that all 34 nodes share. The source's
-  could overlap Prepare.
-- Prepare waits for the slowest of 10 servers, 30-40 ms on average during the import and 10 ms without it.
-- On a 20 Mbit/s link, saves stall for up to 2.5 s at the start of an import. The suspect is the import's first 48 files,
-  which count as saves whatever their size.
+- S2's median of 12.5 ms would need far less code per save on the servers, or one round instead of two.
+- A second save waits for the folder's Prepare in flight, which waits for the slowest of 10 servers.
