@@ -101,6 +101,7 @@ exec_flette() {
     "grid verify" | "admin backup" | "admin recover") profile='command' ;;
   esac
   JAVA_OPTIONS+=("@$ROOT_DIRECTORY/bin/lib/$profile.options")
+  [[ "${1:-} ${2:-}" != "server run" ]] || JAVA_OPTIONS+=("@$ROOT_DIRECTORY/bin/lib/server.options")
   # The JVM rejects two collectors, so the user's choice must turn the default off.
   [[ ! ${FLETTE_JAVA_OPTS:-} =~ -XX:\+Use[A-Za-z0-9]+GC( |$) ]] || JAVA_OPTIONS+=(-XX:-UseSerialGC -XX:-UseG1GC)
 
