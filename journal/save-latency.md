@@ -144,7 +144,7 @@ The first version lost throughput twice:
 | Also paced: slices that start together end together on a fair link, which then idles | 14.7 s | 12% of the link |
 | Also the minimum of the last 4 delays | | 85% of the link |
 
-LINKRESULTS
+With both, `s1` on the link had a p99 of 442 ms against 2,918 ms.
 
 The costs: more requests, which took the writer from 0.9 to 3.5 CPU seconds and the servers from 3.1 to 7.7 in that `s4` run,
 and one index row per slice. A server chooses its volume by request size, so small slices share the fsyncs of saves. The minimum
@@ -182,7 +182,21 @@ At 14 saves per second, a server of 30 needs 40 s for the 200 calls after which 
 | After 8 calls, devices without C2 | 29.8, 27.5, 26.3 | 81, 63, 66 | 16.3, 15.9, 15.5 |
 | After 8 calls, huge pages | 28.9, 28.8, 27.5 | 132, 103, 71 | 15.3, 15.7, 15.1 |
 
-JITRESULTS
+Servers now use both (`bin/lib/server.options`), and devices neither. With `s1 --servers 10 --readers 1 --scale 0.2` on tmpfs and
+14 cores of a loaded machine, alternating:
+
+| Servers | Devices | Save p99, ms |
+|---|---|---|
+| Default | Default | 295, 220, 219 |
+| After 8 calls | After 8 calls | 207, 244, 242 |
+| Both | After 8 calls | 242, 143, 202 |
+| **Both** | **Default** | 135, 163, 147 |
+
+The lower thresholds, together with the warm-up below, also added 0.08 to 0.18 s to a device's restart.
+
+On the idle machine, alternating `s1 --scale 0.5` with 30 servers and seeds 101 to 103, the servers' options by themselves took the
+p99 from 315, 233, 295 ms to 214, 211, 249 ms, and the p50 from 94, 87, 88 ms to 86, 78, 74 ms. The stages with an fsync now have
+three quarters of the sum of the stage medians, on a disk that all 34 nodes share.
 
 ### Overlapping fsyncs and fewer thread switches
 
