@@ -55,6 +55,9 @@ The three changes of row 1 were not measured separately.
   with one per 32 MiB, and in 0.30 and 0.35 s with `O_DIRECT` (*loaded*).
 - **A pool per upload is bounded by the window.** Each kept its own peak, which a review found. The pools now belong to the
   device and hold free arrays weakly. 84 files of 2 to 300 MiB then synced with a heap of 256 MiB.
+- **The window bounds an upload's memory.** A request to a suspended server retained its pack and all 10 shares after a substitute
+  had completed the block. With 16 blocks, suspending 3 of 13 servers during a 1 GB upload exhausted the 1 GiB heap. The write now
+  drops the pack when it ends, and the same run held at most 547 MiB after a collection (one run each). See `PackRetentionTest`.
 - **The reader should bypass the page cache.** In untouched memory, 1 GiB took 2.6 s buffered, 0.8 s with eviction and 0.5 to
   0.6 s with `O_DIRECT`. But the next read of the file then took 3.4 s (*loaded*), and the next small edit has to read it.
 

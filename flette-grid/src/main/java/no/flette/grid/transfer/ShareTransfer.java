@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import no.flette.core.ChunkRef;
 import no.flette.core.PackRange;
@@ -37,6 +39,7 @@ import no.flette.grid.transfer.ChunkFetch.Target;
 import no.flette.grid.trust.FolderPermissions;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
 
 /** Places, stores and reads the shares of one folder. Confined to the event loop. */
 public final class ShareTransfer implements ChunkStore {
@@ -94,8 +97,9 @@ public final class ShareTransfer implements ChunkStore {
   @Override
   public CompletableFuture<ServerSet> storePack(Lane lane, Pack pack, ServerSet placement) {
     groupShareBytes += pack.getRange().length();
-    Function<Integer, CompletableFuture<List<Share>>> shares =
-        encodeShares(lane, List.of(pack), placement);
+    // An unanswered attempt outlives the write and its permit, so it must not retain the pack.
+    AtomicReference<@Nullable Function<Integer, CompletableFuture<List<Share>>>> shares =
+        new AtomicReference<>(encodeShares(lane, List.of(pack), placement));
     List<Integer> triedNumbers = new ArrayList<>();
     CompletableFuture<ServerSet> write =
         writeIfPossible(
@@ -103,19 +107,21 @@ public final class ShareTransfer implements ChunkStore {
             placement,
             attempt -> {
               triedNumbers.add(attempt.getServer().getNumber());
-              return shares
+              return Objects.requireNonNull(shares.get())
                   .apply(attempt.getServer().getNumber())
                   .thenCompose(packShares ->
                       createSteps(attempt, lane, placement)
                           .putShare(packShares.getFirst(), pool.getCongestionWindow()));
             });
-    return write.thenApply(holders -> {
-      // Otherwise a worker or a connection may still be reading the pack or one of its shares.
-      if (holders.equals(placement) && holders.numbers().containsAll(triedNumbers)) {
-        pack.releaseBuffers();
-      }
-      return holders;
-    });
+    return write
+        .whenComplete((_, _) -> shares.set(null))
+        .thenApply(holders -> {
+          // Otherwise a worker or a connection may still be reading the pack or one of its shares.
+          if (holders.equals(placement) && holders.numbers().containsAll(triedNumbers)) {
+            pack.releaseBuffers();
+          }
+          return holders;
+        });
   }
 
   /** On a slow link, a large Prepare would delay every later save in the folder. */
