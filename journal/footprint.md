@@ -89,6 +89,9 @@ the window. A device that is second in the checkpoint order waits up to 140 s lo
 pauses on the writer and the reader took 361, 257, 390 and 306 ms in total with the thread, and 363, 234, 372 and 286 ms without it. The longest
 were 50 and 24 ms. Save latency was not measured for this option by itself.
 
+One `m3` run with the option read 0.33% and 185 MiB. Samples without a compilation had 0.14-0.20%. One compilation before the window took
+0.15 s, so a window that contains such a one can still read about 0.7%.
+
 ## Index size
 
 The 373 bytes per file at 4,000 files were no sign of large rows: a store keeps up to 1 MiB in its commit log, and now flushes it

@@ -68,7 +68,10 @@ because the start otherwise rewrites that log from the whole index, which contin
 
 The last option is the closest trade-off: the cached profiles fill the compile queues with code that a scan does not need.
 
-## What remains
+## Result
+
+`bin/bench s6 --servers 10` took 1.47, 1.20 and 1.34 s with seeds 1 to 3 on the local cores, which misses the target. With 2 million files, most
+of them empty, and 30 servers, a restart took 3.76, 3.20 and 3.35 s, and 18-20 CPU seconds.
 
 The daemon is ready after 0.5 s, and the scan takes 0.8 s more. Only about a third of the workers' time is in the kernel; the rest is interpreted
 or profiled Java. The target needs machine code in the start-up cache, which JDK 25 does not store, or a listing in native code.
