@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.LogRecord;
 import no.flette.grid.checkpoint.BaseCheckpoints;
@@ -52,7 +53,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   private final ServerPool pool;
   private final FolderPermissions permissions;
   private final ShareTransfer transfer;
-  private final Map<Lane, SegmentWriter> writers = new EnumMap<>(Lane.class);
+  private final Map<Lane, List<SegmentWriter>> writers = new EnumMap<>(Lane.class);
   private final CommitPublisher publisher;
   private final Identity identity;
   private final CheckpointCatalog catalog;
@@ -67,7 +68,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
     this.permissions = permissions;
     this.transfer = transfer;
     for (Lane lane : Lane.values()) {
-      writers.put(lane, new SegmentWriter(pool, identity, permissions, transfer));
+      writers.put(lane, Stream.generate(() -> new SegmentWriter(pool, identity, permissions, transfer)).limit(FolderLog.getMaxPreparingCount(lane)).toList());
     }
     this.identity = identity;
     this.catalog =
@@ -90,7 +91,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             permissions,
             transfer,
             listener,
-            commit -> writers.values().forEach(writer -> writer.observeCommit(commit)),
+            commit -> streamWriters().forEach(writer -> writer.observeCommit(commit)),
             this::notifyCheckpointWriter,
             onGap);
     CheckpointFollower follower =
@@ -156,7 +157,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             commitBarrier,
             dot ->
                 knowledge.get().contains(dot)
-                    || writers.values().stream()
+                    || streamWriters()
                         .anyMatch(writer -> writer.isCurrentReplica(dot.replicaId())))
         .start();
   }
@@ -183,7 +184,11 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   @Override
   public CompletableFuture<PreparedSegment> prepare(
       Lane lane, DotSet context, List<LogRecord> records, List<Upload> uploads) {
-    return Objects.requireNonNull(writers.get(lane)).prepare(context, records, uploads);
+    return Objects.requireNonNull(writers.get(lane)).stream()
+        .filter(SegmentWriter::isIdle)
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("lane " + lane + " has too many prepare calls in progress"))
+        .prepare(context, records, uploads);
   }
 
   @Override
@@ -229,6 +234,10 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
     if (reader != null) {
       reader.feeds().acceptNotification(server, notification);
     }
+  }
+
+  private Stream<SegmentWriter> streamWriters() {
+    return writers.values().stream().flatMap(List::stream);
   }
 
   private void notifyCheckpointWriter() {
