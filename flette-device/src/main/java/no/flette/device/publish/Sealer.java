@@ -35,7 +35,7 @@ import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns drafts into segments, and sees each through to its acknowledgement.
+ * Turns drafts into segments, one at a time per lane, and sees each through to its acknowledgement.
  */
 final class Sealer {
   /** Bulk changes accumulate for this long, since a segment costs 10 servers two fsyncs each. */
@@ -274,13 +274,12 @@ final class Sealer {
         : CompletableFuture.failedFuture(error);
   }
 
-  /** The queue of one lane, and its segments in flight. */
+  /** The queue of one lane, and its one segment in flight. */
   private final class LaneSealer {
     private final Lane lane;
     private final Duration linger;
     private final SealQueue units;
-    private int preparingCount;
-    private boolean isSealingScheduled;
+    private boolean isBusy;
     private boolean isLingering;
 
     LaneSealer(Lane lane, Duration linger) {
@@ -294,13 +293,9 @@ final class Sealer {
       scheduleSealing();
     }
 
-    /** Only a full segment starts beside another one, because it needs a replica of its own. */
     private void scheduleSealing() {
-      if (!isSealingScheduled
-          && preparingCount < FolderLog.getMaxPreparingCount(lane)
-          && !units.isEmpty()
-          && ((preparingCount == 0 && !isLingering) || units.isFull())) {
-        isSealingScheduled = true;
+      if (!isBusy && !units.isEmpty() && (!isLingering || units.isFull())) {
+        isBusy = true;
         context.getScheduler().execute(this::sealNextSegment);
       }
     }
@@ -320,16 +315,13 @@ final class Sealer {
               scheduleSealing();
             });
       }
-      isSealingScheduled = false;
-      preparingCount++;
       sealSegment(
           lane,
           units.takeSegment(),
           () -> {
-            preparingCount--;
+            isBusy = false;
             scheduleSealing();
           });
-      scheduleSealing();
     }
   }
 }

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.LogRecord;
 import no.flette.grid.checkpoint.BaseCheckpoints;
@@ -53,7 +52,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   private final ServerPool pool;
   private final FolderPermissions permissions;
   private final ShareTransfer transfer;
-  private final Map<Lane, List<SegmentWriter>> writers = new EnumMap<>(Lane.class);
+  private final Map<Lane, SegmentWriter> writers = new EnumMap<>(Lane.class);
   private final CommitPublisher publisher;
   private final Identity identity;
   private final CheckpointCatalog catalog;
@@ -68,7 +67,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
     this.permissions = permissions;
     this.transfer = transfer;
     for (Lane lane : Lane.values()) {
-      writers.put(lane, Stream.generate(() -> new SegmentWriter(pool, identity, permissions, transfer)).limit(FolderLog.getMaxPreparingCount(lane)).toList());
+      writers.put(lane, new SegmentWriter(pool, identity, permissions, transfer));
     }
     this.identity = identity;
     this.catalog =
@@ -91,7 +90,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             permissions,
             transfer,
             listener,
-            commit -> streamWriters().forEach(writer -> writer.observeCommit(commit)),
+            commit -> writers.values().forEach(writer -> writer.observeCommit(commit)),
             this::notifyCheckpointWriter,
             onGap);
     CheckpointFollower follower =
@@ -157,7 +156,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             commitBarrier,
             dot ->
                 knowledge.get().contains(dot)
-                    || streamWriters()
+                    || writers.values().stream()
                         .anyMatch(writer -> writer.isCurrentReplica(dot.replicaId())))
         .start();
   }
@@ -184,11 +183,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   @Override
   public CompletableFuture<PreparedSegment> prepare(
       Lane lane, DotSet context, List<LogRecord> records, List<Upload> uploads) {
-    return Objects.requireNonNull(writers.get(lane)).stream()
-        .filter(SegmentWriter::isIdle)
-        .findFirst()
-        .orElseThrow(() -> new IllegalStateException("lane " + lane + " has too many prepare calls in progress"))
-        .prepare(context, records, uploads);
+    return Objects.requireNonNull(writers.get(lane)).prepare(context, records, uploads);
   }
 
   @Override
@@ -234,10 +229,6 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
     if (reader != null) {
       reader.feeds().acceptNotification(server, notification);
     }
-  }
-
-  private Stream<SegmentWriter> streamWriters() {
-    return writers.values().stream().flatMap(List::stream);
   }
 
   private void notifyCheckpointWriter() {

@@ -85,14 +85,9 @@ public interface FolderLog {
    */
   Optional<String> findWriteProblem();
 
-  /** Returns how many {@link #prepare} calls may be in progress: journal/bulk-throughput.md. */
-  static int getMaxPreparingCount(Lane lane) {
-    return lane == Lane.INTERACTIVE ? 1 : 3;
-  }
-
   /**
    * Assigns dots to {@code records} and prepares them as one segment on 10 servers. Nothing is
-   * visible yet. Concurrent calls append to different replicas, and so do the lanes. A
+   * visible yet. Each lane appends to its own replica, and has at most one call in progress. A
    * result must not become durable before an earlier one whose dots are in its context. A failure
    * discards the segment and its dots are never assigned again.
    *

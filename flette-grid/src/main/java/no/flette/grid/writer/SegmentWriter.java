@@ -96,10 +96,6 @@ public final class SegmentWriter {
     return preparation.result;
   }
 
-  public boolean isIdle() {
-    return !isPreparing;
-  }
-
   public boolean isCurrentReplica(long replicaId) {
     return currentHead != null && currentHead.getNextDot().replicaId() == replicaId;
   }

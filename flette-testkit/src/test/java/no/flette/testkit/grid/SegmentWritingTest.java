@@ -259,28 +259,6 @@ class SegmentWritingTest {
   }
 
   @Test
-  void concurrentBulkSegmentsUseSeparateReplicas() throws IOException {
-    TestClient writer = new TestClient(startServers(12), 0);
-    writer.save(FILE);
-    List<LogRecord> records = List.of(createRecord("directory", new Item.Directory()));
-
-    List<PreparedSegment> prepared =
-        writer.host.await(() ->
-            writer
-                .log
-                .prepare(Lane.BULK, DotSet.EMPTY, records, List.of())
-                .thenCombine(
-                    writer.log.prepare(Lane.BULK, DotSet.EMPTY, records, List.of()), List::of));
-    long firstReplicaId = writer.commit(prepared.getFirst()).segment().firstDot().replicaId();
-    long secondReplicaId = writer.commit(prepared.getLast()).segment().firstDot().replicaId();
-    PreparedSegment later =
-        writer.host.await(() -> writer.log.prepare(Lane.BULK, DotSet.EMPTY, records, List.of()));
-
-    assertThat(secondReplicaId).isNotEqualTo(firstReplicaId);
-    assertThat(writer.commit(later).segment().firstDot().replicaId()).isEqualTo(firstReplicaId);
-  }
-
-  @Test
   void smallSaveIsNotBoundToAPlacementBeforeItIsSealed() throws IOException {
     TestClient writer = new TestClient(startServers(12), 0);
     assertThat(writer.upload(Lane.INTERACTIVE, FILE).getHolders().numbers()).isEmpty();
