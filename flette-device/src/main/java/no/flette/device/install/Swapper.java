@@ -132,7 +132,6 @@ final class Swapper {
   }
 
   private void addDurableJob(Job job) {
-    SaveTrace.CAPTURED.record(context, job.operation.path());
     (job.lane == Lane.INTERACTIVE ? interactiveSwaps : bulkSwaps).add(job, 0);
   }
 
