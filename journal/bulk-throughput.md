@@ -124,5 +124,6 @@ The reader's event loop was 80 to 100% busy throughout an import or a rename (*l
 import: encoding index rows and intents took 0.9 s, reading rows 0.8 s, planning 0.6 s, recording results 0.5 s, and scans
 for the watch events of its own installs 0.3 s. One optimizing compiler thread was busy for the whole time as well, so much
 of this ran as profiled code. That profile predates the row format without protobuf.
+[reader-throughput.md](reader-throughput.md) continues from there.
 
 A large file takes the sum of its upload and its download. [large-files.md](large-files.md) breaks both down.

@@ -64,8 +64,9 @@ competed with the hashing. The hashing now waits for that too; this was not time
 The merge is 10 s of the loop's 55 s, and installs are most of the rest. The first two attempts failed for the same reason:
 any install that starts early, also in another folder, takes the loop and the bulk workers from the remaining merges. The last
 gained far less than the expected half, and is within this machine's noise. Its profile has 15 s of merging, of which 6.5 s
-release pending dots: many segments are merged before their predecessors, although one replica wrote them all. Why
-`CausalDelivery` stops waiting for those was not traced, and is the next thing to fix.
+release pending dots: many segments are merged before their predecessors, although one replica wrote them all.
+`CausalDelivery` ended the wait of all segments once the oldest had waited 5 s, also where the predecessor was still loading.
+Now only the overdue ones stop waiting. A test shows the order; the replay was not timed again.
 
 After a checkpoint, a sweep installs in path order, so 5 deletes once waited 53 s behind 100,000 imported files. Changes from
 segments of at most 32 records now go first. A checkpoint has no segments, but their versions share a replica and a time.

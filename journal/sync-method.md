@@ -50,7 +50,11 @@ With a backlog, `syncfs` loses most of its advantage and delays saves about tenf
   other data, and then `syncfs` or an fsync of each by the same test.
 - `syncfs` only on local Linux file systems, because FUSE drivers need not implement it.
 
-Both thresholds are estimates and were not tuned. `Dirty` covers all disks, which errs towards fsync. No laptop disk was
+The limit later grew by 0.5 MiB per path, about what the disk writes in the 0.4 ms of an avoided fsync, because other dirty data put
+whole imports on the slow method ([reader-throughput.md](reader-throughput.md)). A batch of 4,000 files can therefore flush a backlog of
+2 GiB once, which delays saves as in the third series. That cost was not measured again.
+
+The thresholds are estimates and were not tuned. `Dirty` covers all disks, which errs towards fsync. No laptop disk was
 measured. A cache flush costs more there, which favours `syncfs`.
 
 One weakness remains. `syncfs` reports a write error to descriptors opened before the error, and otherwise only to its
