@@ -144,7 +144,16 @@ The first version lost throughput twice:
 | Also paced: slices that start together end together on a fair link, which then idles | 14.7 s | 12% of the link |
 | Also the minimum of the last 4 delays | | 85% of the link |
 
-With both, `s1` on the link had a p99 of 442 ms against 2,918 ms.
+The `s1` command above, with seeds 1 to 3. Both versions ran at the same time on 14 cores, at load averages of 21 to 42:
+
+| | Save p99, ms | p50, ms | Import, s |
+|---|---|---|---|
+| a3bad24 | 2,918, 1,215, 1,339 | 321, 283, 326 | 35.4, 32.1, 33.2 |
+| The first window by itself, seed 1, at a load average of 64 | 408 | 141 | 42.2 |
+| With all changes on this page | 442, 359, 816 | 135, 118, 137 | 35.5, 33.4, 34.2 |
+
+On saturated cores, and before the minimum filter, the p99 was 1.4, 1.6, 1.9 s against 4.1, 3.0, 2.4 s, and the import took 47 to
+51 s against 32 to 34 s. That led to the filter. The remaining tail was not traced; a save of 300 kB alone takes 400 ms of this link.
 
 The costs: more requests, which took the writer from 0.9 to 3.5 CPU seconds and the servers from 3.1 to 7.7 in that `s4` run,
 and one index row per slice. A server chooses its volume by request size, so small slices share the fsyncs of saves. The minimum
@@ -198,6 +207,9 @@ On the idle machine, alternating `s1 --scale 0.5` with 30 servers and seeds 101 
 p99 from 315, 233, 295 ms to 214, 211, 249 ms, and the p50 from 94, 87, 88 ms to 86, 78, 74 ms. The stages with an fsync now have
 three quarters of the sum of the stage medians, on a disk that all 34 nodes share.
 
+The cost, in one run each: a server's start takes 3.0 instead of 1.5 CPU seconds and 5 MiB more, and `cluster up` with 15 nodes on
+2 cores takes 21 instead of 16 s.
+
 ### Overlapping fsyncs and fewer thread switches
 
 These are stage medians of `s2e --servers 10 --readers 1 --rate 6 --scale 0.3`. The variants ran at the same time on 14 cores of a
@@ -217,6 +229,12 @@ machine at load averages of 47 to 75, three times. The noise in the totals excee
 | Warm up signatures and frames at start | The first 20 saves had a p50 of 71, 44, 60 ms against 54, 36, 33 ms. Its runs overlapped the others' start, but showed no gain. |
 
 The faster reader exposed a race: a `resolve` during the check that follows a save failed with "changed". It is now retried.
+
+## Saves during compaction
+
+`bin/bench s1g --servers 10 --readers 1 --scale 0.5 --seed 1` had a p99 of 356 ms and a p50 of 27 ms while 607 MB of volumes were
+compacted in 7.7 s. That is one run on 14 cores and a shared disk, at a load average of 30. A run at `--scale 0.2` on saturated
+cores had 1,600 and 875 ms.
 
 ## What is left
 
