@@ -56,6 +56,7 @@ found by reading the code or the oracle's exemptions, not by a seed.
 | 29 | A device published the old bytes of a file as an edit of the current version (P3; seeds 40096 and 74053 on `927f6ce`). | It crashed between a swap and the directory sync, and lost its index. The adoption gave the new file a base without a sync, and a later power loss undid the swap. An undone delete brought a file back in the same way. | The hashing syncs each entry and its directory (`792cdc8`). |
 | 30 | A rebuilding device deleted an acknowledged version everywhere (P1; seed 92807 on `927f6ce`, and once on real processes). | Its user had removed a hashed file. Before that delete was sealed, a new version with the same bytes was matched to the stale row. | An unmatched file is forgotten as soon as it is seen to be absent (`792cdc8`). |
 | 31 | A conflict copy was never installed (P3; seed 76493 on `5508b1d`). | Its task was skipped while the index had a file at the parent's path. Skipped children resumed only when the parent's task ended, and that stayed suspended: the directory's removal had once failed because it was not empty, and that hold lasted until it was empty, even after a later version had cancelled the removal. Its base never advanced either, so deleting it left the later version alive. | Children resume as soon as the directory is indexed (`afec9e9`), and the hold ends when no removal is planned. `DirectoryScenarioTest` has both. |
+| 32 | A wait acknowledged a delete that was not published (P2; seed 61224 on `af96b4a`). | A new file was removed just after its swap, with no watch event for it. The listing that should have found that was compared before the swap's result had given the file a row. | A listing also rescans the absent children that are being swapped. `RaceScenarioTest` has the case with an overflow. |
 
 ### Finding the path of a displaced save
 

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
@@ -132,13 +133,21 @@ public final class ChangeDetector {
     }
   }
 
-  boolean hasQueuedChildren(String directory) {
-    return !changes.listChildPaths(directory).isEmpty();
+  /** Returns whether a capture or a swap is about to change the rows of a child. */
+  boolean hasPendingChildren(String directory) {
+    return !listPendingChildren(directory).isEmpty();
   }
 
-  /** A new file is indexed only when it is sealed, and can be removed while it is uploaded. */
+  private List<String> listPendingChildren(String directory) {
+    return Stream.concat(
+            changes.listChildPaths(directory).stream(),
+            context.swapLocks().listLockedChildren(directory).stream())
+        .toList();
+  }
+
+  /** A new file is indexed only after its seal or its swap, and can be removed before that. */
   void compareUnindexedChanges(Request request, Predicate<String> isAbsent) {
-    for (String path : changes.listChildPaths(request.path())) {
+    for (String path : listPendingChildren(request.path())) {
       if (isAbsent.test(path) && index.getEntry(path).local() == null) {
         compareAbsent(index.getEntry(path), scanner.classify(path), request.ticket());
       }
@@ -146,11 +155,11 @@ public final class ChangeDetector {
   }
 
   void compareAbsent(Entry entry, Lane lane, Ticket ticket) {
-    if (entry.local() == null && !changes.contains(entry.path())) {
-      return;
-    }
     if (context.swapLocks().isLocked(entry.path())) {
       scanner.scanPath(entry.path(), lane, ticket.fork());
+      return;
+    }
+    if (entry.local() == null && !changes.contains(entry.path())) {
       return;
     }
     if (entry.isLocalDirectory()) {

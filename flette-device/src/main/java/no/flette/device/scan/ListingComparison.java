@@ -57,7 +57,7 @@ final class ListingComparison {
         .updateDirectory(
             request.path(), observation.hasSigns() ? observation.entries() : List.of());
     if (observation.digest() != index.getDirectoryDigest(request.path())
-        || detector.hasQueuedChildren(request.path())) {
+        || detector.hasPendingChildren(request.path())) {
       classifyEntries(0);
       return;
     }

@@ -103,6 +103,25 @@ class RaceScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void listingFindsDeleteOfFileWhoseInstallIsNotRecordedYet() throws IOException {
+    // Uneven workers let the scan after an overflow finish before the swap's result.
+    beta.getNode().setWorkDelay(DelayRange.of(Duration.ZERO, Duration.ofMillis(200)));
+    for (int attempt = 0; attempt < 100; attempt++) {
+      String path = "plan" + attempt + ".dwg";
+      alpha.writeText(path, "original");
+      waitUntil(() -> beta.listEntries().containsKey(path));
+      beta.getDisk()
+          .setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 1, 0, Integer.MAX_VALUE));
+      beta.getDisk().deleteFile(path);
+      cluster.getWorld().runFor(Duration.ofMillis(5));
+      beta.getDisk().setWatcherFaults(WatcherFaults.NONE);
+      beta.await(beta.getProgram()::awaitAcknowledged);
+      alpha.await(alpha.getProgram()::awaitSynced);
+      assertThat(alpha.listEntries()).isEmpty();
+    }
+  }
+
+  @Test
   void restartWithSpooledSaveFinishesAdoption() throws IOException {
     alpha.setIsolated(true);
     alpha.getNode().wipeStores();
