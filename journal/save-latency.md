@@ -160,6 +160,26 @@ and one index row per slice. A server chooses its volume by request size, so sma
 round-trip time is kept per connection, so a route that gets 30 ms longer holds the window at 128 KiB until a reconnect. Downloads
 have no such window.
 
+### Review of the busy-server test
+
+`busyServersDoNotShrinkTheWindow` failed twice before its first commit, and its workload and bound were then changed. Those versions
+were not kept, so a reviewer ran the same model with other workloads. **Verdict: the system falls short, and the committed test proves
+less than its name.** Its bound is the real target, and it fails without the filter. But its workload (row 3) puts a fast server among any 4
+consecutive slices, which is what the filter needs, and passes with no margin.
+
+Percent of a 100 Mbit/s link with a 40 ms round trip, when the busy servers of 10 answer pings 100 ms late (in brackets: 250 ms):
+
+| Busy servers | No filter | Minimum of 4 (kept) | Minimum of 10 |
+|---|---|---|---|
+| 0, 1, 2 | 78 (60) | 96 (97) | 98 (97) |
+| 1, 3, 5, 7, 9 | 42 (8) | 95 (69) | 96 (86) |
+| 1, 2, 4, 5, 7, 8 | 12 (7) | 85 (38) | 98 (56) |
+| 0 to 6 | 11 (6) | 68 (45) | 91 (42) |
+
+At 1 Gbit/s the last row reaches 18%. A minimum of 10 was not adopted: at 1 Gbit/s it lowers row 3 from 95% to 16%, and its cost in
+save latency was not measured. So the target is missed when about half of the holders or more are late. That costs only time. The model has no
+substitution of late servers. Untried: a base delay per server, and keeping the window while slices have timed out.
+
 ## Where an idle save's time goes
 
 Medians of `s2e` with 12 servers at a3bad24, three runs on a 32-core machine that ran four such clusters at once:
