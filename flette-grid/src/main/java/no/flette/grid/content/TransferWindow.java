@@ -1,5 +1,7 @@
 package no.flette.grid.content;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntSupplier;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -24,12 +26,13 @@ final class TransferWindow {
 
   private final Environment environment;
   private final int minLimitBytes;
-  private final int maxLimitBytes;
+  private final IntSupplier maxLimitBytes;
   private final Queue<Request> requests = new ArrayDeque<>();
   private int limitBytes;
   private int inFlightBytes;
+private @Nullable Permit lastPermit;
 
-  TransferWindow(Environment environment, int minLimitBytes, int maxLimitBytes) {
+  TransferWindow(Environment environment, int minLimitBytes, IntSupplier maxLimitBytes) {
     this.environment = environment;
     this.minLimitBytes = minLimitBytes;
     this.maxLimitBytes = maxLimitBytes;
@@ -54,17 +57,23 @@ final class TransferWindow {
     } else if (latencyNanos > REDUCTION_LATENCY_NANOS) {
       limitBytes = Math.max(minLimitBytes, limitBytes - permit.byteCount());
     } else if (latencyNanos < GROWTH_LATENCY_NANOS) {
-      limitBytes = Math.min(maxLimitBytes, limitBytes + permit.byteCount());
-    }
+      limitBytes += permit.byteCount();
+}
+limitBytes = Math.min(limitBytes, maxLimitBytes.getAsInt());
     grantRequests();
   }
 
-  private void grantRequests() {
+  boolean hasGrantedWithin(Duration period) {
+return lastPermit != null && environment.clock().getMonotonicNanos() - lastPermit.grantNanos() < period.toNanos();
+}
+
+private void grantRequests() {
     while (!requests.isEmpty() && inFlightBytes + requests.element().byteCount() <= limitBytes) {
       Request request = requests.remove();
       inFlightBytes += request.byteCount();
       Permit permit = new Permit(request.byteCount(), environment.clock().getMonotonicNanos());
-      environment.scheduler().execute(() -> request.onGrant().accept(permit));
+      lastPermit = permit;
+environment.scheduler().execute(() -> request.onGrant().accept(permit));
     }
   }
 }
