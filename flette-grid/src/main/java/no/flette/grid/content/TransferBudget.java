@@ -1,9 +1,9 @@
 package no.flette.grid.content;
 
-import java.time.Duration;
-import java.util.function.IntSupplier;
 import static no.flette.grid.coding.ContentChunker.BLOCK_BYTES;
 
+import java.time.Duration;
+import java.util.function.IntSupplier;
 import no.flette.grid.coding.BufferPool;
 import no.flette.grid.coding.ContentChunker;
 import no.flette.grid.coding.PackBuilder;
@@ -19,8 +19,8 @@ import no.flette.platform.Lane;
  */
 public final class TransferBudget {
   private static final long HEAP_BYTES_PER_BLOCK = 64 << 20;
-private static final int SMALL_WINDOW_BLOCK_COUNT = 6;
-private static final Duration RECENT_SAVE_PERIOD = Duration.ofSeconds(2);
+  private static final int SMALL_WINDOW_BLOCK_COUNT = 6;
+  private static final Duration RECENT_SAVE_PERIOD = Duration.ofSeconds(2);
 
   private final TransferWindow interactiveUploads;
   private final TransferWindow interactiveDownloads;
@@ -31,9 +31,11 @@ private static final Duration RECENT_SAVE_PERIOD = Duration.ofSeconds(2);
 
   /** A larger {@code maxHeapBytes} allows larger bulk windows, which hide the servers' fsyncs. */
   public TransferBudget(Environment environment, long maxHeapBytes) {
-    int heapLimitBytes = Math.clamp(maxHeapBytes / HEAP_BYTES_PER_BLOCK, SMALL_WINDOW_BLOCK_COUNT, 16) * BLOCK_BYTES;
-// A large window lengthens the queues for disks and processors, in which saves wait too.
-IntSupplier maxBulkBytes = () -> hasRecentSave() ? SMALL_WINDOW_BLOCK_COUNT * BLOCK_BYTES : heapLimitBytes;
+    int heapLimitBytes =
+        Math.clamp(maxHeapBytes / HEAP_BYTES_PER_BLOCK, SMALL_WINDOW_BLOCK_COUNT, 16) * BLOCK_BYTES;
+    // A large window lengthens the queues for disks and processors, in which saves wait too.
+    IntSupplier maxBulkBytes =
+        () -> hasRecentSave() ? SMALL_WINDOW_BLOCK_COUNT * BLOCK_BYTES : heapLimitBytes;
     interactiveUploads = new TransferWindow(environment, BLOCK_BYTES, () -> BLOCK_BYTES);
     interactiveDownloads = new TransferWindow(environment, 2 * BLOCK_BYTES, () -> 2 * BLOCK_BYTES);
     bulkUploads = new TransferWindow(environment, 2 * BLOCK_BYTES, maxBulkBytes);
@@ -54,9 +56,10 @@ IntSupplier maxBulkBytes = () -> hasRecentSave() ? SMALL_WINDOW_BLOCK_COUNT * BL
 
   TransferWindow getDownloadWindow(Lane lane) {
     return lane == Lane.INTERACTIVE ? interactiveDownloads : bulkDownloads;
-}
+  }
 
-private boolean hasRecentSave() {
-return interactiveUploads.hasGrantedWithin(RECENT_SAVE_PERIOD) || interactiveDownloads.hasGrantedWithin(RECENT_SAVE_PERIOD);
-}
+  private boolean hasRecentSave() {
+    return interactiveUploads.hasGrantedWithin(RECENT_SAVE_PERIOD)
+        || interactiveDownloads.hasGrantedWithin(RECENT_SAVE_PERIOD);
+  }
 }

@@ -1,12 +1,12 @@
 package no.flette.grid.content;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntSupplier;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import no.flette.platform.Environment;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the plaintext bytes in flight in one lane and direction. Confined to the event loop.
@@ -30,7 +30,7 @@ final class TransferWindow {
   private final Queue<Request> requests = new ArrayDeque<>();
   private int limitBytes;
   private int inFlightBytes;
-private @Nullable Permit lastPermit;
+  private @Nullable Permit lastPermit;
 
   TransferWindow(Environment environment, int minLimitBytes, IntSupplier maxLimitBytes) {
     this.environment = environment;
@@ -58,22 +58,23 @@ private @Nullable Permit lastPermit;
       limitBytes = Math.max(minLimitBytes, limitBytes - permit.byteCount());
     } else if (latencyNanos < GROWTH_LATENCY_NANOS) {
       limitBytes += permit.byteCount();
-}
-limitBytes = Math.min(limitBytes, maxLimitBytes.getAsInt());
+    }
+    limitBytes = Math.min(limitBytes, maxLimitBytes.getAsInt());
     grantRequests();
   }
 
   boolean hasGrantedWithin(Duration period) {
-return lastPermit != null && environment.clock().getMonotonicNanos() - lastPermit.grantNanos() < period.toNanos();
-}
+    return lastPermit != null
+        && environment.clock().getMonotonicNanos() - lastPermit.grantNanos() < period.toNanos();
+  }
 
-private void grantRequests() {
+  private void grantRequests() {
     while (!requests.isEmpty() && inFlightBytes + requests.element().byteCount() <= limitBytes) {
       Request request = requests.remove();
       inFlightBytes += request.byteCount();
       Permit permit = new Permit(request.byteCount(), environment.clock().getMonotonicNanos());
       lastPermit = permit;
-environment.scheduler().execute(() -> request.onGrant().accept(permit));
+      environment.scheduler().execute(() -> request.onGrant().accept(permit));
     }
   }
 }

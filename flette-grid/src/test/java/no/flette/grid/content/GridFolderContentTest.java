@@ -214,12 +214,15 @@ class GridFolderContentTest {
     world.await(CompletableFuture.allOf(uploads));
     assertThat(store.maxInFlightByteCount).isBetween(7L * BLOCK_BYTES, 17L * BLOCK_BYTES);
 
-store.maxInFlightByteCount = 0;
-store.uplinkBytesPerSecond = 500_000_000;
-world.await(content.uploadBatch(Lane.INTERACTIVE, List.of(new FolderContent.SmallFile(new byte[1], Hash.compute(new byte[1])))));
-Arrays.setAll(uploads, _ -> content.uploadFile(source, ORIGINAL.length, null));
-world.await(CompletableFuture.allOf(uploads));
-assertThat(store.maxInFlightByteCount).isLessThan(6L * BLOCK_BYTES + 65_536);
+    store.maxInFlightByteCount = 0;
+    store.uplinkBytesPerSecond = 500_000_000;
+    world.await(
+        content.uploadBatch(
+            Lane.INTERACTIVE,
+            List.of(new FolderContent.SmallFile(new byte[1], Hash.compute(new byte[1])))));
+    Arrays.setAll(uploads, _ -> content.uploadFile(source, ORIGINAL.length, null));
+    world.await(CompletableFuture.allOf(uploads));
+    assertThat(store.maxInFlightByteCount).isLessThan(6L * BLOCK_BYTES + 65_536);
   }
 
   @Test

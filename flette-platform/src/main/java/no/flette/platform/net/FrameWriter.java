@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameWriter {
   /** Small enough for the allocator to pool, whatever the frame size. */
-  private static final int SEGMENT_BYTES = 256 << 10;
+  private static final int SEGMENT_BYTES = 64 << 10;
 
   private static final int MAX_BYTES_PER_TASK = 256 << 10;
   private static final int ENCODER_BUFFER_BYTES = 512;

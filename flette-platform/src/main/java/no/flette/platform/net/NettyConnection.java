@@ -2,7 +2,6 @@ package no.flette.platform.net;
 
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -23,10 +22,6 @@ final class NettyConnection implements Connection {
   /** The socket is not read while this many bytes wait for the event loop. */
   private static final long MAX_QUEUED_BYTES = 2 << 20;
 
-  /** One connection reads at most 1 MiB before the I/O thread serves the others. */
-  private static final int MAX_READS_PER_TASK = 4;
-
-  private static final int MAX_READ_BYTES = 256 << 10;
   private static final int FRAME_OVERHEAD_BYTES = 64;
   private static final int MAX_FRAMES_PER_TASK = 64;
 
@@ -59,14 +54,6 @@ final class NettyConnection implements Connection {
     this.peer = peer;
     this.writer = new FrameWriter(channel);
     channel.config().setAutoRead(false);
-    // With a limit, a larger read would cause a longer pause on every connection.
-    if (downloadLimit.isUnlimited()) {
-      channel
-          .config()
-          .setRecvByteBufAllocator(
-              new AdaptiveRecvByteBufAllocator(64, 2048, MAX_READ_BYTES)
-                  .maxMessagesPerRead(MAX_READS_PER_TASK));
-    }
     channel.pipeline().addLast(ioHandler);
   }
 
