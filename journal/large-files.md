@@ -41,13 +41,33 @@ One run each, so differences under 0.2 s are noise.
 | 1 | Pooled arrays, no copies for checksums and decoding, cancelled timers drop their task | 0 | 2.92 | 1.51 | 4.57 | Yes |
 | 2 | Windows of 16 blocks up and 12 down | 1 | 2.16 | 1.32 | 3.59 | Yes, 16 and 16 |
 | 3 | 10 network threads instead of 4 | 2 | 2.19 | 1.25 | 3.56 | No |
-| | Socket reads and writes of 256 KiB | 3 | 1.99 | 1.30 | 3.40 | Yes |
+| | Socket reads and writes of 256 KiB | 3 | 1.99 | 1.30 | 3.40 | No; commit `c7bd17d` |
 | | Servers start the writeback of each share | 3 | 2.14 | 1.23 | 3.50 | No |
 | | The reader evicts written pages | 3 | 2.15 | 1.33 | 3.60 | No |
 | | Windows of 32 and 24 blocks | 3 | 1.95 | 1.28 | 3.35 | No: they can exceed a 1 GiB heap |
 | | Huge pages and an initial heap of 256 MiB | 3 | 1.91 | 1.07 | 3.09 | No: the cost in idle RSS was not measured |
 
 The three changes of row 1 were not measured separately.
+
+## Result
+
+`cd02e7c` has rows 1 and 2, the socket units of 256 KiB, and one write per downloaded block from native memory. Alternately:
+
+| | S4 | Its download |
+|---|---|---|
+| `cd02e7c` | 3.73, 3.49, 3.45 s | 1.42, 1.33, 1.24 s |
+| The same with writes of at most 128 KiB | 3.37, 3.52, 3.62 s | 1.29, 1.30, 1.35 s |
+
+That is 2.8 to 3.0 times the roofline, so the target of 1.5 is **missed**. The writer uses 12 CPU seconds instead of 18. The reader
+uses 13 instead of 8 to 9; the cause was not found, and a loaded run on 18 cores did not show it.
+
+S5 took 1.16 and 1.27 s for the overwrite, and 1.03 and 1.09 s for the insert. The large writes gain nothing in S4. They stay
+because S5's copy took 0.49 to 0.61 s with them, against 0.81 and 0.82 s in row 3; those runs did not alternate.
+
+Saves during an upload paid for it. In `bin/bench s1u --scale 0.3 --servers 10` (alternately, 14 cores, load average near 20), p99
+was 846, 475 and 510 ms, against 291, 161 and 176 ms with 6 blocks and 64 KiB. The two causes were not separated. `7700f11` therefore
+returns to 64 KiB, and to 6 blocks while the device sends or receives saves. S4 was not timed on the idle machine again. A device does
+not notice saves in folders that it does not have.
 
 ## Wrong guesses
 
