@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * sum from the disk need not read their rows. See journal/restart.md.
  */
 public final class DirectoryDigests {
-  private static final int PAGE_SIZE = 4096;
-
   private final KeyValueStore store;
   private final Map<String, Long> unflushedDeltas = new LinkedHashMap<>();
 
@@ -52,14 +50,6 @@ public final class DirectoryDigests {
     long delta = hashLocal(path, after) - hashLocal(path, before);
     if (delta != 0) {
       unflushedDeltas.merge(PathKeys.getParent(path), delta, Long::sum);
-    }
-  }
-
-  /** Computes the digests of an index that has none. The next commit stores them. */
-  void addAllEntries(FolderIndex index) {
-    IndexCursor cursor = new IndexCursor(index, PAGE_SIZE);
-    while (!cursor.isExhausted()) {
-      cursor.readPage().forEach(entry -> replaceLocal(entry.path(), null, entry.local()));
     }
   }
 

@@ -55,9 +55,6 @@ public final class FolderIndex implements Closeable {
     this.knowledgeTable = new KnowledgeTable(store, transactions);
     this.stagedCheckpoint = new StagedCheckpoint(store, transactions);
     this.digests = new DirectoryDigests(store);
-    if (metadata.lacksDigests()) {
-      digests.addAllEntries(this);
-    }
   }
 
   /** Reports each later segment, local or remote, before it is merged. */

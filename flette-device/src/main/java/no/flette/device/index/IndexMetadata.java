@@ -13,7 +13,6 @@ public final class IndexMetadata {
   public static final long UNKNOWN_SIZE = -1;
 
   private static final int FORMAT_VERSION = 7;
-  private static final int VERSION_WITHOUT_DIGESTS = 6;
 
   private static final List<Counter> COUNTERS = List.of(Counter.values());
 
@@ -24,7 +23,6 @@ public final class IndexMetadata {
   private List<String> rootMarkers = List.of();
   private boolean isAdopting = true;
   private boolean isHashing = true;
-  private boolean lacksDigests;
 
   IndexMetadata(KeyValueStore store, Transactions transactions) throws IOException {
     this.store = store;
@@ -32,11 +30,7 @@ public final class IndexMetadata {
     byte[] metadataBytes = store.get(Table.METADATA.getStartKey());
     if (metadataBytes != null) {
       MetadataProto metadata = MetadataProto.parseFrom(metadataBytes);
-      lacksDigests = metadata.getFormatVersion() == VERSION_WITHOUT_DIGESTS;
-      if (!lacksDigests) {
-        FormatException.checkVersion(
-            "the folder index", metadata.getFormatVersion(), FORMAT_VERSION);
-      }
+      FormatException.checkVersion("the folder index", metadata.getFormatVersion(), FORMAT_VERSION);
       rootMarkers = metadata.getRootMarkersList();
       isAdopting = metadata.getIsAdopting();
       isHashing = metadata.getIsHashing();
@@ -86,11 +80,6 @@ public final class IndexMetadata {
   public void finishAdoption() {
     isAdopting = false;
     transactions.markDirty();
-  }
-
-  /** Returns whether the index had no directory digests when it was opened. */
-  boolean lacksDigests() {
-    return lacksDigests;
   }
 
   long getCount(Counter counter) {

@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import no.flette.core.DotSet;
-import no.flette.device.proto.MetadataProto;
 import no.flette.device.work.QueueBudgets;
 import no.flette.platform.fs.FileStat;
-import no.flette.platform.store.KeyValueStore;
 import no.flette.simulation.SimulatedNode;
 import no.flette.simulation.SimulatedWorld;
 import org.junit.jupiter.api.Test;
@@ -67,26 +65,6 @@ class DirectoryDigestsTest {
             LOCAL.withSnapshot(LOCAL.snapshot().markRacy()), LOCAL.markUnpublished(DotSet.EMPTY))) {
       index.setLocal("a", local);
       assertThat(index.getDirectoryDigest("")).isNotIn(0L, hashChild("a", STAT));
-    }
-  }
-
-  @Test
-  void computesTheDigestsOfAVersion6IndexOnce() throws IOException {
-    try (FolderIndex index = openIndex()) {
-      index.setLocal("d/a", LOCAL);
-    }
-    try (KeyValueStore store = new ChecksummedStore(node.getStores().open("index"))) {
-      Table.DIRECTORY_DIGESTS.clear(store);
-      store.put(
-          Table.METADATA.getStartKey(),
-          MetadataProto.newBuilder().setFormatVersion(6).build().toByteArray());
-      store.commit();
-    }
-    for (int startCount = 0; startCount < 2; startCount++) {
-      try (FolderIndex index = openIndex()) {
-        assertThat(index.getDirectoryDigest("d")).isEqualTo(hashChild("a", STAT));
-        index.setLocal("other", LOCAL);
-      }
     }
   }
 
