@@ -66,7 +66,8 @@ because S5's copy took 0.49 to 0.61 s with them, against 0.81 and 0.82 s in row 
 
 Saves during an upload paid for it. In `bin/bench s1u --scale 0.3 --servers 10` (alternately, 14 cores, load average near 20), p99
 was 846, 475 and 510 ms, against 291, 161 and 176 ms with 6 blocks and 64 KiB. The two causes were not separated. `7700f11` therefore
-returns to 64 KiB, and to 6 blocks while the device sends or receives saves. S4 was not timed on the idle machine again. A device does
+returns to 64 KiB, and to 6 blocks while the device sends or receives saves. Two later runs had a p99 of 186 and 247 ms,
+and a p50 of 93 and 101 ms against 58 to 72 ms in the runs with 6 blocks above. S4 was not timed on the idle machine again. A device does
 not notice saves in folders that it does not have.
 
 ## Wrong guesses
