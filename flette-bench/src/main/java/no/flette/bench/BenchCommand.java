@@ -120,7 +120,7 @@ public final class BenchCommand implements Callable<Integer> {
   static CommandLine createCommandLine() {
     return new CommandLine(new BenchCommand())
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .registerConverter(Link.class, Link::parse);
+        .registerConverter(Link.class, Link::parseLink);
   }
 
   @Override
@@ -279,7 +279,7 @@ public final class BenchCommand implements Callable<Integer> {
         Trial trial =
             new Trial(system, topology, directory, seed, Duration.ofSeconds(timeoutSeconds));
         trial.setMachineLock(lock);
-        Figures figures = row.measure(trial, options);
+        Figures figures = row.measureTrial(trial, options);
         trial.verifyDevices();
         ConflictProbe.verifyConflictHandling(trial, Row.MAIN_FOLDER);
         return figures;

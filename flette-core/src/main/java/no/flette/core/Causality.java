@@ -22,7 +22,7 @@ public final class Causality {
    * @param base the dots whose bytes were in the working copy when the edit was captured
    * @param knowledge the knowledge that {@code state} belongs to; it must be the segment's context
    */
-  public static LogRecord seal(
+  public static LogRecord sealRecord(
       String path,
       @Nullable Item item,
       DotSet base,
@@ -32,13 +32,13 @@ public final class Causality {
     DotSet survivors = DotSet.EMPTY;
     long rank = wallMillis;
     for (Version version : state.live()) {
-      if (!base.contains(version.dot())) {
-        survivors = survivors.union(DotSet.of(version.dot()));
+      if (!base.containsDot(version.dot())) {
+        survivors = survivors.computeUnion(DotSet.of(version.dot()));
       }
       // Saturates, because a rank from another device can have any value.
       rank = Math.max(rank, Math.min(version.rank(), Long.MAX_VALUE - 1) + 1);
     }
-    DotSet extraContext = state.pending().union(base).minus(knowledge);
+    DotSet extraContext = state.pending().computeUnion(base).computeDifference(knowledge);
     return new LogRecord(path, item, wallMillis, rank, survivors, extraContext);
   }
 
@@ -60,7 +60,11 @@ public final class Causality {
       }
     }
     live.sort(Comparator.comparing(Version::dot));
-    DotSet pending = a.pending().union(b.pending()).minus(knowledgeA).minus(knowledgeB);
+    DotSet pending =
+        a.pending()
+            .computeUnion(b.pending())
+            .computeDifference(knowledgeA)
+            .computeDifference(knowledgeB);
     return new PathState(List.copyOf(live), pending);
   }
 
@@ -69,6 +73,6 @@ public final class Causality {
   }
 
   private static boolean isUnknown(Dot dot, PathState state, DotSet knowledge) {
-    return !knowledge.contains(dot) && !state.pending().contains(dot);
+    return !knowledge.containsDot(dot) && !state.pending().containsDot(dot);
   }
 }

@@ -16,7 +16,7 @@ public record Content(long size, Hash hash, List<ChunkRef> chunks, List<PackRang
   public static final int MAX_CHUNK_BYTES = 1 << 20;
 
   public static final Content EMPTY =
-      new Content(0, Hash.compute(new byte[0]), List.of(), List.of());
+      new Content(0, Hash.computeHash(new byte[0]), List.of(), List.of());
 
   /** Returns every range that a server must hold to serve this content. */
   public List<PackRange> listRanges() {

@@ -48,21 +48,21 @@ public final class CopyNames {
 
   private static String getCopyPath(String path, String kind, Version version) {
     String author =
-        UNSAFE_AUTHOR_CHARACTER.matcher(PathKeys.normalize(version.author())).replaceAll("_");
+        UNSAFE_AUTHOR_CHARACTER.matcher(PathKeys.normalizePath(version.author())).replaceAll("_");
     String marker =
         String.join(
             "-",
             "." + kind,
-            truncate(author, MAX_AUTHOR_BYTES),
+            truncateText(author, MAX_AUTHOR_BYTES),
             TIME_FORMAT.format(Instant.ofEpochMilli(version.timeMillis())),
             hashDot(version.dot()));
     String name = PathKeys.getName(path);
     String copyName = insertMarker(name, marker);
-    if (IgnoreRules.classify(copyName, false) != IgnoreRules.Tier.SYNCED) {
+    if (IgnoreRules.classifyName(copyName, false) != IgnoreRules.Tier.SYNCED) {
       // Every rule that can match a name with a marker needs a '.' or a '~' outside the marker.
       copyName = insertMarker(name.replace('.', '_').replace('~', '_'), marker);
     }
-    return PathKeys.join(PathKeys.getParent(path), copyName);
+    return PathKeys.joinPath(PathKeys.getParent(path), copyName);
   }
 
   /** Substrings of NFC text are NFC, and nothing composes across the marker's ASCII ends. */
@@ -73,11 +73,11 @@ public final class CopyNames {
     }
     String stem = name.substring(0, name.length() - extension.length());
     String suffix = marker + extension;
-    return truncate(stem, MAX_NAME_BYTES - PathKeys.countUtf8Bytes(suffix)) + suffix;
+    return truncateText(stem, MAX_NAME_BYTES - PathKeys.countUtf8Bytes(suffix)) + suffix;
   }
 
   /** Returns the longest prefix of whole code points that has at most {@code maxBytes} in UTF-8. */
-  private static String truncate(String text, int maxBytes) {
+  private static String truncateText(String text, int maxBytes) {
     CharBuffer input = CharBuffer.wrap(text);
     StandardCharsets.UTF_8.newEncoder().encode(input, ByteBuffer.allocate(maxBytes), true);
     return text.substring(0, input.position());

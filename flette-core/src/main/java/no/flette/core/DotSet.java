@@ -37,7 +37,7 @@ public final class DotSet {
 
   public static DotSet ofRange(long replicaId, long first, long last) {
     Builder builder = new Builder(STRIDE);
-    builder.append(replicaId, first, last);
+    builder.appendInterval(replicaId, first, last);
     return builder.build();
   }
 
@@ -46,8 +46,8 @@ public final class DotSet {
     Builder builder = new Builder(intervals.size() * STRIDE);
     intervals.stream()
         .sorted(Comparator.comparingLong(Interval::replicaId).thenComparingLong(Interval::first))
-        .forEachOrdered(
-            interval -> builder.append(interval.replicaId(), interval.first(), interval.last()));
+        .forEachOrdered(interval ->
+            builder.appendInterval(interval.replicaId(), interval.first(), interval.last()));
     return builder.build();
   }
 
@@ -68,7 +68,7 @@ public final class DotSet {
     return count;
   }
 
-  public boolean contains(Dot dot) {
+  public boolean containsDot(Dot dot) {
     return findIntervalIndex(dot) >= 0;
   }
 
@@ -88,10 +88,10 @@ public final class DotSet {
   }
 
   public boolean containsAll(DotSet other) {
-    return other.minus(this).isEmpty();
+    return other.computeDifference(this).isEmpty();
   }
 
-  public DotSet union(DotSet other) {
+  public DotSet computeUnion(DotSet other) {
     if (isEmpty() || other.isEmpty()) {
       return isEmpty() ? other : this;
     }
@@ -102,10 +102,10 @@ public final class DotSet {
       if (j == right.length
           || (i < left.length
               && (left[i] != right[j] ? left[i] < right[j] : left[i + 1] < right[j + 1]))) {
-        builder.append(left[i], left[i + 1], left[i + 2]);
+        builder.appendInterval(left[i], left[i + 1], left[i + 2]);
         i += STRIDE;
       } else {
-        builder.append(right[j], right[j + 1], right[j + 2]);
+        builder.appendInterval(right[j], right[j + 1], right[j + 2]);
         j += STRIDE;
       }
     }
@@ -113,7 +113,7 @@ public final class DotSet {
   }
 
   /** Returns the dots not in {@code other}, in time logarithmic in the size of {@code other}. */
-  public DotSet minus(DotSet other) {
+  public DotSet computeDifference(DotSet other) {
     if (isEmpty() || other.isEmpty()) {
       return this;
     }
@@ -128,16 +128,16 @@ public final class DotSet {
       for (int j = start;
           j < removed.length && removed[j] == replicaId && removed[j + 1] <= last;
           j += STRIDE) {
-        builder.append(replicaId, next, removed[j + 1] - 1);
+        builder.appendInterval(replicaId, next, removed[j + 1] - 1);
         next = removed[j + 2] + 1;
       }
-      builder.append(replicaId, next, last);
+      builder.appendInterval(replicaId, next, last);
     }
     return builder.build();
   }
 
   public DotSet intersect(DotSet other) {
-    return minus(minus(other));
+    return computeDifference(computeDifference(other));
   }
 
   /** Returns the dots of one replica. */
@@ -217,7 +217,7 @@ public final class DotSet {
       triples = new long[capacity];
     }
 
-    void append(long replicaId, long first, long last) {
+    void appendInterval(long replicaId, long first, long last) {
       if (first > last) {
         return;
       }

@@ -9,22 +9,22 @@ import java.util.HexFormat;
 public record Hash(long word0, long word1, long word2, long word3) {
   public static final int BYTES = 32;
 
-  public static Hash compute(byte[] data) {
-    return compute(data, 0, data.length);
+  public static Hash computeHash(byte[] data) {
+    return computeHash(data, 0, data.length);
   }
 
-  public static Hash compute(byte[] data, int offset, int length) {
+  public static Hash computeHash(byte[] data, int offset, int length) {
     try {
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
       digest.update(data, offset, length);
-      return read(ByteBuffer.wrap(digest.digest()));
+      return readHash(ByteBuffer.wrap(digest.digest()));
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every Java platform provides SHA-256", e);
     }
   }
 
   /** Reads the next {@link #BYTES} bytes of {@code buffer}. */
-  public static Hash read(ByteBuffer buffer) {
+  public static Hash readHash(ByteBuffer buffer) {
     return new Hash(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong());
   }
 

@@ -23,7 +23,7 @@ public final class IgnoreRules {
   private IgnoreRules() {}
 
   /** Returns the tier of one path component. File rules do not apply to directories. */
-  public static Tier classify(String name, boolean isDirectory) {
+  public static Tier classifyName(String name, boolean isDirectory) {
     String lowerName = name.toLowerCase(Locale.ROOT);
     Tier tier = isDirectory ? classifyDirectory(lowerName) : classifyFile(lowerName);
     return tier == Tier.SYNCED
@@ -67,8 +67,8 @@ public final class IgnoreRules {
    * several documents. A false match only delays an install; a missed one could hide a conflict.
    */
   public static boolean isLockFor(String lockName, String documentName) {
-    String lock = PathKeys.normalize(lockName).toLowerCase(Locale.ROOT);
-    String document = PathKeys.normalize(documentName).toLowerCase(Locale.ROOT);
+    String lock = PathKeys.normalizePath(lockName).toLowerCase(Locale.ROOT);
+    String document = PathKeys.normalizePath(documentName).toLowerCase(Locale.ROOT);
     String extension = PathKeys.getExtension(document);
     String stem = document.substring(0, document.length() - extension.length());
     if (lock.equals(LIBREOFFICE_LOCK_PREFIX + document + "#")

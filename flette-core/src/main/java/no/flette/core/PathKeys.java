@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Operations on path keys: case-sensitive NFC names joined by '/', relative to the folder root. The
  * root is the empty string. A valid key can still be illegal on a particular file system. {@link
- * #getParent}, {@link #getName} and {@link #join} apply to any relative path.
+ * #getParent}, {@link #getName} and {@link #joinPath} apply to any relative path.
  */
 public final class PathKeys {
   /** The top-level directory of a working copy that holds Flette's own files. */
@@ -49,7 +49,7 @@ public final class PathKeys {
     return path.substring(path.lastIndexOf('/') + 1);
   }
 
-  public static String join(String parent, String name) {
+  public static String joinPath(String parent, String name) {
     return parent.isEmpty() ? name : parent + '/' + name;
   }
 
@@ -88,7 +88,7 @@ public final class PathKeys {
   }
 
   /** Returns the NFC form of a name or path. */
-  public static String normalize(String text) {
+  public static String normalizePath(String text) {
     for (int i = 0; i < text.length(); i++) {
       if (text.charAt(i) >= FIRST_COMBINING_MARK) {
         return Normalizer.normalize(text, Normalizer.Form.NFC);
@@ -119,7 +119,7 @@ public final class PathKeys {
       }
       i += Character.charCount(codePoint);
     }
-    return normalize(path).equals(path)
+    return normalizePath(path).equals(path)
         ? Optional.empty()
         : Optional.of("path is not in Unicode normalization form NFC");
   }

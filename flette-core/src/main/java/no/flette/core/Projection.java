@@ -29,7 +29,7 @@ public record Projection(boolean isDirectory, @Nullable Sibling main, List<Sibli
    * under the name because its application may save again from memory, which would otherwise
    * replace a version that the user has not read.
    */
-  public static Projection project(
+  public static Projection projectVersions(
       List<Version> live, String deviceName, boolean hasLiveDescendants) {
     if (live.isEmpty()) {
       return new Projection(hasLiveDescendants, null, List.of());
@@ -46,7 +46,8 @@ public record Projection(boolean isDirectory, @Nullable Sibling main, List<Sibli
       siblings.merge(
           getContentKey(version),
           toSibling(version),
-          (higher, lower) -> new Sibling(higher.version(), higher.dots().union(lower.dots())));
+          (higher, lower) ->
+              new Sibling(higher.version(), higher.dots().computeUnion(lower.dots())));
     }
     boolean isDirectory = hasLiveDescendants || siblings.containsKey(DIRECTORY);
     Sibling main =

@@ -23,8 +23,8 @@ public final class SegmentMerge {
   public SegmentMerge(CommittedSegment committed, DotSet knowledgeBefore) {
     this.committed = committed;
     this.knowledgeBefore = knowledgeBefore;
-    this.knowledgeAfter = knowledgeBefore.union(committed.segment().getDots());
-    this.missingContext = committed.segment().context().minus(knowledgeAfter);
+    this.knowledgeAfter = knowledgeBefore.computeUnion(committed.segment().getDots());
+    this.missingContext = committed.segment().context().computeDifference(knowledgeAfter);
   }
 
   /** Returns the knowledge after the merge of all records. */
@@ -52,9 +52,9 @@ public final class SegmentMerge {
    * Returns the state of a record's path after the merge; {@code state} itself if the record's dot
    * was already known.
    */
-  public PathState apply(int recordIndex, PathState state) {
+  public PathState applyRecord(int recordIndex, PathState state) {
     Dot dot = committed.segment().getDot(recordIndex);
-    if (knowledgeBefore.contains(dot)) {
+    if (knowledgeBefore.containsDot(dot)) {
       return state;
     }
     LogRecord record = committed.segment().records().get(recordIndex);
@@ -65,20 +65,24 @@ public final class SegmentMerge {
       }
     }
     Version created = getVersion(recordIndex);
-    if (created != null && !state.pending().contains(dot)) {
+    if (created != null && !state.pending().containsDot(dot)) {
       live.add(created);
       live.sort(Comparator.comparing(Version::dot));
     }
     // Survivors are exempt from this record only; an earlier record may have replaced them.
     DotSet replacedMissing =
-        missingContext.union(record.extraContext().minus(knowledgeAfter)).minus(record.survivors());
-    DotSet pending = state.pending().minus(knowledgeAfter).union(replacedMissing);
+        missingContext
+            .computeUnion(record.extraContext().computeDifference(knowledgeAfter))
+            .computeDifference(record.survivors());
+    DotSet pending =
+        state.pending().computeDifference(knowledgeAfter).computeUnion(replacedMissing);
     return new PathState(List.copyOf(live), pending);
   }
 
   /** Returns whether {@code record}, of this segment, replaces {@code dot} at its path. */
   public boolean isReplacedBy(Dot dot, LogRecord record) {
-    return (committed.segment().context().contains(dot) || record.extraContext().contains(dot))
-        && !record.survivors().contains(dot);
+    return (committed.segment().context().containsDot(dot)
+            || record.extraContext().containsDot(dot))
+        && !record.survivors().containsDot(dot);
   }
 }

@@ -25,7 +25,7 @@ class CausalityTest {
     Version sibling = createVersion(1, siblingRank, FILE);
     PathState state = new PathState(List.of(sibling), DotSet.EMPTY);
     LogRecord record =
-        Causality.seal("p", FILE, DotSet.EMPTY, state, DotSet.of(sibling.dot()), wallMillis);
+        Causality.sealRecord("p", FILE, DotSet.EMPTY, state, DotSet.of(sibling.dot()), wallMillis);
     assertThat(record.rank()).isEqualTo(expectedRank);
     assertThat(record.timeMillis()).isEqualTo(wallMillis);
     assertThat(record.survivors()).isEqualTo(DotSet.of(sibling.dot()));
@@ -34,14 +34,15 @@ class CausalityTest {
   @Test
   void omitsKnownDotsFromExtraContext() {
     PathState state = new PathState(List.of(), DotSet.ofRange(1, 1, 9));
-    LogRecord record = Causality.seal("p", FILE, DotSet.EMPTY, state, DotSet.ofRange(1, 1, 6), 0);
+    LogRecord record =
+        Causality.sealRecord("p", FILE, DotSet.EMPTY, state, DotSet.ofRange(1, 1, 6), 0);
     assertThat(record.extraContext()).isEqualTo(DotSet.ofRange(1, 7, 9));
   }
 
   @Test
   void replacesBaseThatKnowledgeLacks() {
     DotSet base = DotSet.ofRange(1, 4, 4);
-    LogRecord record = Causality.seal("p", FILE, base, PathState.EMPTY, DotSet.EMPTY, 0);
+    LogRecord record = Causality.sealRecord("p", FILE, base, PathState.EMPTY, DotSet.EMPTY, 0);
     assertThat(record.extraContext()).isEqualTo(base);
   }
 
@@ -52,13 +53,13 @@ class CausalityTest {
         .isEqualTo(new Version(new Dot(7, 5), "writer", 10, 11, FILE, HOLDERS));
     assertThat(merge.getVersion(1)).isNull();
     assertThat(merge.getKnowledge())
-        .isEqualTo(DotSet.ofRange(2, 1, 3).union(DotSet.ofRange(7, 5, 6)));
+        .isEqualTo(DotSet.ofRange(2, 1, 3).computeUnion(DotSet.ofRange(7, 5, 6)));
   }
 
   @Test
   void ignoresKnownRecord() {
     SegmentMerge merge = new SegmentMerge(createSegment(DotSet.EMPTY), DotSet.ofRange(7, 1, 6));
-    assertThat(merge.apply(0, PathState.EMPTY)).isSameAs(PathState.EMPTY);
+    assertThat(merge.applyRecord(0, PathState.EMPTY)).isSameAs(PathState.EMPTY);
   }
 
   @Test
@@ -66,7 +67,7 @@ class CausalityTest {
     Version deleted = createVersion(1, 0, FILE);
     DotSet knowledge = DotSet.of(deleted.dot());
     SegmentMerge merge = new SegmentMerge(createSegment(knowledge), knowledge);
-    assertThat(merge.apply(1, new PathState(List.of(deleted), DotSet.EMPTY)))
+    assertThat(merge.applyRecord(1, new PathState(List.of(deleted), DotSet.EMPTY)))
         .isEqualTo(PathState.EMPTY);
   }
 
@@ -74,9 +75,9 @@ class CausalityTest {
   void sharesMissingContextBetweenRecords() {
     SegmentMerge merge =
         new SegmentMerge(createSegment(DotSet.ofRange(1, 1, 9)), DotSet.ofRange(1, 1, 2));
-    assertThat(merge.apply(0, PathState.EMPTY).pending())
+    assertThat(merge.applyRecord(0, PathState.EMPTY).pending())
         .isEqualTo(DotSet.ofRange(1, 3, 9))
-        .isSameAs(merge.apply(1, PathState.EMPTY).pending());
+        .isSameAs(merge.applyRecord(1, PathState.EMPTY).pending());
   }
 
   private static CommittedSegment createSegment(DotSet context) {

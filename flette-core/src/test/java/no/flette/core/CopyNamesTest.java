@@ -94,7 +94,7 @@ class CopyNamesTest {
         .list()
         .ofMinSize(1)
         .ofMaxSize(15)
-        .map(parts -> PathKeys.normalize(String.join("", parts)))
+        .map(parts -> PathKeys.normalizePath(String.join("", parts)))
         .filter(name -> PathKeys.findProblem(name).isEmpty());
   }
 
@@ -108,7 +108,7 @@ class CopyNamesTest {
     assertThat(PathKeys.findProblem(path)).isEmpty();
     assertThat(PathKeys.getParent(path)).isEqualTo("parent");
     assertThat(copyName.getBytes(StandardCharsets.UTF_8)).hasSizeLessThanOrEqualTo(255);
-    assertThat(IgnoreRules.classify(copyName, false)).isEqualTo(IgnoreRules.Tier.SYNCED);
+    assertThat(IgnoreRules.classifyName(copyName, false)).isEqualTo(IgnoreRules.Tier.SYNCED);
   }
 
   private static Version createVersion(long counter, String author, long timeMillis) {

@@ -43,7 +43,7 @@ class DotSetTest {
       @ForAll("provideDots") Set<Dot> dots, @ForAll("provideDot") Dot probe) {
     DotSet set = DotSet.ofDots(dots);
     assertRepresents(set, dots);
-    assertThat(set.contains(probe)).isEqualTo(dots.contains(probe));
+    assertThat(set.containsDot(probe)).isEqualTo(dots.contains(probe));
     assertThat(set.isEmpty()).isEqualTo(dots.isEmpty());
   }
 
@@ -51,7 +51,7 @@ class DotSetTest {
   void computesUnion(@ForAll("provideDots") Set<Dot> left, @ForAll("provideDots") Set<Dot> right) {
     Set<Dot> expected = new TreeSet<>(left);
     expected.addAll(right);
-    assertRepresents(DotSet.ofDots(left).union(DotSet.ofDots(right)), expected);
+    assertRepresents(DotSet.ofDots(left).computeUnion(DotSet.ofDots(right)), expected);
   }
 
   @Property
@@ -59,7 +59,7 @@ class DotSetTest {
       @ForAll("provideDots") Set<Dot> left, @ForAll("provideDots") Set<Dot> right) {
     Set<Dot> expected = new TreeSet<>(left);
     expected.removeAll(right);
-    assertRepresents(DotSet.ofDots(left).minus(DotSet.ofDots(right)), expected);
+    assertRepresents(DotSet.ofDots(left).computeDifference(DotSet.ofDots(right)), expected);
     assertThat(DotSet.ofDots(right).containsAll(DotSet.ofDots(left))).isEqualTo(expected.isEmpty());
   }
 

@@ -14,7 +14,7 @@ final class Fixtures {
   static Item createFile(String text) {
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     return new Item.File(
-        new Content(bytes.length, Hash.compute(bytes), List.of(), List.of()), 0, false);
+        new Content(bytes.length, Hash.computeHash(bytes), List.of(), List.of()), 0, false);
   }
 
   /** Returns the first version of a replica; its author is "d" followed by the replica ID. */

@@ -26,8 +26,8 @@ class IgnoreRulesTest {
           """)
   void classifiesNamesInAnyCase(Tier expected, boolean isDirectory, String names) {
     for (String name : names.split(" ", -1)) {
-      assertThat(IgnoreRules.classify(name, isDirectory)).as(name).isEqualTo(expected);
-      assertThat(IgnoreRules.classify(name.toUpperCase(Locale.ROOT), isDirectory))
+      assertThat(IgnoreRules.classifyName(name, isDirectory)).as(name).isEqualTo(expected);
+      assertThat(IgnoreRules.classifyName(name.toUpperCase(Locale.ROOT), isDirectory))
           .as(name)
           .isEqualTo(expected);
     }
@@ -35,7 +35,7 @@ class IgnoreRulesTest {
 
   @Test
   void classifiesMacIconFileAsOsMetadata() {
-    assertThat(IgnoreRules.classify("Icon\r", false)).isEqualTo(Tier.OS_METADATA);
+    assertThat(IgnoreRules.classifyName("Icon\r", false)).isEqualTo(Tier.OS_METADATA);
   }
 
   @ParameterizedTest
@@ -58,7 +58,7 @@ class IgnoreRulesTest {
     ".~lock.Notat.odt#, Notat.odt"
   })
   void matchesLockToDocument(String lockName, String documentName) {
-    assertThat(IgnoreRules.classify(lockName, false)).isEqualTo(Tier.LOCK);
+    assertThat(IgnoreRules.classifyName(lockName, false)).isEqualTo(Tier.LOCK);
     assertThat(IgnoreRules.isLockFor(lockName, documentName)).isTrue();
   }
 

@@ -46,7 +46,7 @@ final class ModelFolder {
   Map<String, PathState> getCanonicalStates() {
     Map<String, PathState> canonical = new TreeMap<>(states);
     canonical.replaceAll(
-        (path, state) -> new PathState(state.live(), state.pending().minus(knowledge)));
+        (path, state) -> new PathState(state.live(), state.pending().computeDifference(knowledge)));
     canonical.values().removeIf(PathState.EMPTY::equals);
     return canonical;
   }
@@ -67,7 +67,7 @@ final class ModelFolder {
     List<LogRecord> records = committed.segment().records();
     for (int i = 0; i < records.size(); i++) {
       String path = records.get(i).path();
-      PathState state = merge.apply(i, getState(path));
+      PathState state = merge.applyRecord(i, getState(path));
       states.put(
           path,
           mutation == Mutation.NO_PENDING ? new PathState(state.live(), DotSet.EMPTY) : state);
@@ -89,7 +89,7 @@ final class ModelFolder {
       }
       states.put(path, merged);
     }
-    knowledge = knowledge.union(checkpoint.knowledge);
+    knowledge = knowledge.computeUnion(checkpoint.knowledge);
   }
 
   /** Returns a copy that, like a stored checkpoint, has no entry for a deleted path. */
@@ -102,7 +102,7 @@ final class ModelFolder {
 
   private LogRecord sealEdit(Edit edit, long wallMillis) {
     LogRecord record =
-        Causality.seal(
+        Causality.sealRecord(
             edit.path(),
             edit.item(),
             DotSet.ofDots(edit.base()),

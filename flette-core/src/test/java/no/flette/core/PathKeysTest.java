@@ -20,17 +20,18 @@ class PathKeysTest {
   void splitsAndJoins(String path, String parent, String name) {
     assertThat(PathKeys.getParent(path)).isEqualTo(parent);
     assertThat(PathKeys.getName(path)).isEqualTo(name);
-    assertThat(PathKeys.join(parent, name)).isEqualTo(path);
+    assertThat(PathKeys.joinPath(parent, name)).isEqualTo(path);
   }
 
   @Test
   void composesNorwegianLetters() {
-    assertThat(PathKeys.normalize("Ma\u030alestokk/æø")).isEqualTo("Målestokk/æø");
+    assertThat(PathKeys.normalizePath("Ma\u030alestokk/æø")).isEqualTo("Målestokk/æø");
   }
 
   @Property
   void normalizesLikeTheJdk(@ForAll @CharRange(from = 0, to = 0x310) String text) {
-    assertThat(PathKeys.normalize(text)).isEqualTo(Normalizer.normalize(text, Normalizer.Form.NFC));
+    assertThat(PathKeys.normalizePath(text))
+        .isEqualTo(Normalizer.normalize(text, Normalizer.Form.NFC));
   }
 
   static Stream<String> listValidPaths() {

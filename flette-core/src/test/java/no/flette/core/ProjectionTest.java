@@ -50,7 +50,7 @@ class ProjectionTest {
       String expectedMain,
       String expectedCopies) {
     List<Version> live = parseVersions(versions);
-    Projection projection = Projection.project(live, "self", hasLiveDescendants);
+    Projection projection = Projection.projectVersions(live, "self", hasLiveDescendants);
     assertThat(projection.isDirectory()).as(description).isEqualTo(expectedIsDirectory);
     assertThat(projection.main() == null ? "" : formatSibling(projection.main()))
         .isEqualTo(expectedMain);
@@ -60,7 +60,7 @@ class ProjectionTest {
                 .collect(Collectors.joining(" ")))
         .isEqualTo(expectedCopies);
     assertThat(projection.isConflict()).isEqualTo(!expectedCopies.isEmpty());
-    assertThat(Projection.project(live.reversed(), "self", hasLiveDescendants))
+    assertThat(Projection.projectVersions(live.reversed(), "self", hasLiveDescendants))
         .isEqualTo(projection);
   }
 
@@ -71,7 +71,7 @@ class ProjectionTest {
         List.of(
             Fixtures.createVersion(1, 1, file),
             Fixtures.createVersion(2, 2, new Item.File(file.content(), 99, true)));
-    assertThat(Projection.project(live, "self", false).isConflict()).isFalse();
+    assertThat(Projection.projectVersions(live, "self", false).isConflict()).isFalse();
   }
 
   private static List<Version> parseVersions(String text) {
@@ -93,9 +93,9 @@ class ProjectionTest {
 
   private static String formatSibling(Sibling sibling) {
     Dot representative = sibling.version().dot();
-    assertThat(sibling.dots().contains(representative)).isTrue();
+    assertThat(sibling.dots().containsDot(representative)).isTrue();
     return representative.replicaId()
-        + Fixtures.expandDots(sibling.dots().minus(DotSet.of(representative))).stream()
+        + Fixtures.expandDots(sibling.dots().computeDifference(DotSet.of(representative))).stream()
             .map(dot -> "+" + dot.replicaId())
             .collect(Collectors.joining());
   }

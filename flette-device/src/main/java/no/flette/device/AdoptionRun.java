@@ -105,7 +105,7 @@ final class AdoptionRun {
         new FileMatcher(
             context,
             () -> shownVersions.getNow(ShownVersionTable.EMPTY),
-            path -> installer.request(path, Lane.BULK),
+            path -> installer.requestInstall(path, Lane.BULK),
             late::addRoot);
     this.phase =
         !index.getMetadata().isAdopting()
@@ -115,8 +115,8 @@ final class AdoptionRun {
   }
 
   /** Starts after the first scan was requested. */
-  void start() {
-    shownVersions = shownLog.start();
+  void startAdoption() {
+    shownVersions = shownLog.openLog();
     if (phase == Phase.DONE) {
       followLog();
       adopted.complete(null);
@@ -126,7 +126,7 @@ final class AdoptionRun {
       if (hasUnmatchedSegments) {
         followLog();
       } else {
-        scheduler.schedule(MAX_SUBSCRIPTION_DELAY, this::followLog);
+        scheduler.scheduleTask(MAX_SUBSCRIPTION_DELAY, this::followLog);
       }
       awaitHashing(0);
     }
@@ -156,7 +156,7 @@ final class AdoptionRun {
   }
 
   /** Completes when the hashing no longer delays the replay, on which older versions wait (P5). */
-  CompletableFuture<Void> awaitHashingTurn(CompletableFuture<Void> checkpointMerged) {
+  CompletableFuture<Void> awaitHashingAllowed(CompletableFuture<Void> checkpointMerged) {
     if (phase != Phase.HASHING) {
       return CompletableFuture.completedFuture(null);
     }
@@ -204,7 +204,7 @@ final class AdoptionRun {
   /** Retries what was unreadable, since a {@link LateAdoption} reads the log once more. */
   private void awaitHashing(int retryCount) {
     ChangeDetector detector = scanner.getDetector();
-    scheduler.observe(
+    scheduler.observeFuture(
         late.awaitHashing(),
         unreadablePaths -> {
           boolean isIncomplete =
@@ -214,7 +214,7 @@ final class AdoptionRun {
             startMatching();
             return;
           }
-          scheduler.schedule(
+          scheduler.scheduleTask(
               Backoff.getDelay(retryCount),
               () -> {
                 reloadIgnoreFile.run();
@@ -232,12 +232,12 @@ final class AdoptionRun {
     hasUnmatchedSegments |= phase == Phase.HASHING;
     subscribe.run();
     if (phase != Phase.DONE) {
-      scheduler.observe(
+      scheduler.observeFuture(
           context.log().awaitBarrier(),
           _ -> {
             recentPaths.finishReplay();
             Runnable resumeHashing = () -> hashingResumed.complete(null);
-            scheduler.schedule(MAX_HASHING_DELAY, resumeHashing);
+            scheduler.scheduleTask(MAX_HASHING_DELAY, resumeHashing);
             new MissingFileSweep(context, installer, resumeHashing).start();
           });
     }
@@ -252,7 +252,7 @@ final class AdoptionRun {
       finishAdoption();
       return;
     }
-    scheduler.observe(
+    scheduler.observeFuture(
         matchRemainingFiles(hasUnmatchedSegments),
         _ -> {
           installer.setPaused(false);
@@ -290,11 +290,11 @@ final class AdoptionRun {
 
   /** Without a barrier, installs start once the reachable part of the log is merged. */
   private void schedulePartialInstall() {
-    scheduler.schedule(
+    scheduler.scheduleTask(
         PARTIAL_VIEW_DELAY,
         () -> {
           if (phase != Phase.DONE) {
-            scheduler.observe(
+            scheduler.observeFuture(
                 context.log().awaitPartialBarrier().thenCompose(_ -> shownVersions),
                 this::startPartialInstall,
                 _ -> schedulePartialInstall());
@@ -315,8 +315,9 @@ final class AdoptionRun {
   /** Existing files are published only once the folder's ignore rules are here. */
   private void awaitIgnoreFile(int remainingPollCount) {
     Entry entry = index.getEntry(PathFilter.IGNORE_FILE_PATH);
-    if (entry.exists() && entry.local() == null && remainingPollCount > 0) {
-      scheduler.schedule(IGNORE_FILE_POLL_INTERVAL, () -> awaitIgnoreFile(remainingPollCount - 1));
+    if (entry.isLive() && entry.local() == null && remainingPollCount > 0) {
+      scheduler.scheduleTask(
+          IGNORE_FILE_POLL_INTERVAL, () -> awaitIgnoreFile(remainingPollCount - 1));
     } else {
       reloadIgnoreFile.run();
       finishAdoption();
@@ -330,7 +331,7 @@ final class AdoptionRun {
       shownVersions = CompletableFuture.completedFuture(ShownVersionTable.EMPTY);
     }
     shownLog.finishAdoption();
-    recentPaths.clear();
+    recentPaths.clearPaths();
     installer.setPaused(false);
     changes.retryWaiting();
     if (index.getCount(Counter.UNPUBLISHED) > 0) {

@@ -69,7 +69,7 @@ public final class Device implements DeviceApi, Closeable {
     Scheduler scheduler = environment.scheduler();
     String deviceName =
         membership
-            .get()
+            .getMembership()
             .findDevice(identity.getFingerprint())
             .orElseThrow(() -> new IOException("this device is not enrolled in the grid"))
             .name();
@@ -82,7 +82,7 @@ public final class Device implements DeviceApi, Closeable {
             new TransferLimits(scheduler),
             new TransferLimits(scheduler),
             QueueBudgets.createDefault());
-    KeyValueStore settings = stores.open(SETTINGS_STORE_NAME);
+    KeyValueStore settings = stores.openStore(SETTINGS_STORE_NAME);
     FolderTable folders = new FolderTable(shared, identity, membership, stores, settings);
     Device device = new Device(scheduler, membership, grid, settings, folders);
     folders.followMembership();
@@ -118,7 +118,7 @@ public final class Device implements DeviceApi, Closeable {
   public Status getStatus() {
     return new Status(
         grid.getReachableServerCount(),
-        membership.get().listServers().size(),
+        membership.getMembership().listServers().size(),
         isPaused(),
         folders.getStatuses());
   }
@@ -157,13 +157,13 @@ public final class Device implements DeviceApi, Closeable {
   @Override
   public CompletableFuture<Void> setPaused(boolean isPaused) {
     if (isPaused) {
-      settings.put(PAUSED_KEY, new byte[0]);
+      settings.putValue(PAUSED_KEY, new byte[0]);
     } else {
-      settings.delete(PAUSED_KEY);
+      settings.deleteKey(PAUSED_KEY);
     }
-    settings.commit();
+    settings.commitWrites();
     grid.setOnline(!isPaused);
-    return Workers.run(scheduler, Lane.INTERACTIVE, settings::sync);
+    return Workers.runAction(scheduler, Lane.INTERACTIVE, settings::syncCommits);
   }
 
   @Override
@@ -179,7 +179,7 @@ public final class Device implements DeviceApi, Closeable {
       if (problem.isPresent()) {
         throw new IOException(problem.get());
       }
-      return folder.resolveConflict(PathKeys.normalize(path), PathKeys.normalize(keepFile));
+      return folder.resolveConflict(PathKeys.normalizePath(path), PathKeys.normalizePath(keepFile));
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -208,7 +208,7 @@ public final class Device implements DeviceApi, Closeable {
   }
 
   private boolean isPaused() {
-    return settings.get(PAUSED_KEY) != null;
+    return settings.getValue(PAUSED_KEY) != null;
   }
 
   private CompletableFuture<Void> awaitAllFolders(

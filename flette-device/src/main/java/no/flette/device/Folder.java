@@ -73,10 +73,10 @@ final class Folder implements Closeable {
     index.setSegmentObserver(massDeletes::observeSegment);
   }
 
-  void open() {
+  void openFolder() {
     Scheduler scheduler = shared.environment().scheduler();
-    scheduler.observe(
-        new FolderOpener(shared.environment(), root, access.id(), index).open(),
+    scheduler.observeFuture(
+        new FolderOpener(shared.environment(), root, access.id(), index).openWorkingCopy(),
         this::startSync,
         this::retryOpen);
   }
@@ -151,7 +151,7 @@ final class Folder implements Closeable {
 
   private void retryOpen(IOException error) {
     problem = Errors.describeError(error);
-    shared.environment().scheduler().schedule(OPEN_RETRY_DELAY, this::open);
+    shared.environment().scheduler().scheduleTask(OPEN_RETRY_DELAY, this::openFolder);
   }
 
   private void startSync(WorkingCopy workingCopy) {
@@ -192,7 +192,7 @@ final class Folder implements Closeable {
             sync.createRestorations(),
             massDeletes,
             sync.getWaits()::awaitReadableSynced);
-    sync.start();
+    sync.startSync();
     started.complete(sync.getWaits());
   }
 }

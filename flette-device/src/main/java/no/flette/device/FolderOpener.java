@@ -36,10 +36,10 @@ final class FolderOpener {
   }
 
   /** Verifies and rotates the root marker. Fails, changing nothing, if the root is not there. */
-  CompletableFuture<WorkingCopy> open() {
+  CompletableFuture<WorkingCopy> openWorkingCopy() {
     return environment
         .scheduler()
-        .offload(Lane.INTERACTIVE, this::findDurableMarker)
+        .offloadWork(Lane.INTERACTIVE, this::findDurableMarker)
         .thenCompose(name -> rotateMarker(name.orElse(null)));
   }
 
@@ -50,7 +50,7 @@ final class FolderOpener {
   private Optional<String> findDurableMarker() throws IOException {
     String name = RootMarker.findName(root, folderId);
     if (name != null) {
-      root.sync(List.of(PathKeys.METADATA_DIRECTORY));
+      root.syncPaths(List.of(PathKeys.METADATA_DIRECTORY));
     }
     return Optional.ofNullable(name);
   }
@@ -62,7 +62,7 @@ final class FolderOpener {
       return CompletableFuture.failedFuture(RootMarker.createMissingError());
     }
     if (!isKnown) {
-      index.reset();
+      index.resetIndex();
     }
     String newName = RootMarker.createName(folderId, environment.random());
     // A crash may leave either name on disk, so the index accepts both until the rename is durable.
@@ -78,17 +78,17 @@ final class FolderOpener {
     index.getJournal().listSpooled().forEach(file -> usedPaths.add(file.spoolPath()));
     return index
         .getTransactions()
-        .sync(Lane.INTERACTIVE)
+        .syncStore(Lane.INTERACTIVE)
         .thenCompose(_ ->
-            Workers.run(
+            Workers.runAction(
                 environment.scheduler(),
                 Lane.INTERACTIVE,
                 () -> {
                   if (!isKnown) {
                     Orphans.preservePrivateArea(root, environment.random());
                   }
-                  RootMarker.write(root, oldName, newName);
-                  PrivateArea.prepare(root, usedPaths);
+                  RootMarker.writeMarker(root, oldName, newName);
+                  PrivateArea.prepareDirectories(root, usedPaths);
                 }))
         .thenApply(_ -> {
           index.getMetadata().setRootMarkers(List.of(newName));

@@ -54,7 +54,7 @@ final class FolderStatusReporter {
                 context.filter().getProblem(),
                 changes.findProblem(),
                 detector.getPoller().getWatchProblem(),
-                detector.getSigns().findWorksharingWarning(),
+                detector.getSideFileState().findWorksharingWarning(),
                 findAdoptionProblem(),
                 orphans.getProblem())
             .flatMap(Optional::stream)

@@ -18,8 +18,8 @@ import no.flette.device.publish.Spool;
 import no.flette.device.scan.ChangeMonitor;
 import no.flette.device.scan.Scanner;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.Ticket;
 import no.flette.device.work.TransferLimits;
+import no.flette.device.work.WorkToken;
 import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.grid.history.LogSearch;
 import no.flette.platform.Lane;
@@ -74,15 +74,15 @@ final class FolderSync implements Closeable {
             context, scanner, changes, installer, adoption, receiver.getMerger(), orphans);
   }
 
-  void start() {
+  void startSync() {
     ignoreFile.loadRules();
     // A new index reads the log from its beginning. Installing those intermediate states would
     // bring back files that this working copy has long replaced or deleted.
     installer.setPaused(adoption.getPhase() != Adoption.Phase.DONE);
-    installer.start();
+    installer.startInstalls();
     scanner.scanAll();
-    context.getScheduler().observe(adopted, _ -> {});
-    adoption.start();
+    context.getScheduler().observeFuture(adopted, _ -> {});
+    adoption.startAdoption();
   }
 
   DeviceApi.FolderStatus getStatus() {
@@ -112,8 +112,8 @@ final class FolderSync implements Closeable {
   }
 
   private void followLog() {
-    context.log().subscribe(receiver);
-    changes.start();
+    context.log().subscribeToFeeds(receiver);
+    changes.loadChanges();
     context.log().startMaintenance(new IndexSource());
     subscribed.complete(null);
   }
@@ -142,12 +142,12 @@ final class FolderSync implements Closeable {
         ignoreFile.reloadRules();
       }
       adoption.matchPath(path);
-      installer.request(path, lane);
+      installer.requestInstall(path, lane);
     }
 
     @Override
-    public void onRescanNeeded(String path, Lane lane, Ticket ticket) {
-      scanner.scanPath(path, lane, ticket);
+    public void onRescanNeeded(String path, Lane lane, WorkToken token) {
+      scanner.scanPath(path, lane, token);
     }
 
     @Override
@@ -157,12 +157,12 @@ final class FolderSync implements Closeable {
 
     @Override
     public void onCapacityAvailable() {
-      scanner.resume();
+      scanner.resumeScans();
     }
 
     @Override
     public CompletableFuture<Void> awaitBulkCaptures() {
-      return adoption.awaitHashingTurn(receiver.getMerger().awaitIdle());
+      return adoption.awaitHashingAllowed(receiver.getMerger().awaitIdle());
     }
 
     @Override
@@ -178,8 +178,8 @@ final class FolderSync implements Closeable {
 
   private final class InstallerView implements Installer.LocalChanges {
     @Override
-    public boolean contains(String path) {
-      return changes.contains(path);
+    public boolean containsPath(String path) {
+      return changes.containsPath(path);
     }
 
     @Override
@@ -193,8 +193,8 @@ final class FolderSync implements Closeable {
     }
 
     @Override
-    public void rescan(String path, Lane lane, Ticket ticket) {
-      scanner.scanPath(path, lane, ticket);
+    public void rescanPath(String path, Lane lane, WorkToken token) {
+      scanner.scanPath(path, lane, token);
     }
 
     @Override
@@ -208,8 +208,8 @@ final class FolderSync implements Closeable {
     }
 
     @Override
-    public void nominate(String path) {
-      changes.add(path);
+    public void requestCapture(String path) {
+      changes.addChange(path);
     }
 
     @Override
@@ -218,9 +218,10 @@ final class FolderSync implements Closeable {
     }
 
     @Override
-    public void rescue(String path, String displacedPath, Snapshot snapshot, DotSet base) {
+    public void rescueDisplacedFile(
+        String path, String displacedPath, Snapshot snapshot, DotSet base) {
       spool.addRescued(path, displacedPath, snapshot, base);
-      changes.add(path);
+      changes.addChange(path);
     }
   }
 }

@@ -108,7 +108,7 @@ final class FolderTable {
   }
 
   private Optional<String> findAccessProblem(String name) {
-    if (membership.get().findMember(identity.getFingerprint()).isEmpty()) {
+    if (membership.getMembership().findMember(identity.getFingerprint()).isEmpty()) {
       return Optional.of("device '" + shared.deviceName() + "' is revoked");
     }
     return accessByName.containsKey(name)
@@ -119,7 +119,7 @@ final class FolderTable {
 
   private void applyMembership() {
     accessByName.clear();
-    for (FolderAccess access : membership.get().listFolders(identity)) {
+    for (FolderAccess access : membership.getMembership().listFolders(identity)) {
       accessByName.putIfAbsent(access.name(), access);
       PendingFolder folder = pendingFolders.remove(access.name());
       if (folder != null) {
@@ -137,12 +137,12 @@ final class FolderTable {
     FolderIndex index =
         new FolderIndex(
             shared.environment().scheduler(),
-            stores.open(Device.getStoreName(access.id())),
+            stores.openStore(Device.getStoreName(access.id())),
             shared.budgets().cachedEntries());
     MassDeletes massDeletes =
         new MassDeletes(
             access,
-            membership.get().findFolder(access.id()).orElseThrow().retention(),
+            membership.getMembership().findFolder(access.id()).orElseThrow().retention(),
             shared.environment().clock(),
             settings);
     Folder folder =
@@ -155,7 +155,7 @@ final class FolderTable {
             () -> findWriteProblem(access.name()),
             index);
     openFolders.put(access.name(), folder);
-    folder.open();
+    folder.openFolder();
     pending.opened().complete(folder);
   }
 }

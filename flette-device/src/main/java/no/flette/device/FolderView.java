@@ -72,7 +72,7 @@ public final class FolderView {
     return new Page<>(
         entries.stream()
             .limit(PAGE_ROW_COUNT)
-            .filter(Entry::exists)
+            .filter(Entry::isLive)
             .map(this::describePath)
             .toList(),
         findNextCursor(entries, Entry::path));
@@ -124,7 +124,7 @@ public final class FolderView {
 
   private boolean isShownAt(String path, Version version) {
     LocalFile local = index.getEntry(path).local();
-    return local != null && local.base().contains(version.dot());
+    return local != null && local.base().containsDot(version.dot());
   }
 
   private static <T> @Nullable String findNextCursor(List<T> rows, Function<T, String> getPath) {

@@ -92,7 +92,7 @@ final class FolderWaits {
   private CompletableFuture<Void> awaitInstalls() {
     long recoveryCount = installer.getBlocked().getRecoveryCount();
     return Futures.composeCancellable(
-        context.remoteWork().awaitOpenTickets(),
+        context.remoteWork().awaitOpenTokens(),
         _ ->
             installer.getBlocked().getRecoveryCount() != recoveryCount
                 ? awaitInstalls()

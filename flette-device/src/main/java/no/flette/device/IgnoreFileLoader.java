@@ -23,12 +23,12 @@ final class IgnoreFileLoader {
    */
   boolean loadRules() {
     boolean isIndexed = context.index().getEntry(PathFilter.IGNORE_FILE_PATH).local() != null;
-    boolean hasChanged = context.filter().reload(context.getFileSystem(), isIndexed);
+    boolean hasChanged = context.filter().reloadRules(context.getFileSystem(), isIndexed);
     if (context.filter().getProblem().isPresent() && !isRetryScheduled) {
       isRetryScheduled = true;
       context
           .getScheduler()
-          .schedule(
+          .scheduleTask(
               RETRY_DELAY,
               () -> {
                 isRetryScheduled = false;

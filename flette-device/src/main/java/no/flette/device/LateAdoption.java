@@ -48,13 +48,13 @@ final class LateAdoption {
     this.matchHistory = matchHistory;
     this.lastRound = adopted;
     journal.listUnreadRoots().forEach(root -> phasesByRoot.put(root, Phase.HASHING));
-    context.getScheduler().observe(adopted, _ -> pollRoots());
+    context.getScheduler().observeFuture(adopted, _ -> pollRoots());
   }
 
   /** Completes with the unreadable paths, once every other file that was found is hashed. */
   CompletableFuture<List<String>> awaitHashing() {
     return unreadable
-        .awaitWork(context.localWork()::awaitOpenTickets)
+        .awaitWork(context.localWork()::awaitOpenTokens)
         .thenApply(paths -> paths.stream().map(BlockedPath::path).toList());
   }
 
@@ -82,9 +82,9 @@ final class LateAdoption {
     if (!phasesByRoot.isEmpty()) {
       context
           .getScheduler()
-          .observe(
+          .observeFuture(
               awaitMatching(),
-              _ -> context.getScheduler().schedule(POLL_INTERVAL, this::pollRoots));
+              _ -> context.getScheduler().scheduleTask(POLL_INTERVAL, this::pollRoots));
     }
   }
 
@@ -110,6 +110,6 @@ final class LateAdoption {
     changes.retryWaiting();
     scanner.scanAll();
     // As for the adoption itself, a power loss must not repeat the matching.
-    return context.index().getTransactions().sync(Lane.INTERACTIVE);
+    return context.index().getTransactions().syncStore(Lane.INTERACTIVE);
   }
 }

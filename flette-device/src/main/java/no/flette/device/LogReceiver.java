@@ -13,7 +13,7 @@ import no.flette.device.install.Installer;
 import no.flette.device.publish.ChangeQueue;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
-import no.flette.device.work.Ticket;
+import no.flette.device.work.WorkToken;
 import no.flette.grid.checkpoint.CheckpointReader;
 import no.flette.grid.log.CommitStore;
 import no.flette.grid.log.FolderLog;
@@ -55,13 +55,13 @@ final class LogReceiver implements FolderLog.Listener {
     boolean isUrgent = isSave && (isLive || installer.hasSpareInteractiveCapacity());
     adoption.matchSegment(committed, isSave ? Lane.INTERACTIVE : Lane.BULK, isLive);
     if (!isSave && !isLive && postponed.tryPostpone(segment)) {
-      index.merge(committed, _ -> {});
+      index.mergeSegment(committed, _ -> {});
       return;
     }
-    index.merge(
-        committed, path -> installer.request(path, isUrgent ? Lane.INTERACTIVE : Lane.BULK));
+    index.mergeSegment(
+        committed, path -> installer.requestInstall(path, isUrgent ? Lane.INTERACTIVE : Lane.BULK));
     installer.linkRenames(segment);
-    segment.records().forEach(record -> SaveTrace.MERGED.record(context, record.path()));
+    segment.records().forEach(record -> SaveTrace.MERGED.recordStage(context, record.path()));
   }
 
   @Override
@@ -102,10 +102,10 @@ final class LogReceiver implements FolderLog.Listener {
   private void installCheckpoint(List<String> savedPaths) {
     for (String path : savedPaths) {
       Lane lane = installer.hasSpareInteractiveCapacity() ? Lane.INTERACTIVE : Lane.BULK;
-      installer.request(path, lane);
+      installer.requestInstall(path, lane);
       adoption.addMergedSave(path);
     }
-    Ticket ticket = context.remoteWork().openTicket();
-    context.budgets().merges().finishMerge(() -> installer.requestAll(ticket));
+    WorkToken token = context.remoteWork().openToken();
+    context.budgets().merges().finishMerge(() -> installer.requestAll(token));
   }
 }

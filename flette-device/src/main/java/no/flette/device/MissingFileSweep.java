@@ -57,7 +57,7 @@ final class MissingFileSweep {
         || (listings.isEmpty() && directories.isEmpty())) {
       onDone.run();
     } else if (!installer.hasSpareExpeditedCapacity()) {
-      scheduler.schedule(CAPACITY_POLL_INTERVAL, this::runNextStep);
+      scheduler.scheduleTask(CAPACITY_POLL_INTERVAL, this::runNextStep);
     } else if (listings.isEmpty()) {
       listDirectories();
     } else {
@@ -73,8 +73,8 @@ final class MissingFileSweep {
     while (batch.size() < MAX_BATCH_DIRECTORY_COUNT && !directories.isEmpty()) {
       batch.add(directories.remove());
     }
-    scheduler.observe(
-        scheduler.offload(
+    scheduler.observeFuture(
+        scheduler.offloadWork(
             Lane.BULK, () -> batch.stream().flatMap(path -> readListing(path).stream()).toList()),
         results -> {
           listings.addAll(results);
@@ -87,7 +87,8 @@ final class MissingFileSweep {
     try {
       Set<String> names = Set.copyOf(context.getFileSystem().listNames(directory));
       return Optional.of(
-          new Listing(directory, names, names.stream().map(PathKeys::normalize).collect(toSet())));
+          new Listing(
+              directory, names, names.stream().map(PathKeys::normalizePath).collect(toSet())));
     } catch (NoSuchFileException _) {
       return Optional.of(new Listing(directory, Set.of(), Set.of()));
     } catch (IOException _) {
@@ -114,7 +115,7 @@ final class MissingFileSweep {
     boolean isMissing = !listing.normalizedNames().contains(name);
     // The versions of a conflict can be on disk under other names.
     if (isMissing && entry.local() == null && !entry.isConflict()) {
-      installer.expedite(entry.path(), Lane.BULK);
+      installer.expediteInstall(entry.path(), Lane.BULK);
     }
     // A name that is not in NFC has no known disk path until the scan has indexed it.
     if (entry.childCount() > 0 && (isMissing || listing.diskNames().contains(name))) {

@@ -4,7 +4,7 @@ import java.time.Duration;
 import no.flette.core.Segment;
 import no.flette.device.install.Installer;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.Ticket;
+import no.flette.device.work.WorkToken;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,7 @@ final class PostponedInstalls {
 
   private final FolderContext context;
   private final Installer installer;
-  private @Nullable Ticket ticket;
+  private @Nullable WorkToken token;
   private Scheduler.@Nullable Timer timer;
 
   PostponedInstalls(FolderContext context, Installer installer) {
@@ -41,19 +41,19 @@ final class PostponedInstalls {
     if (timer != null) {
       timer.cancel();
     }
-    timer = context.getScheduler().schedule(STALL_TIMEOUT, this::startSweep);
-    // The ticket keeps a wait for the folder's sync open until the sweep ends.
-    if (ticket == null) {
-      ticket = context.remoteWork().openTicket();
+    timer = context.getScheduler().scheduleTask(STALL_TIMEOUT, this::startSweep);
+    // The token keeps a wait for the folder's sync open until the sweep ends.
+    if (token == null) {
+      token = context.remoteWork().openToken();
       context.budgets().merges().startMerge();
     }
     return true;
   }
 
   private void startSweep() {
-    Ticket held = ticket;
+    WorkToken held = token;
     if (held != null) {
-      ticket = null;
+      token = null;
       context.budgets().merges().finishMerge(() -> installer.requestAll(held));
     }
   }

@@ -70,7 +70,7 @@ final class RecentPaths {
     boolean isNew = !isReplayed && isNewSegment(segment, isLive);
     boolean isInstallable = isNew || isInstallingAll();
     if (isNew) {
-      newDots = newDots.union(segment.getDots());
+      newDots = newDots.computeUnion(segment.getDots());
     }
     SegmentMerge merge = new SegmentMerge(committed, context.index().getKnowledge());
     for (int position = 0; position < segment.records().size(); position++) {
@@ -121,11 +121,11 @@ final class RecentPaths {
             .map(path -> context.index().getEntry(path).local())
             .filter(Objects::nonNull)
             .map(LocalFile::base)
-            .reduce(newDots, DotSet::union);
+            .reduce(newDots, DotSet::computeUnion);
     List<Version> shown =
         entry.getLive().stream()
             .filter(version ->
-                shownDots.contains(version.dot()) || version.timeMillis() > shownAfterMillis)
+                shownDots.containsDot(version.dot()) || version.timeMillis() > shownAfterMillis)
             .toList();
     hasHiddenVersions |= shown.size() < entry.getLive().size();
     if (shown.isEmpty() && !entry.getLive().isEmpty() && entry.childCount() == 0) {
@@ -140,7 +140,7 @@ final class RecentPaths {
     RecentPath recent = recentByPath.get(path);
     if (recent != null && (isInstallingAll() || recent.isInstallable())) {
       beforeInstall.accept(path);
-      installer.expedite(path, recent.lane());
+      installer.expediteInstall(path, recent.lane());
     }
   }
 
@@ -149,7 +149,7 @@ final class RecentPaths {
     return recent == null ? List.of() : recent.versions();
   }
 
-  void clear() {
+  void clearPaths() {
     recentByPath.clear();
     finishReplay();
   }
@@ -157,7 +157,7 @@ final class RecentPaths {
   /** The time excludes an old commit that a restarted writer sends again. */
   private boolean isNewSegment(Segment segment, boolean isLive) {
     return (isLive && segment.records().getFirst().timeMillis() >= minTimeMillis)
-        || !newDots.minus(segment.context()).equals(newDots);
+        || !newDots.computeDifference(segment.context()).equals(newDots);
   }
 
   private void installRecentPaths() {
@@ -202,7 +202,7 @@ final class RecentPaths {
       scanWithAncestors(path);
     }
     beforeInstall.accept(path);
-    installer.expedite(path, lane);
+    installer.expediteInstall(path, lane);
   }
 
   /** Parents first, because the scan of a path needs its directory in the index. */
@@ -211,6 +211,6 @@ final class RecentPaths {
     if (!context.index().isLocalDirectory(parentPath)) {
       scanWithAncestors(parentPath);
     }
-    scanner.scanPath(path, Lane.INTERACTIVE, context.localWork().openTicket());
+    scanner.scanPath(path, Lane.INTERACTIVE, context.localWork().openToken());
   }
 }

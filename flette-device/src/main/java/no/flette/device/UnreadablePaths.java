@@ -19,7 +19,7 @@ final class UnreadablePaths {
   }
 
   /**
-   * Completes with the paths that {@code await} has not covered. A blocked path closes its ticket
+   * Completes with the paths that {@code await} has not covered. A blocked path closes its token
    * and its retry opens a newer one, so {@code await} is repeated after each recovery. Cancellable.
    */
   CompletableFuture<List<BlockedPath>> awaitWork(Supplier<CompletableFuture<Void>> await) {

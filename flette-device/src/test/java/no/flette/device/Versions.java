@@ -27,7 +27,7 @@ public final class Versions {
             new PackRange(new PackId(1, 2), 0, 30),
             0,
             50,
-            Hash.compute(new byte[] {(byte) number}));
+            Hash.computeHash(new byte[] {(byte) number}));
     Item item = new Item.File(new Content(50, chunk.hash(), List.of(chunk), List.of()), 77, false);
     return new Version(
         new Dot(number, 1), "d" + number, 0, number, item, new ServerSet(List.of(1, 2, 3)));

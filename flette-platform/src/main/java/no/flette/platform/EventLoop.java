@@ -90,12 +90,12 @@ public final class EventLoop implements Scheduler, Closeable {
   public void pauseDeferredTasks(Duration duration) {
     if (duration.isPositive()) {
       pauseCount++;
-      schedule(duration, () -> pauseCount--);
+      scheduleTask(duration, () -> pauseCount--);
     }
   }
 
   @Override
-  public Timer schedule(Duration delay, Runnable task) {
+  public Timer scheduleTask(Duration delay, Runnable task) {
     long delayNanos = (delay.compareTo(MAX_DELAY) > 0 ? MAX_DELAY : delay).toNanos();
     var timer = new ScheduledTask(getElapsedNanos() + Math.max(0, delayNanos), task);
     timers.add(timer);
@@ -104,12 +104,13 @@ public final class EventLoop implements Scheduler, Closeable {
   }
 
   @Override
-  public <T extends @Nullable Object> CompletableFuture<T> offload(Lane lane, Callable<T> work) {
+  public <T extends @Nullable Object> CompletableFuture<T> offloadWork(
+      Lane lane, Callable<T> work) {
     var future = new CompletableFuture<T>();
     if (lane == Lane.INTERACTIVE) {
-      interactivePool.submit(() -> runWork(work, future, tasks));
+      interactivePool.submitWork(() -> runWork(work, future, tasks));
     } else {
-      bulkPool.submit(() -> runWork(work, future, deferredTasks));
+      bulkPool.submitWork(() -> runWork(work, future, deferredTasks));
     }
     return future;
   }

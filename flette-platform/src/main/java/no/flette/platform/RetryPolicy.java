@@ -44,7 +44,7 @@ public record RetryPolicy(RetryTimer.Delays delays, int maxRetryCount) {
             return attempt;
           }
           CompletableFuture<Void> delay = new CompletableFuture<>();
-          scheduler.schedule(delays.getDelay(retryCount), () -> delay.complete(null));
+          scheduler.scheduleTask(delays.getDelay(retryCount), () -> delay.complete(null));
           return delay.thenCompose(
               _ -> runAttempt(scheduler, operation, isTransient, isIncomplete, retryCount + 1));
         });

@@ -26,31 +26,31 @@ public final class RetryTimer {
   }
 
   /** Schedules a run unless one is pending. */
-  public void schedule() {
+  public void scheduleRetry() {
     if (timer == null) {
-      timer = scheduler.schedule(delays.getDelay(runCount), this::runTask);
+      timer = scheduler.scheduleTask(delays.getDelay(runCount), this::runTask);
     }
   }
 
   /** Schedules a run after the minimum delay. A pending run with that delay is not postponed. */
-  public void expedite() {
+  public void expediteRetry() {
     resetDelay();
-    schedule();
+    scheduleRetry();
   }
 
   /** Restores the minimum delay, also for a pending run, but adds no run. */
   public void resetDelay() {
     if (runCount > 0) {
       boolean wasPending = timer != null;
-      reset();
+      resetTimer();
       if (wasPending) {
-        schedule();
+        scheduleRetry();
       }
     }
   }
 
   /** Cancels the pending run and restores the minimum delay. */
-  public void reset() {
+  public void resetTimer() {
     runCount = 0;
     if (timer != null) {
       timer.cancel();

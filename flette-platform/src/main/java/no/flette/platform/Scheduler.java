@@ -35,22 +35,22 @@ public interface Scheduler extends Executor {
   default void pauseDeferredTasks(Duration duration) {}
 
   /** Runs {@code task} on the loop after {@code delay} of monotonic time. */
-  Timer schedule(Duration delay, Runnable task);
+  Timer scheduleTask(Duration delay, Runnable task);
 
   /**
    * Runs blocking or CPU-bound {@code work} on a worker thread of {@code lane}. The work must not
    * access loop-confined state or wait for other work.
    */
-  <T extends @Nullable Object> CompletableFuture<T> offload(Lane lane, Callable<T> work);
+  <T extends @Nullable Object> CompletableFuture<T> offloadWork(Lane lane, Callable<T> work);
 
   /**
-   * Like {@link #offload}, for {@code work} that processes {@code byteCount} bytes and never
+   * Like {@link #offloadWork}, for {@code work} that processes {@code byteCount} bytes and never
    * blocks. Small interactive work runs on the loop, since it costs less than two thread switches.
    */
   default <T extends @Nullable Object> CompletableFuture<T> runComputation(
       Lane lane, long byteCount, Callable<T> work) {
     if (lane == Lane.BULK || byteCount > MAX_LOOP_COMPUTATION_BYTES) {
-      return offload(lane, work);
+      return offloadWork(lane, work);
     }
     CompletableFuture<T> result = new CompletableFuture<>();
     execute(() -> {
@@ -68,7 +68,7 @@ public interface Scheduler extends Executor {
    * including one thrown by a callback, is a defect and stops the node. Callbacks run as a new
    * task.
    */
-  default <T extends @Nullable Object> void observe(
+  default <T extends @Nullable Object> void observeFuture(
       CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<IOException> onFailure) {
     var _ =
         future.whenComplete((value, error) ->
@@ -82,9 +82,9 @@ public interface Scheduler extends Executor {
   }
 
   /** Ends a future chain in which every failure stops the node. */
-  default <T extends @Nullable Object> void observe(
+  default <T extends @Nullable Object> void observeFuture(
       CompletableFuture<T> future, Consumer<T> onSuccess) {
-    observe(
+    observeFuture(
         future,
         onSuccess,
         error -> {

@@ -33,7 +33,7 @@ final class WorkerPool {
   }
 
   /** Queues {@code work}, which must not throw. Has no effect after {@link #shutDown}. */
-  void submit(Runnable work) {
+  void submitWork(Runnable work) {
     lock.lock();
     try {
       if (isShutDown) {

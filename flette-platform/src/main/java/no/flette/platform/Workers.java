@@ -12,9 +12,9 @@ public final class Workers {
 
   private Workers() {}
 
-  public static CompletableFuture<Void> run(Scheduler scheduler, Lane lane, Action action) {
+  public static CompletableFuture<Void> runAction(Scheduler scheduler, Lane lane, Action action) {
     return scheduler
-        .offload(
+        .offloadWork(
             lane,
             () -> {
               action.run();

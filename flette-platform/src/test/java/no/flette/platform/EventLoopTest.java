@@ -51,7 +51,7 @@ class EventLoopTest {
   @Test
   void deferredTaskRunsDespiteAnEndlessTaskChain() throws Exception {
     loop.execute(this::runEndlessTasks);
-    assertThat(loop.offload(Lane.BULK, () -> "result").get()).isEqualTo("result");
+    assertThat(loop.offloadWork(Lane.BULK, () -> "result").get()).isEqualTo("result");
   }
 
   @Test
@@ -61,7 +61,7 @@ class EventLoopTest {
       loop.pauseDeferredTasks(Duration.ofDays(1));
       loop.executeDeferred(() -> hasRun.set(true));
     });
-    loop.offload(Lane.INTERACTIVE, () -> true).get();
+    loop.offloadWork(Lane.INTERACTIVE, () -> true).get();
     waitForQueuedTasks();
     assertThat(hasRun).isFalse();
   }
@@ -69,14 +69,14 @@ class EventLoopTest {
   @Test
   void deferredTasksResumeAfterAPause() throws Exception {
     loop.execute(() -> loop.pauseDeferredTasks(Duration.ofMillis(20)));
-    assertThat(loop.offload(Lane.BULK, () -> "result").get()).isEqualTo("result");
+    assertThat(loop.offloadWork(Lane.BULK, () -> "result").get()).isEqualTo("result");
   }
 
   @Test
   void losesNoWakeUp() throws Exception {
     for (int index = 0; index < 10_000; index++) {
       int expected = index;
-      assertThat(loop.offload(Lane.INTERACTIVE, () -> expected).get()).isEqualTo(expected);
+      assertThat(loop.offloadWork(Lane.INTERACTIVE, () -> expected).get()).isEqualTo(expected);
     }
   }
 
@@ -85,7 +85,7 @@ class EventLoopTest {
     var elapsedNanos = new CompletableFuture<Long>();
     long startNanos = System.nanoTime();
     loop.execute(this::runEndlessTasks);
-    loop.schedule(
+    loop.scheduleTask(
         Duration.ofMillis(20), () -> elapsedNanos.complete(System.nanoTime() - startNanos));
     assertThat(elapsedNanos.get()).isGreaterThanOrEqualTo(Duration.ofMillis(20).toNanos());
   }
@@ -94,8 +94,8 @@ class EventLoopTest {
   void cancelledTimersAreFreedAndNeverRun() throws Exception {
     var hasRun = new AtomicBoolean();
     loop.execute(() -> {
-      loop.schedule(Duration.ZERO, () -> hasRun.set(true)).cancel();
-      loop.schedule(Duration.ofSeconds(Long.MAX_VALUE), () -> hasRun.set(true)).cancel();
+      loop.scheduleTask(Duration.ZERO, () -> hasRun.set(true)).cancel();
+      loop.scheduleTask(Duration.ofSeconds(Long.MAX_VALUE), () -> hasRun.set(true)).cancel();
     });
     waitForQueuedTasks();
     assertThat(loop.getTimerCount()).isZero();
@@ -108,14 +108,14 @@ class EventLoopTest {
     List<CompletableFuture<Boolean>> bulkWork = new ArrayList<>();
     for (int index = 0; index < 200; index++) {
       bulkWork.add(
-          loop.offload(
+          loop.offloadWork(
               Lane.BULK,
               () -> {
                 release.await();
                 return true;
               }));
     }
-    assertThat(loop.offload(Lane.INTERACTIVE, () -> 1).get()).isEqualTo(1);
+    assertThat(loop.offloadWork(Lane.INTERACTIVE, () -> 1).get()).isEqualTo(1);
     release.countDown();
     assertThat(bulkWork).allMatch(CompletableFuture::join);
   }
@@ -125,7 +125,7 @@ class EventLoopTest {
     var threadName = new CompletableFuture<String>();
     loop.execute(() -> {
       var _ =
-          loop.offload(
+          loop.offloadWork(
                   Lane.BULK,
                   () -> {
                     throw new IOException("expected");

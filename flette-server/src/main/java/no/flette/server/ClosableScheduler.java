@@ -30,14 +30,16 @@ final class ClosableScheduler implements Scheduler {
   }
 
   @Override
-  public Timer schedule(Duration delay, Runnable task) {
+  public Timer scheduleTask(Duration delay, Runnable task) {
     return isClosed ? () -> {} : new TrackedTimer(delay, task);
   }
 
   @Override
-  public <T extends @Nullable Object> CompletableFuture<T> offload(Lane lane, Callable<T> work) {
+  public <T extends @Nullable Object> CompletableFuture<T> offloadWork(
+      Lane lane, Callable<T> work) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    observe(delegate.offload(lane, work), result::complete, result::completeExceptionally);
+    observeFuture(
+        delegate.offloadWork(lane, work), result::complete, result::completeExceptionally);
     return result;
   }
 
@@ -58,7 +60,7 @@ final class ClosableScheduler implements Scheduler {
 
     TrackedTimer(Duration delay, Runnable task) {
       timer =
-          delegate.schedule(
+          delegate.scheduleTask(
               delay,
               () -> {
                 timers.remove(this);

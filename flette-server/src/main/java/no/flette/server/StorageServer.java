@@ -16,7 +16,7 @@ import no.flette.server.config.ServerConfig;
 import no.flette.server.feed.CheckpointLog;
 import no.flette.server.feed.CommitLog;
 import no.flette.server.repair.Peers;
-import no.flette.server.repair.SelfHealing;
+import no.flette.server.repair.RepairServices;
 import no.flette.server.retention.GarbageCollector;
 import no.flette.server.service.NoticeRelay;
 import no.flette.server.service.ServerContext;
@@ -28,7 +28,7 @@ public final class StorageServer implements Closeable {
   private final ClosableScheduler scheduler;
   private final ShareStore store;
   private final Peers peers;
-  private final SelfHealing healing;
+  private final RepairServices repairServices;
   private final ServerContext context;
   private final RpcServer rpcServer;
 
@@ -38,7 +38,7 @@ public final class StorageServer implements Closeable {
    *
    * @param data holds everything the server stores, including the stores of {@code stores}
    */
-  public static StorageServer start(
+  public static StorageServer startServer(
       Environment environment,
       Network network,
       Identity identity,
@@ -49,13 +49,13 @@ public final class StorageServer implements Closeable {
       throws IOException {
     ServerInfo self =
         membership
-            .get()
+            .getMembership()
             .findServer(identity.getFingerprint())
             .orElseThrow(() ->
                 new IOException(
                     "key " + identity.getFingerprint().hex() + " is not a server of this grid"));
     ShareStore store =
-        ShareStore.open(environment, data, stores, self.number(), config.reservedBytes());
+        ShareStore.openStore(environment, data, stores, self.number(), config.reservedBytes());
     try {
       return new StorageServer(environment, network, self, membership, store, config);
     } catch (IOException failure) {
@@ -78,12 +78,12 @@ public final class StorageServer implements Closeable {
     this.peers = new Peers(environment, scheduler, network, self, membership, config.repairAfter());
     CommitLog commitLog = new CommitLog(scheduler, store);
     CheckpointLog checkpointLog = new CheckpointLog(environment.clock(), store, commitLog);
-    this.healing =
-        new SelfHealing(
+    this.repairServices =
+        new RepairServices(
             scheduler, environment.clock(), peers, store, commitLog, checkpointLog, config);
     GarbageCollector collector =
         new GarbageCollector(
-            scheduler, environment.clock(), peers, store, checkpointLog, healing, config);
+            scheduler, environment.clock(), peers, store, checkpointLog, repairServices, config);
     this.context =
         new ServerContext(
             self.number(),
@@ -94,7 +94,7 @@ public final class StorageServer implements Closeable {
             store,
             commitLog,
             checkpointLog,
-            healing,
+            repairServices,
             collector,
             new NoticeRelay());
     this.rpcServer =
@@ -104,13 +104,13 @@ public final class StorageServer implements Closeable {
             self.address(),
             membership,
             (peer, channel) -> new Session(context, peer, channel));
-    collector.start();
-    healing.start();
+    collector.startCollection();
+    repairServices.startServices();
   }
 
   /** Returns whether the server is still catching up with its peers, and so delays barriers. */
   public boolean isRecovering() {
-    return healing.getRecovery().isRecovering();
+    return repairServices.getRecovery().isRecovering();
   }
 
   public CompletableFuture<ServerStatus> readStatus() {

@@ -36,7 +36,7 @@ class DurabilityTest {
 
   @Test
   void crashAtEveryOperationThenPowerLossLosesNoConfirmedWrite() throws IOException {
-    assertThat(injectAtEveryOperation(SimulatedNode::crash)).isGreaterThan(30);
+    assertThat(injectAtEveryOperation(SimulatedNode::crashNode)).isGreaterThan(30);
   }
 
   @Test
@@ -75,12 +75,12 @@ class DurabilityTest {
     List<CompletableFuture<Response>> responses = new ArrayList<>();
     for (int index = 0; index < 50; index++) {
       TestSegment segment = grid.createSegment(1000, FIRST_TEN);
-      responses.add(grid.writer.send(0, segment.createPrepare(segment.encodeShare(0))));
+      responses.add(grid.writer.sendRequest(0, segment.createPrepare(segment.encodeShare(0))));
     }
-    grid.world.await(CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new)));
+    grid.world.awaitResult(CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new)));
 
     assertThat(syncCount.get()).isLessThanOrEqualTo(5);
-    assertThat(grid.getDisk(0).list("volumes")).hasSize(2);
+    assertThat(grid.getDisk(0).listDirectory("volumes")).hasSize(2);
   }
 
   @Test
@@ -107,7 +107,7 @@ class DurabilityTest {
     TestGrid grid = startServer(1);
     TestSegment first = storeSegment(grid, 40_000);
     TestSegment second = storeSegment(grid, 40_000);
-    String path = "volumes/" + grid.getDisk(0).list("volumes").getFirst().name();
+    String path = "volumes/" + grid.getDisk(0).listDirectory("volumes").getFirst().name();
     byte[] volume = grid.getDisk(0).readFile(path);
     volume[13] ^= 1; // The metadata length of the first record.
     grid.getNode(0).wipeStores();
@@ -131,7 +131,7 @@ class DurabilityTest {
 
     grid.startServers(SERVER);
 
-    assertThat(grid.writer.call(0, lost.createPrepare()).getMissingRanges().getRangesList())
+    assertThat(grid.writer.callServer(0, lost.createPrepare()).getMissingRanges().getRangesList())
         .hasSize(1);
     assertStored(grid, List.of(kept));
   }
@@ -141,12 +141,12 @@ class DurabilityTest {
     TestGrid grid = startServer(1);
     TestSegment segment = storeSegment(grid, 1000);
     grid.crashServers(SERVER);
-    try (KeyValueStore index = grid.getNode(0).getStores().open("index")) {
+    try (KeyValueStore index = grid.getNode(0).getStores().openStore("index")) {
       KeyValueStore.Row row =
-          index.scan(Table.EXTENT.encodeKey(), Table.EXTENT.encodeKey(-1, -1), 1).getFirst();
+          index.scanRows(Table.EXTENT.encodeKey(), Table.EXTENT.encodeKey(-1, -1), 1).getFirst();
       row.value()[1] ^= 1;
-      index.put(row.key(), row.value());
-      index.commit();
+      index.putValue(row.key(), row.value());
+      index.commitWrites();
     }
     grid.getNode(0).setExpectedExit(exception -> exception.getMessage().contains("is corrupt"));
     grid.startServers(SERVER);
@@ -170,14 +170,14 @@ class DurabilityTest {
             throw new IOException("No space left on device");
           }
         });
-    assertThatThrownBy(() -> grid.writer.call(0, second.createPutCommit()))
+    assertThatThrownBy(() -> grid.writer.callServer(0, second.createPutCommit()))
         .hasMessageContaining("No space");
     assertThatThrownBy(() -> storeSegment(grid, 1000)).hasMessageContaining("the disk is full");
     assertThat(grid.hasShare(0, first)).isTrue();
 
     grid.getNode(0).setOperationHook(OperationHook.NONE);
     grid.getDisk(0).setUsableBytes(1 << 30);
-    grid.writer.call(0, second.createPutCommit());
+    grid.writer.callServer(0, second.createPutCommit());
 
     assertStored(grid, List.of(first, second, storeSegment(grid, 1000)));
   }
@@ -188,13 +188,15 @@ class DurabilityTest {
     TestSegment segment = storeSegment(grid, 1000);
     grid.getDisk(0).makeUnreadable("volumes");
     assertThat(grid.hasShare(0, segment)).isFalse();
-    assertThat(grid.writer.call(0, segment.createPrepare()).getMissingRanges().getRangesList())
+    assertThat(
+            grid.writer.callServer(0, segment.createPrepare()).getMissingRanges().getRangesList())
         .hasSize(1);
 
     grid.getDisk(0).makeAllReadable();
     grid.runForSeconds(10);
 
-    assertThat(grid.writer.call(0, segment.createPrepare()).getMissingRanges().getRangesList())
+    assertThat(
+            grid.writer.callServer(0, segment.createPrepare()).getMissingRanges().getRangesList())
         .isEmpty();
   }
 
@@ -240,11 +242,11 @@ class DurabilityTest {
   /** Repeats only the interrupted request, so every earlier confirmation must still hold. */
   private static void callAcrossRestart(TestGrid grid, Request.Builder request) throws IOException {
     try {
-      grid.writer.call(0, request);
+      grid.writer.callServer(0, request);
     } catch (IOException failure) {
       assertThat(failure).isNotInstanceOf(RemoteException.class);
       grid.startServers(SERVER);
-      grid.writer.call(0, request);
+      grid.writer.callServer(0, request);
     }
   }
 
@@ -267,7 +269,7 @@ class DurabilityTest {
   }
 
   private static void assertStored(TestGrid grid, List<TestSegment> segments) throws IOException {
-    grid.reader.subscribe(0, DotSet.EMPTY, 10);
+    grid.reader.subscribeToServer(0, DotSet.EMPTY, 10);
     for (TestSegment segment : segments) {
       assertThat(grid.hasShare(0, segment)).as("share of %s", segment.commit().firstDot()).isTrue();
       grid.waitUntil(() -> grid.reader.hasAnnouncement(segment));

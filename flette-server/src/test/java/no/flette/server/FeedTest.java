@@ -26,7 +26,7 @@ class FeedTest {
 
   @BeforeEach
   void startGrid() throws IOException {
-    grid = TestGrid.start(10, CONFIG);
+    grid = TestGrid.startGrid(10, CONFIG);
   }
 
   @Test
@@ -34,11 +34,11 @@ class FeedTest {
     List<TestSegment> segments = storeSegments(6);
     DotSet known = DotSet.EMPTY;
     for (int index : List.of(0, 1, 3)) {
-      known = known.union(segments.get(index).commit().getDots());
+      known = known.computeUnion(segments.get(index).commit().getDots());
     }
 
-    grid.reader.subscribe(0, known, 10);
-    grid.world.await(grid.reader.sendBarrier(0));
+    grid.reader.subscribeToServer(0, known, 10);
+    grid.world.awaitResult(grid.reader.sendBarrier(0));
 
     assertThat(grid.reader.announcements)
         .extracting(Announcement::getCommit)
@@ -54,7 +54,7 @@ class FeedTest {
 
     TestSegment segment = grid.writeSegment(5000, FIRST_TEN);
     for (int number : FIRST_TEN) {
-      grid.writer.call(number, segment.createPutCommit());
+      grid.writer.callServer(number, segment.createPutCommit());
     }
     grid.world.runFor(Duration.ofMillis(100));
 
@@ -78,7 +78,7 @@ class FeedTest {
     long startNanos = grid.world.getNanos();
 
     for (int number : FIRST_TEN) {
-      grid.world.await(grid.reader.sendBarrier(number));
+      grid.world.awaitResult(grid.reader.sendBarrier(number));
     }
 
     assertThat(grid.reader.announcements).hasSize(10);
@@ -88,7 +88,7 @@ class FeedTest {
 
   @Test
   void oneReachableHolderAnnouncesEveryCommit() throws IOException {
-    grid.reader.subscribe(0, DotSet.EMPTY, 10);
+    grid.reader.subscribeToServer(0, DotSet.EMPTY, 10);
 
     for (int index = 0; index < FIRST_TEN.size(); index++) {
       TestSegment segment = grid.writeSegment(100, FIRST_TEN);
@@ -99,7 +99,7 @@ class FeedTest {
 
   @Test
   void smallBatchesShareOneCredit() throws IOException {
-    grid.reader.subscribe(0, DotSet.EMPTY, 2);
+    grid.reader.subscribeToServer(0, DotSet.EMPTY, 2);
 
     for (int index = 0; index < 20; index++) {
       storeSegments(1);
@@ -112,7 +112,7 @@ class FeedTest {
   @Test
   void subscriberWithoutCreditMissesNothing() throws IOException {
     grid.crashServers(listRange(1, 10));
-    grid.reader.subscribe(0, DotSet.EMPTY, 1);
+    grid.reader.subscribeToServer(0, DotSet.EMPTY, 1);
     List<TestSegment> segments = storeSegments(1);
     grid.runForSeconds(3);
     segments.addAll(storeSegments(599));
@@ -122,7 +122,7 @@ class FeedTest {
     assertThat(barrier).isNotDone();
 
     grid.reader.addCredit(0, 3);
-    grid.world.await(barrier);
+    grid.world.awaitResult(barrier);
 
     assertThat(grid.reader.announcements)
         .extracting(Announcement::getCommit)
@@ -137,20 +137,20 @@ class FeedTest {
       segments.add(grid.createSegment(100, FIRST_TEN));
       grid.prepareSegment(segments.getLast(), FIRST_SERVER);
     }
-    grid.reader.call(0, segments.getFirst().createGetShares());
+    grid.reader.callServer(0, segments.getFirst().createGetShares());
     List<CompletableFuture<Response>> commits = new ArrayList<>();
     for (TestSegment segment : segments.reversed()) {
       if (commits.size() == completedCount) {
-        commits.add(grid.writer.send(0, segment.createPutCommit()));
-        grid.reader.subscribe(0, DotSet.EMPTY, 100);
+        commits.add(grid.writer.sendRequest(0, segment.createPutCommit()));
+        grid.reader.subscribeToServer(0, DotSet.EMPTY, 100);
       } else {
-        commits.add(grid.writer.send(0, segment.createPutCommit()));
+        commits.add(grid.writer.sendRequest(0, segment.createPutCommit()));
         grid.world.runFor(Duration.ofMillis(1));
       }
     }
     grid.waitUntil(() -> commits.stream().allMatch(CompletableFuture::isDone));
 
-    grid.world.await(grid.reader.sendBarrier(0));
+    grid.world.awaitResult(grid.reader.sendBarrier(0));
 
     assertThat(segments).allMatch(grid.reader::hasAnnouncement);
   }
@@ -159,10 +159,10 @@ class FeedTest {
   void newCommitPrecedesTheBacklog() throws IOException {
     grid.crashServers(listRange(1, 10));
     storeSegments(300);
-    grid.reader.subscribe(0, DotSet.EMPTY, 0);
+    grid.reader.subscribeToServer(0, DotSet.EMPTY, 0);
     TestSegment segment = storeSegments(1).getFirst();
     grid.reader.addCredit(0, 2);
-    grid.world.await(grid.reader.sendBarrier(0));
+    grid.world.awaitResult(grid.reader.sendBarrier(0));
 
     assertThat(grid.reader.announcements).hasSize(301);
     assertThat(grid.reader.announcements.getFirst().getCommit())
@@ -172,7 +172,7 @@ class FeedTest {
   @Test
   void revokedAccessEndsTheFeed() throws IOException {
     storeSegments(1);
-    grid.reader.subscribe(0, DotSet.EMPTY, 10);
+    grid.reader.subscribeToServer(0, DotSet.EMPTY, 10);
 
     grid.changeMembership(edit -> edit.revokeAccess("reader", grid.folderId));
     storeSegments(1);
@@ -183,7 +183,7 @@ class FeedTest {
 
   private void subscribeToAll() throws IOException {
     for (int number : FIRST_TEN) {
-      grid.reader.subscribe(number, DotSet.EMPTY, 10);
+      grid.reader.subscribeToServer(number, DotSet.EMPTY, 10);
     }
   }
 

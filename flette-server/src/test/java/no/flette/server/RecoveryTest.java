@@ -30,7 +30,7 @@ class RecoveryTest {
 
   @Test
   void gridComesUpAfterAPowerLossThatSevenServersDoNotSurvive() throws IOException {
-    TestGrid grid = TestGrid.start(30, CONFIG);
+    TestGrid grid = TestGrid.startGrid(30, CONFIG);
     List<TestSegment> segments = grid.writeRandomSegments(10);
     listRange(0, 30).forEach(number -> grid.getNode(number).losePower());
 
@@ -44,24 +44,24 @@ class RecoveryTest {
 
   @Test
   void wipedServerAnswersNoBarrierBeforeItHasAQuorumOfIntactPeers() throws IOException {
-    TestGrid grid = TestGrid.start(14, CONFIG);
+    TestGrid grid = TestGrid.startGrid(14, CONFIG);
     TestSegment segment = grid.writeSegment(1000, FIRST_TEN);
     grid.crashServers(listRange(1, 10));
     grid.wipeAndStartServers(List.of(0));
-    grid.reader.subscribe(0, DotSet.EMPTY, 10);
+    grid.reader.subscribeToServer(0, DotSet.EMPTY, 10);
     CompletableFuture<Response> barrier = grid.reader.sendBarrier(0);
     grid.runForSeconds(60);
     assertThat(barrier).isNotDone();
 
     grid.startServers(List.of(9));
-    grid.world.await(barrier);
+    grid.world.awaitResult(barrier);
 
     assertThat(grid.reader.hasAnnouncement(segment)).isTrue();
   }
 
   @Test
   void wipedServersAreNoEvidenceForEachOther() throws IOException {
-    TestGrid grid = TestGrid.start(10, CONFIG);
+    TestGrid grid = TestGrid.startGrid(10, CONFIG);
     grid.writeSegment(1000, FIRST_TEN);
     grid.crashServers(listRange(7, 10));
 
@@ -73,21 +73,21 @@ class RecoveryTest {
 
   @Test
   void wipedSubstituteRecoversACommitThatDoesNotListIt() throws IOException {
-    TestGrid grid = TestGrid.start(11, CONFIG);
+    TestGrid grid = TestGrid.startGrid(11, CONFIG);
     grid.crashServers(List.of(0));
     TestSegment segment = grid.createSegment(1000, FIRST_TEN);
     grid.storeSegment(segment, listRange(1, 11));
 
     grid.wipeAndStartServers(List.of(10));
-    grid.reader.subscribe(10, DotSet.EMPTY, 10);
-    grid.world.await(grid.reader.sendBarrier(10));
+    grid.reader.subscribeToServer(10, DotSet.EMPTY, 10);
+    grid.world.awaitResult(grid.reader.sendBarrier(10));
 
     assertThat(grid.reader.hasAnnouncement(segment)).isTrue();
   }
 
   @Test
   void rolledBackServerCatchesUpAndItsPeersReadItsNewLog() throws IOException {
-    TestGrid grid = TestGrid.start(10, CONFIG);
+    TestGrid grid = TestGrid.startGrid(10, CONFIG);
     grid.writeSegment(1000, FIRST_TEN);
     SimulatedNode.Snapshot snapshot = grid.getNode(0).takeSnapshot();
     TestSegment lost = grid.writeSegment(1000, FIRST_TEN);
@@ -95,14 +95,14 @@ class RecoveryTest {
     grid.prepareSegment(partial, listRange(1, 10));
     grid.runForSeconds(5);
     listRange(1, 10)
-        .forEach(
-            number -> grid.world.getNetwork().partition(grid.getNode(0), grid.getNode(number)));
+        .forEach(number ->
+            grid.world.getNetwork().partitionNodes(grid.getNode(0), grid.getNode(number)));
 
     grid.getNode(0).restoreSnapshot(snapshot);
     grid.startServers(List.of(0));
     grid.storeSegment(partial, List.of(0)); // Takes the sequence number that the peers have read.
     assertThat(grid.getServer(0).isRecovering()).isTrue();
-    grid.world.getNetwork().heal();
+    grid.world.getNetwork().healPartitions();
     grid.runForSeconds(30);
 
     assertThat(grid.hasShare(0, lost)).isTrue();
@@ -113,7 +113,7 @@ class RecoveryTest {
 
   @Test
   void restartedServerLearnsARevocationFromItsPeers() throws IOException {
-    TestGrid grid = TestGrid.start(10, CONFIG);
+    TestGrid grid = TestGrid.startGrid(10, CONFIG);
     TestSegment segment = grid.writeSegment(1000, FIRST_TEN);
     grid.crashServers(List.of(0));
     grid.changeMembership(edit -> edit.revokeAccess("reader", grid.folderId));
@@ -126,12 +126,12 @@ class RecoveryTest {
 
   @Test
   void commitThatReachedOneServerIsCompletedWithinSeconds() throws IOException {
-    TestGrid grid = TestGrid.start(12, CONFIG);
+    TestGrid grid = TestGrid.startGrid(12, CONFIG);
     TestSegment segment = grid.createSegment(1000, FIRST_TEN);
     grid.prepareSegment(segment, FIRST_TEN);
-    grid.reader.subscribe(9, DotSet.EMPTY, 10);
+    grid.reader.subscribeToServer(9, DotSet.EMPTY, 10);
 
-    grid.writer.call(0, segment.createPutCommit());
+    grid.writer.callServer(0, segment.createPutCommit());
     grid.runForSeconds(3);
 
     assertThat(grid.reader.hasAnnouncement(segment)).isTrue();
@@ -142,7 +142,7 @@ class RecoveryTest {
 
   @Test
   void idleGridSendsOnlyHeartbeatsAndTouchesNoDisk() throws IOException {
-    TestGrid grid = TestGrid.start(12, CONFIG);
+    TestGrid grid = TestGrid.startGrid(12, CONFIG);
     grid.writeRandomSegments(20);
     grid.runForSeconds(30);
     List<Operation> operations = new ArrayList<>();
@@ -162,7 +162,7 @@ class RecoveryTest {
 
   @Test
   void closedServerRestartsInTheSameProcess() throws IOException {
-    TestGrid grid = TestGrid.start(10, CONFIG);
+    TestGrid grid = TestGrid.startGrid(10, CONFIG);
     TestSegment segment = grid.writeSegment(1000, FIRST_TEN);
     grid.wipeAndStartServers(List.of(0));
     grid.awaitRecovery(List.of(0));

@@ -25,7 +25,7 @@ class RepairTest {
 
   @Test
   void wipingSevenServersTwiceLosesNothing() throws IOException {
-    TestGrid grid = TestGrid.start(30, CONFIG);
+    TestGrid grid = TestGrid.startGrid(30, CONFIG);
     List<TestSegment> segments = new ArrayList<>(grid.writeRandomSegments(20));
     segments.add(grid.writeSegment(30_000, listRange(2, 12)));
     segments.add(grid.writeSegment(30_000, FIRST_TEN));
@@ -47,7 +47,7 @@ class RepairTest {
 
   @Test
   void missingServersAreReplacedAndSurplusIsTrimmedAfterTheyReturn() throws IOException {
-    TestGrid grid = TestGrid.start(14, FAST_REPAIR);
+    TestGrid grid = TestGrid.startGrid(14, FAST_REPAIR);
     List<TestSegment> segments = grid.writeRandomSegments(15);
     grid.runForSeconds(5);
     long initialBytes = grid.verifyShares().shareBytes();
@@ -67,7 +67,7 @@ class RepairTest {
 
   @Test
   void substituteKeepsItsCopyUntilTenOthersConfirm() throws IOException {
-    TestGrid grid = TestGrid.start(11, CONFIG);
+    TestGrid grid = TestGrid.startGrid(11, CONFIG);
     grid.getDisk(0).setUsableBytes(0);
     TestSegment segment = grid.createSegment(1000, FIRST_TEN);
     grid.storeSegment(segment, listRange(1, 11));
@@ -83,11 +83,11 @@ class RepairTest {
 
   @Test
   void isolatedServerBecomesNoSubstitute() throws IOException {
-    TestGrid grid = TestGrid.start(12, FAST_REPAIR);
+    TestGrid grid = TestGrid.startGrid(12, FAST_REPAIR);
     grid.writeSegment(1000, FIRST_TEN);
     listRange(0, 7)
-        .forEach(
-            number -> grid.world.getNetwork().partition(grid.getNode(11), grid.getNode(number)));
+        .forEach(number ->
+            grid.world.getNetwork().partitionNodes(grid.getNode(11), grid.getNode(number)));
 
     grid.runForSeconds(200);
 
@@ -96,7 +96,7 @@ class RepairTest {
 
   @Test
   void drainedServerCanBeRemoved() throws IOException {
-    TestGrid grid = TestGrid.start(12, CONFIG);
+    TestGrid grid = TestGrid.startGrid(12, CONFIG);
     grid.writeRandomSegments(8);
 
     grid.changeMembership(edit -> edit.setServerDraining(0, true));
@@ -112,7 +112,7 @@ class RepairTest {
 
   @Test
   void statusShowsNoFullRedundancyUntilARemovedServerIsReplaced() throws IOException {
-    TestGrid grid = TestGrid.start(11, CONFIG);
+    TestGrid grid = TestGrid.startGrid(11, CONFIG);
     for (int index = 0; index < 300; index++) {
       grid.writeSegment(10, FIRST_TEN);
     }
@@ -131,7 +131,7 @@ class RepairTest {
 
   @Test
   void statusDoesNotWaitForAServerThatRefusesConnections() throws IOException {
-    TestGrid grid = TestGrid.start(10, CONFIG);
+    TestGrid grid = TestGrid.startGrid(10, CONFIG);
     grid.crashServers(List.of(0));
 
     CompletableFuture<GridStatus> status = grid.reader.createInspector().readStatus();
@@ -142,10 +142,10 @@ class RepairTest {
 
   @Test
   void scrubberRepairsCorruptionOnEveryServer() throws IOException {
-    TestGrid grid = TestGrid.start(10, CONFIG.withScrubInterval(Duration.ofSeconds(60)));
+    TestGrid grid = TestGrid.startGrid(10, CONFIG.withScrubInterval(Duration.ofSeconds(60)));
     TestSegment segment = grid.writeSegment(1_200_000, FIRST_TEN);
     for (int number : FIRST_TEN) {
-      for (DirectoryEntry volume : grid.getDisk(number).list("volumes")) {
+      for (DirectoryEntry volume : grid.getDisk(number).listDirectory("volumes")) {
         grid.getDisk(number).corruptFile("volumes/" + volume.name());
       }
     }
@@ -159,11 +159,11 @@ class RepairTest {
 
   @Test
   void verifyNamesTheServersWithCorruptAndWrongShares() throws IOException {
-    TestGrid grid = TestGrid.start(10, CONFIG);
+    TestGrid grid = TestGrid.startGrid(10, CONFIG);
     TestSegment segment = grid.createSegment(600_000, FIRST_TEN);
-    grid.writer.call(4, segment.createPrepare(segment.encodeShare(99)));
+    grid.writer.callServer(4, segment.createPrepare(segment.encodeShare(99)));
     grid.storeSegment(segment, FIRST_TEN);
-    for (DirectoryEntry volume : grid.getDisk(7).list("volumes")) {
+    for (DirectoryEntry volume : grid.getDisk(7).listDirectory("volumes")) {
       grid.getDisk(7).corruptFile("volumes/" + volume.name());
     }
 
@@ -182,10 +182,12 @@ class RepairTest {
 
   @Test
   void verifyIsNotCleanWithoutServersOrOutsideItsFolders() throws IOException {
-    TestGrid grid = TestGrid.start(10, CONFIG);
+    TestGrid grid = TestGrid.startGrid(10, CONFIG);
     grid.writeSegment(100, FIRST_TEN);
     assertThat(
-            grid.world.await(grid.outsider.createInspector().verifyShares()).skippedFolderCount())
+            grid.world
+                .awaitResult(grid.outsider.createInspector().verifyShares())
+                .skippedFolderCount())
         .isEqualTo(1);
 
     grid.crashServers(FIRST_TEN);
@@ -198,7 +200,7 @@ class RepairTest {
   void segmentsWithFewestSharesAreRepairedFirstWithinTheRateLimit() throws IOException {
     ServerConfig config =
         new ServerConfig(Duration.ofHours(1), Duration.ofDays(1), 10_000, 1 << 20);
-    TestGrid grid = TestGrid.start(16, config);
+    TestGrid grid = TestGrid.startGrid(16, config);
     List<TestSegment> safer = new ArrayList<>();
     for (int index = 0; index < 40; index++) {
       safer.add(grid.writeSegment(10_000, FIRST_TEN));
@@ -235,11 +237,11 @@ class RepairTest {
       SimulatedNode node = grid.getNode(numbers.get(index));
       // Only 7 servers ever lose data, so every segment keeps 3 shares.
       switch (grid.random.nextInt(index < 7 ? 5 : 3)) {
-        case 0 -> node.crash();
+        case 0 -> node.crashNode();
         case 1 -> node.losePower();
         case 2 -> node.wipeStores();
         case 3 -> node.restoreSnapshot(snapshots.get(numbers.get(index)));
-        default -> node.wipe();
+        default -> node.wipeDisks();
       }
       grid.world.runFor(Duration.ofMillis(grid.random.nextInt(9000)));
       grid.startServers(List.of(numbers.get(index)));

@@ -45,7 +45,7 @@ class RequestTest {
 
   @BeforeEach
   void startGrid() throws IOException {
-    grid = TestGrid.start(11, CONFIG);
+    grid = TestGrid.startGrid(11, CONFIG);
     segment = grid.createSegment(50_000, FIRST_TEN);
   }
 
@@ -55,7 +55,7 @@ class RequestTest {
     Share partial =
         ShareMessages.createShare(head, segment.encodeShare(0).getData().substring(0, 20_000));
 
-    Response response = grid.writer.call(0, segment.createPrepare(partial));
+    Response response = grid.writer.callServer(0, segment.createPrepare(partial));
 
     assertThat(WireTypes.fromRangeProtos(response.getMissingRanges().getRangesList()))
         .containsExactly(new PackRange(head.packId(), 20_000, 30_000));
@@ -68,7 +68,7 @@ class RequestTest {
   void storedBytesAreNeverOverwritten() throws IOException {
     grid.storeSegment(segment, List.of(0));
 
-    grid.writer.call(0, createPutShares(segment.encodeShare(1)));
+    grid.writer.callServer(0, createPutShares(segment.encodeShare(1)));
 
     assertThat(grid.hasShare(0, segment)).isTrue();
   }
@@ -77,14 +77,14 @@ class RequestTest {
   void readerCompletesAnotherDevicesCommit() throws IOException {
     grid.prepareSegment(segment, List.of(0));
 
-    grid.reader.call(0, segment.createPutCommit());
+    grid.reader.callServer(0, segment.createPutCommit());
 
     Request.Builder lookup =
         segment
             .createRequest()
             .setGetCommits(
                 GetCommits.newBuilder().setDots(WireTypes.toProto(segment.commit().getDots())));
-    assertThat(grid.reader.call(0, lookup).getCommits().getAnnouncementsList())
+    assertThat(grid.reader.callServer(0, lookup).getCommits().getAnnouncementsList())
         .extracting(Announcement::getCommit)
         .containsExactly(segment.commit().signed());
   }
@@ -95,8 +95,8 @@ class RequestTest {
     grid.prepareSegment(segment, List.of(0));
     grid.prepareSegment(fork, List.of(0));
 
-    CompletableFuture<Response> first = grid.writer.send(0, segment.createPutCommit());
-    CompletableFuture<Response> second = grid.writer.send(0, fork.createPutCommit());
+    CompletableFuture<Response> first = grid.writer.sendRequest(0, segment.createPutCommit());
+    CompletableFuture<Response> second = grid.writer.sendRequest(0, fork.createPutCommit());
     grid.waitUntil(() -> first.isDone() && second.isDone());
 
     assertThat(first.isCompletedExceptionally()).isNotEqualTo(second.isCompletedExceptionally());
@@ -116,7 +116,7 @@ class RequestTest {
                 Abort.newBuilder().setSegmentId(WireTypes.toProto(segment.commit().segmentId())));
 
     assertRefused(grid.reader, abort, Failure.Code.FORBIDDEN);
-    grid.writer.call(0, abort);
+    grid.writer.callServer(0, abort);
 
     assertRefused(grid.writer, segment.createPutCommit(), Failure.Code.NOT_PREPARED);
   }
@@ -149,11 +149,11 @@ class RequestTest {
   @Test
   void commitNeedsTheSignatureOfACurrentWriter() throws IOException {
     TestSegment forged =
-        TestSegment.create(
+        TestSegment.createSegment(
             grid.random,
             grid.reader.identity,
             grid.folderId,
-            Replica.generate("writer", grid.random),
+            Replica.generateReplica("writer", grid.random),
             1,
             100,
             FIRST_TEN);
@@ -223,25 +223,32 @@ class RequestTest {
     TestSegment absent = grid.createSegment(100, FIRST_TEN);
     grid.prepareSegment(absent, List.of(2, 3));
 
-    CompletableFuture<Response> response = grid.writer.send(10, createReplicate(segment));
+    CompletableFuture<Response> response = grid.writer.sendRequest(10, createReplicate(segment));
 
-    assertThat(grid.world.await(response, Duration.ofSeconds(2)).getMissingRanges().getRangesList())
+    assertThat(
+            grid.world
+                .awaitResult(response, Duration.ofSeconds(2))
+                .getMissingRanges()
+                .getRangesList())
         .isEmpty();
     assertThat(grid.hasShare(10, segment)).isTrue();
-    assertThat(grid.writer.call(10, createReplicate(absent)).getMissingRanges().getRangesList())
+    assertThat(
+            grid.writer.callServer(10, createReplicate(absent)).getMissingRanges().getRangesList())
         .containsExactly(WireTypes.toProto(absent.range()));
   }
 
   @Test
   void replicateStoresNothingFromContradictorySources() throws IOException {
     grid.prepareSegment(segment, List.of(1, 2, 3));
-    grid.writer.call(4, createPutShares(segment.encodeShare(99)));
-    assertThat(grid.writer.call(10, createReplicate(segment)).getMissingRanges().getRangesList())
+    grid.writer.callServer(4, createPutShares(segment.encodeShare(99)));
+    assertThat(
+            grid.writer.callServer(10, createReplicate(segment)).getMissingRanges().getRangesList())
         .hasSize(1);
 
     grid.prepareSegment(segment, List.of(5));
 
-    assertThat(grid.writer.call(10, createReplicate(segment)).getMissingRanges().getRangesList())
+    assertThat(
+            grid.writer.callServer(10, createReplicate(segment)).getMissingRanges().getRangesList())
         .isEmpty();
     assertThat(grid.hasShare(10, segment)).isTrue();
   }
@@ -265,7 +272,7 @@ class RequestTest {
 
   private static void assertRefused(
       TestGrid.Device device, Request.Builder request, Failure.Code expected) {
-    assertThatThrownBy(() -> device.call(0, request))
+    assertThatThrownBy(() -> device.callServer(0, request))
         .isInstanceOfSatisfying(
             RemoteException.class, refusal -> assertThat(refusal.getCode()).isEqualTo(expected));
   }

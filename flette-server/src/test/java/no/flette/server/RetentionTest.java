@@ -32,7 +32,7 @@ class RetentionTest {
 
   @BeforeEach
   void writeSegments() throws IOException {
-    grid = TestGrid.start(SERVER_COUNT, CONFIG);
+    grid = TestGrid.startGrid(SERVER_COUNT, CONFIG);
     live = grid.writeRandomSegments(4);
     dead = grid.writeRandomSegments(4);
     grid.changeMembership(
@@ -42,7 +42,7 @@ class RetentionTest {
   @Test
   void checkpointIsAnnouncedAndReachesAServerThatWasDown() throws IOException {
     grid.crashServers(List.of(12));
-    grid.reader.subscribe(11, DotSet.EMPTY, 10);
+    grid.reader.subscribeToServer(11, DotSet.EMPTY, 10);
     Signed signed = grid.writeCheckpoint(live, dead).checkpoint().signed();
     grid.runForSeconds(3);
     assertThat(grid.reader.checkpoints)
@@ -50,8 +50,8 @@ class RetentionTest {
         .containsExactly(signed);
 
     grid.startServers(List.of(12));
-    grid.reader.subscribe(12, DotSet.EMPTY, 10);
-    grid.world.await(grid.reader.sendBarrier(12));
+    grid.reader.subscribeToServer(12, DotSet.EMPTY, 10);
+    grid.world.awaitResult(grid.reader.sendBarrier(12));
     assertThat(grid.reader.checkpoints)
         .extracting(CheckpointStatus::getCheckpoint)
         .containsExactly(signed, signed);
@@ -108,7 +108,7 @@ class RetentionTest {
     grid.runForSeconds(COLLECTION_SECONDS);
     grid.storeSegment(dead.getFirst(), FIRST_TEN);
     TestCheckpoint stale = grid.createCheckpoint(dead, List.of());
-    assertThatThrownBy(() -> grid.writer.call(0, stale.createPutCheckpoint()))
+    assertThatThrownBy(() -> grid.writer.callServer(0, stale.createPutCheckpoint()))
         .hasMessageContaining("does not cover the base");
     assertCollected();
   }
@@ -119,12 +119,12 @@ class RetentionTest {
     long timeMillis = grid.getNode(0).getEnvironment().clock().getWallMillis();
     for (int count = 0; count < 2; count++) {
       TestCheckpoint checkpoint =
-          TestCheckpoint.create(
+          TestCheckpoint.createCheckpoint(
               grid.random, grid.writer.identity, grid.folderId, timeMillis, live, dead);
       for (int number : FIRST_TEN) {
-        grid.writer.call(number, checkpoint.createPutShares(number));
+        grid.writer.callServer(number, checkpoint.createPutShares(number));
       }
-      grid.writer.call(count, checkpoint.createPutCheckpoint());
+      grid.writer.callServer(count, checkpoint.createPutCheckpoint());
     }
     grid.runForSeconds(40);
     Signed kept = grid.listCheckpoints(0).getFirst().getCheckpoint();
@@ -162,7 +162,8 @@ class RetentionTest {
     assertThat(grid.hasShare(0, orphan)).isTrue();
 
     grid.runForSeconds(20);
-    assertThat(grid.writer.call(0, orphan.createPrepare()).getMissingRanges().getRangesCount())
+    assertThat(
+            grid.writer.callServer(0, orphan.createPrepare()).getMissingRanges().getRangesCount())
         .isOne();
     assertThat(grid.hasShare(0, prepared)).isTrue();
   }
@@ -174,7 +175,8 @@ class RetentionTest {
     grid.runForSeconds(58);
     // The range is present at the check, and is collected while the record is being written.
     grid.getNode(0).setWorkDelay(DelayRange.of(Duration.ofSeconds(4), Duration.ofSeconds(4)));
-    assertThat(grid.writer.call(0, orphan.createPrepare()).getMissingRanges().getRangesCount())
+    assertThat(
+            grid.writer.callServer(0, orphan.createPrepare()).getMissingRanges().getRangesCount())
         .isOne();
   }
 
@@ -184,7 +186,7 @@ class RetentionTest {
     TestSegment committed = grid.createSegment(5000, FIRST_TEN);
     grid.prepareSegment(abandoned, FIRST_TEN);
     grid.prepareSegment(committed, FIRST_TEN);
-    grid.writer.call(1, committed.createPutCommit());
+    grid.writer.callServer(1, committed.createPutCommit());
     grid.crashServers(List.of(1));
     grid.changeMembership(edit -> edit.revokeDevice("writer"));
     grid.runForSeconds(100);
@@ -251,8 +253,8 @@ class RetentionTest {
     assertThatThrownBy(() -> putShare(refused)).hasMessageContaining("disk is full");
     TestCheckpoint checkpoint = grid.createCheckpoint(live, dead);
     for (int number : listRange(1, 11)) {
-      grid.writer.call(number, checkpoint.createPutShares(number));
-      grid.writer.call(number, checkpoint.createPutCheckpoint());
+      grid.writer.callServer(number, checkpoint.createPutShares(number));
+      grid.writer.callServer(number, checkpoint.createPutCheckpoint());
     }
     grid.runForSeconds(COLLECTION_SECONDS);
     assertCollected();
@@ -288,7 +290,7 @@ class RetentionTest {
   }
 
   private void putShare(TestSegment segment) throws IOException {
-    grid.writer.call(
+    grid.writer.callServer(
         0,
         segment
             .createRequest()

@@ -41,7 +41,7 @@ class ServerFuzzTest {
           samples.put(request.getBodyCase(), request);
         });
     fillGrid();
-    grid.reader.subscribe(0, DotSet.ofRange(1, 1, 2), 5);
+    grid.reader.subscribeToServer(0, DotSet.ofRange(1, 1, 2), 5);
     grid.wipeAndStartServers(List.of(9));
     grid.runForSeconds(5);
     grid.verifyShares();
@@ -61,7 +61,7 @@ class ServerFuzzTest {
         grid.writer.addCredit(0, 100);
       }
       try {
-        grid.writer.call(0, request.toBuilder());
+        grid.writer.callServer(0, request.toBuilder());
       } catch (IOException refusal) {
         assertThat(refusal.getMessage()).isNotBlank();
       }
@@ -80,7 +80,7 @@ class ServerFuzzTest {
     grid = new TestGrid(seed, 10, TestGrid.CONFIG);
     fillGrid();
     for (int number = 0; number < 6; number++) {
-      grid.getNode(number).crash();
+      grid.getNode(number).crashNode();
       SimulatedDisk disk = grid.getDisk(number);
       for (Map.Entry<String, FileStat> file : disk.listRecursively().entrySet()) {
         if (file.getValue().type() == FileStat.Type.FILE) {
@@ -94,7 +94,7 @@ class ServerFuzzTest {
       for (TestSegment segment : segments) {
         assertThat(
                 grid.reader
-                    .call(number, segment.createGetShares())
+                    .callServer(number, segment.createGetShares())
                     .getShares()
                     .getShares(0)
                     .getData())

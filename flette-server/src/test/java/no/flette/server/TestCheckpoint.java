@@ -25,7 +25,7 @@ import no.flette.grid.trust.Identity;
 
 /** A signed checkpoint with one reference page, in which each live segment is a group. */
 record TestCheckpoint(SignedCheckpoint checkpoint, ByteString header, Pack pack, PackRange range) {
-  static TestCheckpoint create(
+  static TestCheckpoint createCheckpoint(
       RandomGenerator random,
       Identity identity,
       FolderId folderId,
@@ -36,10 +36,10 @@ record TestCheckpoint(SignedCheckpoint checkpoint, ByteString header, Pack pack,
     DotSet vector =
         Stream.concat(live.stream(), dead.stream())
             .map(segment -> segment.commit().getDots())
-            .reduce(DotSet.EMPTY, DotSet::union);
+            .reduce(DotSet.EMPTY, DotSet::computeUnion);
     PackBuilder builder = new PackBuilder(random, PageCodec.PUBLIC_KEYS);
     ChunkRef page =
-        builder.append(
+        builder.appendChunk(
             PageCodec.encodeReferences(
                 live.stream()
                     .map(segment ->
@@ -52,11 +52,11 @@ record TestCheckpoint(SignedCheckpoint checkpoint, ByteString header, Pack pack,
             folderId,
             "writer",
             timeMillis,
-            Hash.compute(header.toByteArray()),
+            Hash.computeHash(header.toByteArray()),
             live.size(),
             new ServerSet(TestGrid.FIRST_TEN));
     return new TestCheckpoint(
-        Checkpoints.sign(identity, draft), header, builder.build(), page.range());
+        Checkpoints.signCheckpoint(identity, draft), header, builder.buildPack(), page.range());
   }
 
   Request.Builder createPutShares(int server) {

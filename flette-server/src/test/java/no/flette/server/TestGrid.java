@@ -52,7 +52,7 @@ final class TestGrid {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final List<Identity> IDENTITIES =
       IntStream.range(0, 33)
-          .mapToObj(seed -> Identity.generate(new SplittableRandom(seed)))
+          .mapToObj(seed -> Identity.generateIdentity(new SplittableRandom(seed)))
           .toList();
 
   /** A change that the administrator signs. */
@@ -80,7 +80,7 @@ final class TestGrid {
     this.config = config;
     world = new SimulatedWorld(seed);
     random = world.forkRandom();
-    administrator = Administrator.generate(random);
+    administrator = Administrator.generateKeys(random);
     MembershipEdit edit = administrator.startEdit(administrator.createMembership());
     for (int number = 0; number < serverCount; number++) {
       nodes.add(world.addNode("s" + number));
@@ -97,11 +97,11 @@ final class TestGrid {
     writer = new Device("writer", IDENTITIES.get(30));
     reader = new Device("reader", IDENTITIES.get(31));
     outsider = new Device("outsider", IDENTITIES.get(32));
-    replica = Replica.generate("writer", random);
+    replica = Replica.generateReplica("writer", random);
   }
 
   /** Returns a grid in which every server has recovered. */
-  static TestGrid start(int serverCount, ServerConfig config) throws IOException {
+  static TestGrid startGrid(int serverCount, ServerConfig config) throws IOException {
     TestGrid grid = new TestGrid(1, serverCount, config);
     grid.startServers(listRange(0, serverCount));
     grid.awaitRecovery(listRange(0, serverCount));
@@ -126,12 +126,12 @@ final class TestGrid {
 
   void startServers(List<Integer> numbers) throws IOException {
     for (int number : numbers) {
-      List.of(writer, reader, outsider).forEach(device -> device.disconnect(number));
+      List.of(writer, reader, outsider).forEach(device -> device.disconnectFromServer(number));
       SimulatedNode node = nodes.get(number);
       Identity identity = IDENTITIES.get(number);
       servers.put(
           number,
-          StorageServer.start(
+          StorageServer.startServer(
               node.getEnvironment(),
               node.getNetwork(identity.getFingerprint()),
               identity,
@@ -143,11 +143,11 @@ final class TestGrid {
   }
 
   void crashServers(List<Integer> numbers) {
-    numbers.forEach(number -> nodes.get(number).crash());
+    numbers.forEach(number -> nodes.get(number).crashNode());
   }
 
   void wipeAndStartServers(List<Integer> numbers) throws IOException {
-    numbers.forEach(number -> nodes.get(number).wipe());
+    numbers.forEach(number -> nodes.get(number).wipeDisks());
     startServers(numbers);
   }
 
@@ -171,9 +171,9 @@ final class TestGrid {
 
   /** Like {@link #changeMembership}, without time for the servers to act on it. */
   void startMembershipChange(MembershipChange change) throws IOException {
-    MembershipEdit edit = administrator.startEdit(writer.membership.get());
+    MembershipEdit edit = administrator.startEdit(writer.membership.getMembership());
     change.apply(edit);
-    world.await(writer.membership.merge(edit.signStatements()));
+    world.awaitResult(writer.membership.mergeStatements(edit.signStatements()));
   }
 
   TestSegment createSegment(int shareBytes, List<Integer> holders) {
@@ -181,7 +181,7 @@ final class TestGrid {
   }
 
   TestSegment createSegment(long counter, int shareBytes, List<Integer> holders) {
-    return TestSegment.create(
+    return TestSegment.createSegment(
         random, writer.identity, folderId, replica, counter, shareBytes, holders);
   }
 
@@ -206,7 +206,8 @@ final class TestGrid {
 
   void prepareSegment(TestSegment segment, List<Integer> numbers) throws IOException {
     for (int number : numbers) {
-      Response response = writer.call(number, segment.createPrepare(segment.encodeShare(number)));
+      Response response =
+          writer.callServer(number, segment.createPrepare(segment.encodeShare(number)));
       assertThat(response.getMissingRanges().getRangesList()).isEmpty();
     }
   }
@@ -214,14 +215,14 @@ final class TestGrid {
   void storeSegment(TestSegment segment, List<Integer> numbers) throws IOException {
     prepareSegment(segment, numbers);
     for (int number : numbers) {
-      writer.call(number, segment.createPutCommit());
+      writer.callServer(number, segment.createPutCommit());
     }
   }
 
   /** Returns whether server {@code number} returns exactly its share of {@code segment}. */
   boolean hasShare(int number, TestSegment segment) throws IOException {
     return reader
-        .call(number, segment.createGetShares())
+        .callServer(number, segment.createGetShares())
         .getShares()
         .getShares(0)
         .equals(segment.encodeShare(number));
@@ -232,10 +233,10 @@ final class TestGrid {
       throws IOException {
     TestCheckpoint checkpoint = createCheckpoint(live, dead);
     for (int number : FIRST_TEN) {
-      writer.call(number, checkpoint.createPutShares(number));
+      writer.callServer(number, checkpoint.createPutShares(number));
       assertThat(
               writer
-                  .call(number, checkpoint.createPutCheckpoint())
+                  .callServer(number, checkpoint.createPutCheckpoint())
                   .getMissingRanges()
                   .getRangesList())
           .isEmpty();
@@ -245,7 +246,7 @@ final class TestGrid {
 
   TestCheckpoint createCheckpoint(List<TestSegment> live, List<TestSegment> dead)
       throws IOException {
-    return TestCheckpoint.create(
+    return TestCheckpoint.createCheckpoint(
         random,
         writer.identity,
         folderId,
@@ -256,7 +257,7 @@ final class TestGrid {
 
   List<CheckpointStatus> listCheckpoints(int number) throws IOException {
     return reader
-        .call(
+        .callServer(
             number,
             Request.newBuilder()
                 .setFolderId(folderId.value())
@@ -273,18 +274,18 @@ final class TestGrid {
   }
 
   VerifyReport verifyShares() throws IOException {
-    return world.await(reader.createInspector().verifyShares());
+    return world.awaitResult(reader.createInspector().verifyShares());
   }
 
   GridStatus readStatus() throws IOException {
-    return world.await(reader.createInspector().readStatus());
+    return world.awaitResult(reader.createInspector().readStatus());
   }
 
   private MembershipStore openMembership(SimulatedNode node) throws IOException {
-    if (node.getDisk("home").stat(MembershipStore.FILE_NAME) == null) {
-      MembershipStore.create(node.getFileSystem("home"), initialMembership);
+    if (node.getDisk("home").statPath(MembershipStore.FILE_NAME) == null) {
+      MembershipStore.createStore(node.getFileSystem("home"), initialMembership);
     }
-    return MembershipStore.open(node.getEnvironment().scheduler(), node.getFileSystem("home"));
+    return MembershipStore.openStore(node.getEnvironment().scheduler(), node.getFileSystem("home"));
   }
 
   /** Connects to each server on first use, and records its announcements. */
@@ -308,17 +309,17 @@ final class TestGrid {
           node.getEnvironment(), node.getNetwork(identity.getFingerprint()), identity, membership);
     }
 
-    CompletableFuture<Response> send(int number, Request.Builder request) {
-      return connect(number).sendRequest(request.build());
+    CompletableFuture<Response> sendRequest(int number, Request.Builder request) {
+      return connectToServer(number).sendRequest(request.build());
     }
 
-    Response call(int number, Request.Builder request) throws IOException {
-      return world.await(send(number, request));
+    Response callServer(int number, Request.Builder request) throws IOException {
+      return world.awaitResult(sendRequest(number, request));
     }
 
-    void subscribe(int number, DotSet known, int credit) throws IOException {
+    void subscribeToServer(int number, DotSet known, int credit) throws IOException {
       announcements.clear();
-      call(
+      callServer(
           number,
           Request.newBuilder()
               .setFolderId(folderId.value())
@@ -327,7 +328,7 @@ final class TestGrid {
     }
 
     void addCredit(int number, int credit) {
-      connect(number)
+      connectToServer(number)
           .findChannel()
           .orElseThrow()
           .sendNotification(
@@ -338,7 +339,7 @@ final class TestGrid {
     }
 
     CompletableFuture<Response> sendBarrier(int number) {
-      return send(
+      return sendRequest(
           number,
           Request.newBuilder()
               .setFolderId(folderId.value())
@@ -351,7 +352,7 @@ final class TestGrid {
     }
 
     /** Discards the connection to an earlier run of a server. */
-    void disconnect(int number) {
+    void disconnectFromServer(int number) {
       ServerLink link = links.remove(number);
       if (link != null) {
         link.setEnabled(false);
@@ -372,7 +373,7 @@ final class TestGrid {
       }
     }
 
-    private ServerLink connect(int number) {
+    private ServerLink connectToServer(int number) {
       ServerLink link =
           links.computeIfAbsent(
               number,

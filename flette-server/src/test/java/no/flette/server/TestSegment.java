@@ -26,7 +26,7 @@ import no.flette.grid.trust.Replica;
 /** A signed segment with one record and one pack of random bytes, whose first part is the body. */
 record TestSegment(
     SignedCommit commit, ByteString header, PackRange range, List<byte[]> fragments) {
-  static TestSegment create(
+  static TestSegment createSegment(
       RandomGenerator random,
       Identity identity,
       FolderId folderId,
@@ -49,7 +49,7 @@ record TestSegment(
             .addReferences(WireTypes.toProto(range))
             .build()
             .toByteString();
-    Hash segmentId = Hash.compute(header.toByteArray());
+    Hash segmentId = Hash.computeHash(header.toByteArray());
     ChunkRef body =
         new ChunkRef(new PackRange(range.packId(), 0, Math.min(100, shareBytes)), 0, 1, segmentId);
     Commits.Draft draft =
@@ -63,7 +63,7 @@ record TestSegment(
             null,
             new ServerSet(holders),
             ByteString.EMPTY);
-    return new TestSegment(Commits.sign(identity, draft), header, range, List.of(fragments));
+    return new TestSegment(Commits.signCommit(identity, draft), header, range, List.of(fragments));
   }
 
   List<Integer> getHolders() {
@@ -72,7 +72,7 @@ record TestSegment(
 
   Share encodeShare(int server) {
     byte[] share =
-        ReedSolomon.encode(fragments.toArray(byte[][]::new), range.length(), List.of(server))
+        ReedSolomon.encodeShares(fragments.toArray(byte[][]::new), range.length(), List.of(server))
             .getFirst();
     return ShareMessages.createShare(range, ByteString.copyFrom(share));
   }

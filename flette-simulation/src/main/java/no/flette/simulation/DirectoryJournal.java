@@ -32,7 +32,7 @@ final class DirectoryJournal {
     private final List<Object> provided = new ArrayList<>();
     private final List<Object> required = new ArrayList<>();
 
-    void move(Inode inode, @Nullable Location target) {
+    void moveInode(Inode inode, @Nullable Location target) {
       Location source = inode.location;
       moves.add(new Move(inode, source, target));
       provided.add(inode);

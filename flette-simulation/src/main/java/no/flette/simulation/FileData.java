@@ -26,23 +26,23 @@ final class FileData {
     return Arrays.copyOf(bytes, size);
   }
 
-  int read(long position, byte[] buffer, int offset, int length) {
+  int readBytes(long position, byte[] buffer, int offset, int length) {
     int count = Math.clamp(size - position, 0, length);
     System.arraycopy(bytes, (int) Math.min(position, size), buffer, offset, count);
     return count;
   }
 
-  void write(int position, ByteBuffer data) {
+  void writeBytes(int position, ByteBuffer data) {
     int end = position + data.remaining();
     saveSectors(position, end);
-    reserve(end);
+    reserveCapacity(end);
     data.get(bytes, position, data.remaining());
     size = Math.max(size, end);
   }
 
-  void resize(int newSize) {
+  void resizeFile(int newSize) {
     saveSectors(newSize, size);
-    reserve(newSize);
+    reserveCapacity(newSize);
     Arrays.fill(bytes, Math.min(newSize, size), size, (byte) 0);
     size = newSize;
   }
@@ -51,7 +51,7 @@ final class FileData {
     bytes[position] ^= (byte) (1 << bitIndex);
   }
 
-  void sync() {
+  void syncData() {
     syncedSectors.clear();
     syncedSize = size;
   }
@@ -76,7 +76,7 @@ final class FileData {
     }
     Arrays.fill(bytes, newSize, maxSize, (byte) 0);
     size = newSize;
-    sync();
+    syncData();
   }
 
   private void revertSector(int start, int end) {
@@ -96,7 +96,7 @@ final class FileData {
     }
   }
 
-  private void reserve(int capacity) {
+  private void reserveCapacity(int capacity) {
     if (capacity > bytes.length) {
       bytes = Arrays.copyOf(bytes, Math.max(capacity, bytes.length + bytes.length / 2));
     }

@@ -36,8 +36,8 @@ final class Inode {
   Inode(long number, FileStat.Type type, long nowNanos) {
     this.number = number;
     this.type = type;
-    touch(nowNanos);
-    sync();
+    updateTimestamps(nowNanos);
+    syncInode();
   }
 
   boolean isDirectory() {
@@ -52,7 +52,7 @@ final class Inode {
     return location == null ? null : location.directory;
   }
 
-  void touch(long nowNanos) {
+  void updateTimestamps(long nowNanos) {
     modifiedNanos = nowNanos;
     changeNanos = nowNanos;
   }
@@ -72,8 +72,8 @@ final class Inode {
     children.values().forEach(child -> child.visitTree(visitor));
   }
 
-  void sync() {
-    data.sync();
+  void syncInode() {
+    data.syncData();
     syncedModifiedNanos = modifiedNanos;
     syncedChangeNanos = changeNanos;
     isSyncedExecutable = isExecutable;
@@ -86,18 +86,18 @@ final class Inode {
       changeNanos = syncedChangeNanos;
       isExecutable = isSyncedExecutable;
     }
-    sync();
+    syncInode();
   }
 
   /** Returns a detached, fully synced copy of this subtree. */
   Inode copyTree() {
     Inode copy = new Inode(number, type, changeNanos);
-    copy.data.write(0, ByteBuffer.wrap(data.toByteArray()));
+    copy.data.writeBytes(0, ByteBuffer.wrap(data.toByteArray()));
     copy.symlinkTarget = symlinkTarget;
     copy.modifiedNanos = modifiedNanos;
     copy.isExecutable = isExecutable;
     copy.isMountPoint = isMountPoint;
-    copy.sync();
+    copy.syncInode();
     children.forEach(
         (key, child) -> child.copyTree().moveTo(new Location(copy, key, child.getName())));
     return copy;

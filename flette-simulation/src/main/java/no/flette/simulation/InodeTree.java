@@ -57,7 +57,7 @@ final class InodeTree {
   }
 
   /** Resolves {@code path}. Unless {@code isExact}, any spelling that the profile folds matches. */
-  @Nullable Inode find(String path, boolean isExact) throws IOException {
+  @Nullable Inode findInode(String path, boolean isExact) throws IOException {
     Inode inode = root;
     if (path.isEmpty()) {
       return inode;
@@ -73,16 +73,16 @@ final class InodeTree {
     return inode;
   }
 
-  Inode require(String path) throws IOException {
-    Inode inode = find(path, false);
+  Inode requireInode(String path) throws IOException {
+    Inode inode = findInode(path, false);
     if (inode == null) {
       throw new NoSuchFileException(path);
     }
     return inode;
   }
 
-  Inode require(String path, FileStat.Type type) throws IOException {
-    Inode inode = require(path);
+  Inode requireInode(String path, FileStat.Type type) throws IOException {
+    Inode inode = requireInode(path);
     if (inode.type != type) {
       throw new FileSystemException(path, null, "is a " + inode.type + ", expected a " + type);
     }
@@ -94,7 +94,7 @@ final class InodeTree {
   Location requireVacant(String path, @Nullable Inode owner) throws IOException {
     String name = PathKeys.getName(path);
     requireValidComponent(path, name);
-    Inode directory = require(PathKeys.getParent(path), FileStat.Type.DIRECTORY);
+    Inode directory = requireInode(PathKeys.getParent(path), FileStat.Type.DIRECTORY);
     Optional<String> problem = profile.findNameProblem(name);
     if (problem.isPresent()) {
       throw new FileSystemException(path, null, problem.get());
@@ -107,14 +107,14 @@ final class InodeTree {
     return new Location(directory, key, name);
   }
 
-  void move(DirectoryJournal.Transaction transaction, Inode inode, @Nullable Location target) {
+  void moveInode(DirectoryJournal.Transaction transaction, Inode inode, @Nullable Location target) {
     boolean isNewFile = inode.location == null && inode.type == FileStat.Type.FILE;
     notifyWatchers(inode, Watcher.Kind.REMOVED);
     touchParent(inode);
     if (inode.isDirectory()) {
       inode.visitTree(moved -> watchers.forEach(watcher -> watcher.removeDirectory(moved)));
     }
-    transaction.move(inode, target);
+    transaction.moveInode(inode, target);
     inode.changeNanos = getTimestampNanos();
     touchParent(inode);
     notifyWatchers(inode, isNewFile ? Watcher.Kind.WRITING : Watcher.Kind.CHANGED);
@@ -126,7 +126,7 @@ final class InodeTree {
     }
     Location location = inode.location;
     if (location != null) {
-      watchers.forEach(watcher -> watcher.report(location, kind));
+      watchers.forEach(watcher -> watcher.reportEvent(location, kind));
     }
   }
 
@@ -153,7 +153,7 @@ final class InodeTree {
   private void touchParent(Inode inode) {
     Inode parent = inode.getParent();
     if (parent != null) {
-      parent.touch(getTimestampNanos());
+      parent.updateTimestamps(getTimestampNanos());
     }
   }
 

@@ -30,21 +30,21 @@ final class ProcessFileSystem implements FileSystem {
   }
 
   @Override
-  public @Nullable FileStat stat(String path) throws IOException {
+  public @Nullable FileStat statPath(String path) throws IOException {
     runHook(Operation.STAT, path);
-    return disk.stat(path);
+    return disk.statPath(path);
   }
 
   @Override
-  public List<DirectoryEntry> list(String path) throws IOException {
+  public List<DirectoryEntry> listDirectory(String path) throws IOException {
     runHook(Operation.LIST, path);
-    return disk.list(path);
+    return disk.listDirectory(path);
   }
 
   @Override
-  public FileHandle open(String path, OpenMode mode) throws IOException {
+  public FileHandle openFile(String path, OpenMode mode) throws IOException {
     runHook(mode == OpenMode.CREATE_NEW ? Operation.CREATE : Operation.OPEN, path);
-    return new ProcessFileHandle(path, disk.open(path, mode, false));
+    return new ProcessFileHandle(path, disk.openFile(path, mode, false));
   }
 
   @Override
@@ -66,15 +66,15 @@ final class ProcessFileSystem implements FileSystem {
   }
 
   @Override
-  public void rename(String source, String target) throws IOException {
+  public void renamePath(String source, String target) throws IOException {
     runHook(Operation.RENAME, source);
-    disk.rename(source, target);
+    disk.renamePath(source, target);
   }
 
   @Override
-  public void replace(String source, String target, String displaced) throws IOException {
+  public void replaceFile(String source, String target, String displaced) throws IOException {
     runHook(Operation.REPLACE, target);
-    disk.replace(source, target, displaced, () -> runHook(Operation.RENAME, source));
+    disk.replaceFile(source, target, displaced, () -> runHook(Operation.RENAME, source));
   }
 
   @Override
@@ -90,10 +90,10 @@ final class ProcessFileSystem implements FileSystem {
   }
 
   @Override
-  public void sync(Collection<String> paths) throws IOException {
+  public void syncPaths(Collection<String> paths) throws IOException {
     for (String path : paths) {
       runHook(Operation.SYNC, path);
-      disk.sync(List.of(path));
+      disk.syncPaths(List.of(path));
     }
   }
 
@@ -115,10 +115,10 @@ final class ProcessFileSystem implements FileSystem {
   }
 
   @Override
-  public Watcher watch(Scheduler scheduler, Consumer<List<Watcher.Event>> listener)
+  public Watcher createWatcher(Scheduler scheduler, Consumer<List<Watcher.Event>> listener)
       throws IOException {
     runHook(Operation.WATCH, "");
-    return new ProcessWatcher(disk.watch(scheduler, listener));
+    return new ProcessWatcher(disk.createWatcher(scheduler, listener));
   }
 
   private void runHook(Operation operation, String path) throws IOException {
@@ -141,7 +141,7 @@ final class ProcessFileSystem implements FileSystem {
     }
 
     @Override
-    public void release(boolean isPowerLoss) {
+    public void releaseResource(boolean isPowerLoss) {
       try {
         delegate.close();
       } catch (IOException e) {
@@ -171,27 +171,27 @@ final class ProcessFileSystem implements FileSystem {
     }
 
     @Override
-    public int read(long position, byte[] buffer, int offset, int length) throws IOException {
+    public int readBytes(long position, byte[] buffer, int offset, int length) throws IOException {
       runHook(Operation.READ, path);
-      return delegate.read(position, buffer, offset, length);
+      return delegate.readBytes(position, buffer, offset, length);
     }
 
     @Override
-    public void write(long position, ByteBuffer data) throws IOException {
+    public void writeBytes(long position, ByteBuffer data) throws IOException {
       runHook(Operation.WRITE, path);
-      delegate.write(position, data);
+      delegate.writeBytes(position, data);
     }
 
     @Override
-    public void truncate(long size) throws IOException {
+    public void truncateFile(long size) throws IOException {
       runHook(Operation.TRUNCATE, path);
-      delegate.truncate(size);
+      delegate.truncateFile(size);
     }
 
     @Override
-    public FileStat stat() throws IOException {
+    public FileStat getStat() throws IOException {
       runHook(Operation.STAT, path);
-      return delegate.stat();
+      return delegate.getStat();
     }
 
     @Override
@@ -201,9 +201,9 @@ final class ProcessFileSystem implements FileSystem {
     }
 
     @Override
-    public void sync() throws IOException {
+    public void syncFile() throws IOException {
       runHook(Operation.SYNC, path);
-      delegate.sync();
+      delegate.syncFile();
     }
   }
 }

@@ -32,14 +32,15 @@ final class ProcessNetwork implements Network {
   }
 
   @Override
-  public CompletableFuture<Connection> connect(Address address, Fingerprint expectedPeer) {
+  public CompletableFuture<Connection> connectToPeer(Address address, Fingerprint expectedPeer) {
     Handshake handshake = new Handshake(address, expectedPeer);
     world.scheduleNanos(network.sampleLatencyNanos(), handshake::reachAcceptor);
     return handshake.result;
   }
 
   @Override
-  public Closeable listen(Address address, Consumer<Connection> onAccept) throws IOException {
+  public Closeable listenOnAddress(Address address, Consumer<Connection> onAccept)
+      throws IOException {
     process.requireAlive();
     Acceptor acceptor = new Acceptor(this, onAccept);
     if (network.acceptors.putIfAbsent(address, acceptor) != null) {
@@ -58,49 +59,49 @@ final class ProcessNetwork implements Network {
     Handshake(Address address, Fingerprint expectedPeer) {
       this.address = address;
       this.expectedPeer = expectedPeer;
-      timeout = process.schedule(CONNECT_TIMEOUT, () -> fail("timed out"));
+      timeout = process.scheduleTask(CONNECT_TIMEOUT, () -> failHandshake("timed out"));
     }
 
     void reachAcceptor() {
       Acceptor acceptor = network.acceptors.get(address);
       if (acceptor == null) {
-        reply(() -> fail("refused"));
+        sendReply(() -> failHandshake("refused"));
         return;
       }
       SimulatedProcess remote = acceptor.owner.process;
       if (!network.isBlocked(process.node, remote.node)
           && !network.isBlocked(remote.node, process.node)) {
-        remote.dispatch(() -> accept(acceptor));
+        remote.dispatchTask(() -> acceptConnection(acceptor));
       }
     }
 
-    private void accept(Acceptor acceptor) {
+    private void acceptConnection(Acceptor acceptor) {
       if (result.isDone() || !process.isAlive()) {
         return;
       }
       if (!acceptor.owner.fingerprint.equals(expectedPeer)) {
-        reply(() -> fail("the peer has an unexpected key"));
+        sendReply(() -> failHandshake("the peer has an unexpected key"));
       } else {
         var local = new SimulatedConnection(world, process, expectedPeer);
         var remote = new SimulatedConnection(world, acceptor.owner.process, fingerprint);
-        SimulatedConnection.pair(local, remote);
-        reply(() -> succeed(local));
+        SimulatedConnection.pairEndpoints(local, remote);
+        sendReply(() -> completeHandshake(local));
         acceptor.onAccept.accept(remote);
       }
     }
 
-    private void reply(Runnable task) {
-      process.schedule(Duration.ofNanos(network.sampleLatencyNanos()), task);
+    private void sendReply(Runnable task) {
+      process.scheduleTask(Duration.ofNanos(network.sampleLatencyNanos()), task);
     }
 
-    private void succeed(Connection connection) {
+    private void completeHandshake(Connection connection) {
       timeout.cancel();
       if (!result.complete(connection)) {
         connection.close();
       }
     }
 
-    private void fail(String reason) {
+    private void failHandshake(String reason) {
       timeout.cancel();
       result.completeExceptionally(new ConnectException("connect to " + address + ": " + reason));
     }

@@ -54,7 +54,7 @@ final class SimulatedConnection implements Connection, SimulatedProcess.Resource
     network.connections.add(this);
   }
 
-  static void pair(SimulatedConnection first, SimulatedConnection second) {
+  static void pairEndpoints(SimulatedConnection first, SimulatedConnection second) {
     first.peer = second;
     second.peer = first;
     first.id = first.network.connectionCount++;
@@ -67,7 +67,7 @@ final class SimulatedConnection implements Connection, SimulatedProcess.Resource
   }
 
   @Override
-  public void start(Listener listener) {
+  public void startReceiving(Listener listener) {
     if (this.listener != null) {
       throw new IllegalStateException("connection is already started");
     }
@@ -77,7 +77,7 @@ final class SimulatedConnection implements Connection, SimulatedProcess.Resource
   }
 
   @Override
-  public void send(MessageLite message) {
+  public void sendMessage(MessageLite message) {
     if (closeCause != null) {
       return;
     }
@@ -92,10 +92,10 @@ final class SimulatedConnection implements Connection, SimulatedProcess.Resource
     }
     network.recordFrame(frame.length);
     if (peer.closeCause == null) {
-      peer.enqueue(network.frameRewriter.rewriteFrame(getNode(), message, frame));
+      peer.enqueueFrame(network.frameRewriter.rewriteFrame(getNode(), message, frame));
     } else {
       // The peer's host answers data for an unknown connection with a reset.
-      enqueue(null);
+      enqueueFrame(null);
     }
   }
 
@@ -129,16 +129,16 @@ final class SimulatedConnection implements Connection, SimulatedProcess.Resource
       while (getUnsentBytes() > 0 && !peer.inFlight.isEmpty()) {
         peer.dropLastPacket();
       }
-      peer.enqueue(null);
+      peer.enqueueFrame(null);
       markClosed(new IOException("connection closed locally"));
     }
   }
 
   @Override
-  public void release(boolean isPowerLoss) {
+  public void releaseResource(boolean isPowerLoss) {
     peer.dropSuffix();
     if (!isPowerLoss) {
-      peer.enqueue(null);
+      peer.enqueueFrame(null);
     }
     markClosed(new IOException("process killed"));
   }
@@ -147,14 +147,14 @@ final class SimulatedConnection implements Connection, SimulatedProcess.Resource
     return process.node;
   }
 
-  void reset() {
+  void resetConnection() {
     dropSuffix();
-    enqueue(null);
+    enqueueFrame(null);
     peer.dropSuffix();
-    peer.enqueue(null);
+    peer.enqueueFrame(null);
   }
 
-  void stall() {
+  void stallConnection() {
     isStalled = true;
     peer.isStalled = true;
   }
@@ -174,7 +174,7 @@ final class SimulatedConnection implements Connection, SimulatedProcess.Resource
     world.scheduleNanos(delayNanos, () -> receiveSegment(packet, length));
   }
 
-  private void enqueue(byte @Nullable [] frame) {
+  private void enqueueFrame(byte @Nullable [] frame) {
     if (closeCause == null && !isInputShutDown) {
       isInputShutDown = frame == null;
       Packet packet = new Packet(frame, world.getNanos() + network.sampleLatencyNanos());
@@ -211,7 +211,7 @@ final class SimulatedConnection implements Connection, SimulatedProcess.Resource
       packet.remainingBytes -= length;
       if (packet.remainingBytes == 0) {
         arrived.add(inFlight.remove());
-        process.dispatch(this::deliverArrived);
+        process.dispatchTask(this::deliverArrived);
       }
     }
     resumeTransmission();
@@ -221,10 +221,10 @@ final class SimulatedConnection implements Connection, SimulatedProcess.Resource
     while (listener != null && isReading && !arrived.isEmpty()) {
       byte[] frame = arrived.remove().frame;
       if (frame == null) {
-        peer.enqueue(null);
+        peer.enqueueFrame(null);
         markClosed(new IOException("connection closed by the peer"));
       } else if (frame.length > maxFrameBytes) {
-        peer.enqueue(null);
+        peer.enqueueFrame(null);
         markClosed(
             new IOException("frame has " + frame.length + " bytes; the limit is " + maxFrameBytes));
       } else {

@@ -54,14 +54,14 @@ public final class SimulatedDisk implements FileSystem {
   }
 
   @Override
-  public @Nullable FileStat stat(String path) throws IOException {
-    Inode inode = tree.find(path, true);
+  public @Nullable FileStat statPath(String path) throws IOException {
+    Inode inode = tree.findInode(path, true);
     return inode == null ? null : tree.getStat(inode);
   }
 
   @Override
-  public List<DirectoryEntry> list(String path) throws IOException {
-    return tree.require(path, FileStat.Type.DIRECTORY).children.values().stream()
+  public List<DirectoryEntry> listDirectory(String path) throws IOException {
+    return tree.requireInode(path, FileStat.Type.DIRECTORY).children.values().stream()
         .map(child -> new DirectoryEntry(child.getName(), tree.getStat(child)))
         .sorted(Comparator.comparing(DirectoryEntry::name))
         .toList();
@@ -69,35 +69,35 @@ public final class SimulatedDisk implements FileSystem {
 
   /** Opens a file as another program. On Windows the handle blocks renames and deletes. */
   @Override
-  public FileHandle open(String path, OpenMode mode) throws IOException {
-    return open(path, mode, true);
+  public FileHandle openFile(String path, OpenMode mode) throws IOException {
+    return openFile(path, mode, true);
   }
 
-  FileHandle open(String path, OpenMode mode, boolean isForeign) throws IOException {
+  FileHandle openFile(String path, OpenMode mode, boolean isForeign) throws IOException {
     Inode inode =
         mode == OpenMode.CREATE_NEW
-            ? create(path, FileStat.Type.FILE)
-            : tree.require(path, FileStat.Type.FILE);
+            ? createInode(path, FileStat.Type.FILE)
+            : tree.requireInode(path, FileStat.Type.FILE);
     return new SimulatedFileHandle(tree, inode, mode != OpenMode.READ, isForeign);
   }
 
   @Override
   public String readSymlink(String path) throws IOException {
-    return tree.require(path, FileStat.Type.SYMLINK).symlinkTarget;
+    return tree.requireInode(path, FileStat.Type.SYMLINK).symlinkTarget;
   }
 
   @Override
   public void createSymlink(String path, String target) throws IOException {
-    create(path, FileStat.Type.SYMLINK).symlinkTarget = target;
+    createInode(path, FileStat.Type.SYMLINK).symlinkTarget = target;
   }
 
   @Override
   public void createDirectory(String path) throws IOException {
-    create(path, FileStat.Type.DIRECTORY);
+    createInode(path, FileStat.Type.DIRECTORY);
   }
 
   @Override
-  public void rename(String source, String target) throws IOException {
+  public void renamePath(String source, String target) throws IOException {
     Inode inode = requireMovable(source);
     Location location = tree.requireVacant(target, source.equals(target) ? null : inode);
     for (Inode parent = location.directory(); parent != null; parent = parent.getParent()) {
@@ -105,15 +105,15 @@ public final class SimulatedDisk implements FileSystem {
         throw new FileSystemException(source, target, "the target is inside the source");
       }
     }
-    tree.move(tree.journal.beginTransaction(), inode, location);
+    tree.moveInode(tree.journal.beginTransaction(), inode, location);
   }
 
   @Override
-  public void replace(String source, String target, String displaced) throws IOException {
-    replace(source, target, displaced, () -> {});
+  public void replaceFile(String source, String target, String displaced) throws IOException {
+    replaceFile(source, target, displaced, () -> {});
   }
 
-  void replace(String source, String target, String displaced, Action betweenRenames)
+  void replaceFile(String source, String target, String displaced, Action betweenRenames)
       throws IOException {
     Inode newInode = requireMovable(source);
     Inode oldInode = requireMovable(target);
@@ -124,17 +124,17 @@ public final class SimulatedDisk implements FileSystem {
     Location targetLocation = tree.requireVacant(target, oldInode);
     tree.requireVacant(displaced, null);
     if (tree.profile == FileSystemProfile.WINDOWS) {
-      rename(target, displaced);
+      renamePath(target, displaced);
       betweenRenames.run();
-      rename(source, target);
+      renamePath(source, target);
       return;
     }
     DirectoryJournal.Transaction exchange = tree.journal.beginTransaction();
-    tree.move(exchange, oldInode, null);
-    tree.move(exchange, newInode, targetLocation);
-    tree.move(exchange, oldInode, sourceLocation);
+    tree.moveInode(exchange, oldInode, null);
+    tree.moveInode(exchange, newInode, targetLocation);
+    tree.moveInode(exchange, oldInode, sourceLocation);
     betweenRenames.run();
-    rename(source, displaced);
+    renamePath(source, displaced);
   }
 
   @Override
@@ -144,24 +144,24 @@ public final class SimulatedDisk implements FileSystem {
       throw new FileSystemException(path, null, "is a directory");
     }
     tree.usableBytes += inode.data.getSize();
-    tree.move(tree.journal.beginTransaction(), inode, null);
+    tree.moveInode(tree.journal.beginTransaction(), inode, null);
   }
 
   @Override
   public void deleteDirectory(String path) throws IOException {
-    if (!tree.require(path, FileStat.Type.DIRECTORY).children.isEmpty()) {
+    if (!tree.requireInode(path, FileStat.Type.DIRECTORY).children.isEmpty()) {
       throw new DirectoryNotEmptyException(path);
     }
-    tree.move(tree.journal.beginTransaction(), requireMovable(path), null);
+    tree.moveInode(tree.journal.beginTransaction(), requireMovable(path), null);
   }
 
   @Override
-  public void sync(Collection<String> paths) throws IOException {
+  public void syncPaths(Collection<String> paths) throws IOException {
     List<Inode> directories = new ArrayList<>();
     for (String path : paths) {
-      Inode inode = tree.find(path, false);
+      Inode inode = tree.findInode(path, false);
       if (inode != null) {
-        inode.sync();
+        inode.syncInode();
         if (inode.isDirectory()) {
           directories.add(inode);
         }
@@ -174,7 +174,7 @@ public final class SimulatedDisk implements FileSystem {
 
   @Override
   public boolean isOpenForWriting(String path) throws IOException {
-    return tree.require(path).writerCount > 0;
+    return tree.requireInode(path).writerCount > 0;
   }
 
   @Override
@@ -188,26 +188,26 @@ public final class SimulatedDisk implements FileSystem {
   }
 
   @Override
-  public Watcher watch(Scheduler scheduler, Consumer<List<Watcher.Event>> listener) {
+  public Watcher createWatcher(Scheduler scheduler, Consumer<List<Watcher.Event>> listener) {
     return new SimulatedWatcher(tree, () -> watcherFaults, random, scheduler, listener);
   }
 
   /** Creates or overwrites a file in place, without a sync. Creates missing parent directories. */
   public void writeFile(String path, byte[] content) throws IOException {
     createDirectories(PathKeys.getParent(path));
-    OpenMode mode = tree.find(path, false) == null ? OpenMode.CREATE_NEW : OpenMode.READ_WRITE;
-    try (FileHandle handle = open(path, mode)) {
-      handle.truncate(0);
-      handle.write(0, ByteBuffer.wrap(content));
+    OpenMode mode = tree.findInode(path, false) == null ? OpenMode.CREATE_NEW : OpenMode.READ_WRITE;
+    try (FileHandle handle = openFile(path, mode)) {
+      handle.truncateFile(0);
+      handle.writeBytes(0, ByteBuffer.wrap(content));
     }
   }
 
   public byte[] readFile(String path) throws IOException {
-    return tree.require(path, FileStat.Type.FILE).data.toByteArray();
+    return tree.requireInode(path, FileStat.Type.FILE).data.toByteArray();
   }
 
   public void createDirectories(String path) throws IOException {
-    if (tree.find(path, false) == null) {
+    if (tree.findInode(path, false) == null) {
       createDirectories(PathKeys.getParent(path));
       createDirectory(path);
     }
@@ -215,8 +215,8 @@ public final class SimulatedDisk implements FileSystem {
 
   /** Moves a file over {@code target} atomically, as an application's save does. */
   public void renameReplacing(String source, String target) throws IOException {
-    if (tree.find(target, false) == null) {
-      rename(source, target);
+    if (tree.findInode(target, false) == null) {
+      renamePath(source, target);
       return;
     }
     Inode newInode = requireMovable(source);
@@ -226,16 +226,16 @@ public final class SimulatedDisk implements FileSystem {
     }
     Location location = tree.requireVacant(target, oldInode);
     DirectoryJournal.Transaction transaction = tree.journal.beginTransaction();
-    transaction.move(oldInode, null);
-    tree.move(transaction, newInode, location);
+    transaction.moveInode(oldInode, null);
+    tree.moveInode(transaction, newInode, location);
   }
 
   public void deleteRecursively(String path) throws IOException {
-    if (!tree.require(path).isDirectory()) {
+    if (!tree.requireInode(path).isDirectory()) {
       deleteFile(path);
       return;
     }
-    for (DirectoryEntry entry : list(path)) {
+    for (DirectoryEntry entry : listDirectory(path)) {
       deleteRecursively(path + "/" + entry.name());
     }
     deleteDirectory(path);
@@ -250,7 +250,7 @@ public final class SimulatedDisk implements FileSystem {
 
   /** Makes everything durable, as the operating system's write-back eventually does. */
   public void syncAll() {
-    tree.root.visitTree(Inode::sync);
+    tree.root.visitTree(Inode::syncInode);
     tree.journal.syncAll();
   }
 
@@ -276,14 +276,14 @@ public final class SimulatedDisk implements FileSystem {
       action.run();
     } finally {
       tree.changedInodes = null;
-      changed.forEach(Inode::sync);
+      changed.forEach(Inode::syncInode);
       tree.journal.syncInodes(changed);
     }
   }
 
   /** Flips one random bit of a non-empty file without changing its metadata. */
   public void corruptFile(String path) throws IOException {
-    FileData data = tree.require(path, FileStat.Type.FILE).data;
+    FileData data = tree.requireInode(path, FileStat.Type.FILE).data;
     data.flipBit(random.nextInt(data.getSize()), random.nextInt(Byte.SIZE));
   }
 
@@ -294,7 +294,7 @@ public final class SimulatedDisk implements FileSystem {
 
   /** Denies all access to a file's content or to a directory's entries. */
   public void makeUnreadable(String path) throws IOException {
-    Inode inode = tree.require(path);
+    Inode inode = tree.requireInode(path);
     inode.isUnreadable = true;
     tree.notifyWatchers(inode, Watcher.Kind.CHANGED);
   }
@@ -309,7 +309,7 @@ public final class SimulatedDisk implements FileSystem {
   }
 
   public void setMountPoint(String path, boolean isMountPoint) throws IOException {
-    tree.require(path).isMountPoint = isMountPoint;
+    tree.requireInode(path).isMountPoint = isMountPoint;
   }
 
   /** Sets the granularity of timestamps. The default is 4 ms. */
@@ -323,7 +323,7 @@ public final class SimulatedDisk implements FileSystem {
 
   /** Substitutes an empty directory for the root without any watcher event, as an unmount does. */
   public void replaceRoot() {
-    mount(tree.allocateInode(FileStat.Type.DIRECTORY));
+    mountRoot(tree.allocateInode(FileStat.Type.DIRECTORY));
   }
 
   /** Like {@link #replaceRoot}, and returns a task that puts the original root back. */
@@ -331,7 +331,7 @@ public final class SimulatedDisk implements FileSystem {
     Inode original = tree.root;
     syncAll();
     replaceRoot();
-    return () -> mount(original);
+    return () -> mountRoot(original);
   }
 
   public Snapshot takeSnapshot() {
@@ -340,7 +340,7 @@ public final class SimulatedDisk implements FileSystem {
 
   /** Substitutes a copy of {@code snapshot} for the root without any watcher event. */
   public void restoreSnapshot(Snapshot snapshot) {
-    mount(snapshot.root.copyTree());
+    mountRoot(snapshot.root.copyTree());
     tree.nextInodeNumber = Math.max(tree.nextInodeNumber, snapshot.nextInodeNumber);
   }
 
@@ -350,24 +350,24 @@ public final class SimulatedDisk implements FileSystem {
     tree.root.visitTree(inode -> inode.losePower(random));
   }
 
-  private void mount(Inode root) {
+  private void mountRoot(Inode root) {
     tree.invalidateHandles();
     tree.journal.syncAll();
     tree.root = root;
   }
 
-  private Inode create(String path, FileStat.Type type) throws IOException {
+  private Inode createInode(String path, FileStat.Type type) throws IOException {
     Location location = tree.requireVacant(path, null);
     if (tree.usableBytes == 0) {
       throw InodeTree.createDiskFullException(path);
     }
     Inode inode = tree.allocateInode(type);
-    tree.move(tree.journal.beginTransaction(), inode, location);
+    tree.moveInode(tree.journal.beginTransaction(), inode, location);
     return inode;
   }
 
   private Inode requireMovable(String path) throws IOException {
-    Inode inode = tree.require(path);
+    Inode inode = tree.requireInode(path);
     if (inode.location == null || inode.isMountPoint) {
       throw new FileSystemException(path, null, "Device or resource busy");
     }

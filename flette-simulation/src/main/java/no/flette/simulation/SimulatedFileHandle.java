@@ -26,19 +26,19 @@ final class SimulatedFileHandle implements FileHandle {
   }
 
   @Override
-  public int read(long position, byte[] buffer, int offset, int length) throws IOException {
+  public int readBytes(long position, byte[] buffer, int offset, int length) throws IOException {
     requireOpen();
-    return inode.data.read(position, buffer, offset, length);
+    return inode.data.readBytes(position, buffer, offset, length);
   }
 
   @Override
-  public void write(long position, ByteBuffer data) throws IOException {
+  public void writeBytes(long position, ByteBuffer data) throws IOException {
     requireWritable();
     long growth = Math.max(0, position + data.remaining() - inode.data.getSize());
     long excess = Math.max(0, growth - tree.usableBytes);
     int length = (int) Math.max(0, data.remaining() - excess);
     if (length > 0) {
-      inode.data.write(Math.toIntExact(position), data.slice(data.position(), length));
+      inode.data.writeBytes(Math.toIntExact(position), data.slice(data.position(), length));
       data.position(data.position() + length);
       tree.usableBytes -= growth - excess;
       recordWrite();
@@ -49,19 +49,19 @@ final class SimulatedFileHandle implements FileHandle {
   }
 
   @Override
-  public void truncate(long size) throws IOException {
+  public void truncateFile(long size) throws IOException {
     requireWritable();
     if (size > inode.data.getSize()) {
-      write(size - 1, ByteBuffer.allocate(1));
+      writeBytes(size - 1, ByteBuffer.allocate(1));
     } else if (size < inode.data.getSize()) {
       tree.usableBytes += inode.data.getSize() - size;
-      inode.data.resize((int) size);
+      inode.data.resizeFile((int) size);
       recordWrite();
     }
   }
 
   @Override
-  public FileStat stat() throws IOException {
+  public FileStat getStat() throws IOException {
     requireOpen();
     return tree.getStat(inode);
   }
@@ -76,9 +76,9 @@ final class SimulatedFileHandle implements FileHandle {
   }
 
   @Override
-  public void sync() throws IOException {
+  public void syncFile() throws IOException {
     requireOpen();
-    inode.sync();
+    inode.syncInode();
   }
 
   @Override
@@ -98,7 +98,7 @@ final class SimulatedFileHandle implements FileHandle {
   }
 
   private void recordWrite() {
-    inode.touch(tree.getTimestampNanos());
+    inode.updateTimestamps(tree.getTimestampNanos());
     tree.notifyWatchers(inode, Watcher.Kind.WRITING);
   }
 

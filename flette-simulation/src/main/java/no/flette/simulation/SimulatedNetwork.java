@@ -73,7 +73,7 @@ public final class SimulatedNetwork {
     this.frameRewriter = frameRewriter;
   }
 
-  /** Sets the one-way delay of each frame. Frames of different connections overtake each other. */
+  /** Sets the one-way delay of each frame. Frames of different connections are reordered. */
   public void setLatency(DelayRange latency) {
     this.latency = latency;
   }
@@ -89,22 +89,22 @@ public final class SimulatedNetwork {
   }
 
   /** Holds frames in one direction, as TCP does while packets are lost, and fails new connects. */
-  public void block(SimulatedNode sender, SimulatedNode receiver) {
+  public void blockLink(SimulatedNode sender, SimulatedNode receiver) {
     blockedLinks.add(new Link(sender, receiver));
   }
 
-  public void unblock(SimulatedNode sender, SimulatedNode receiver) {
+  public void unblockLink(SimulatedNode sender, SimulatedNode receiver) {
     blockedLinks.remove(new Link(sender, receiver));
     resumeTransmission();
   }
 
   /** Blocks both directions between two nodes. */
-  public void partition(SimulatedNode first, SimulatedNode second) {
-    block(first, second);
-    block(second, first);
+  public void partitionNodes(SimulatedNode first, SimulatedNode second) {
+    blockLink(first, second);
+    blockLink(second, first);
   }
 
-  /** Blocks or unblocks all traffic of {@code node}, independently of {@link #block}. */
+  /** Blocks or unblocks all traffic of {@code node}, independently of {@link #blockLink}. */
   public void setIsolated(SimulatedNode node, boolean isIsolated) {
     if (isIsolated) {
       isolatedNodes.add(node);
@@ -115,7 +115,7 @@ public final class SimulatedNetwork {
   }
 
   /** Removes all blocks, isolations and rate limits. Stalled connections stay stalled. */
-  public void heal() {
+  public void healPartitions() {
     blockedLinks.clear();
     isolatedNodes.clear();
     uplinks.clear();
@@ -125,12 +125,12 @@ public final class SimulatedNetwork {
 
   /** Resets each connection of {@code node} with {@code probability}, losing frames in flight. */
   public void resetConnections(SimulatedNode node, double probability) {
-    selectConnections(node, probability).forEach(SimulatedConnection::reset);
+    selectConnections(node, probability).forEach(SimulatedConnection::resetConnection);
   }
 
   /** Makes each connection of {@code node}, with {@code probability}, drop all later frames. */
   public void stallConnections(SimulatedNode node, double probability) {
-    selectConnections(node, probability).forEach(SimulatedConnection::stall);
+    selectConnections(node, probability).forEach(SimulatedConnection::stallConnection);
   }
 
   /** Returns the total size of the frames that all nodes have sent. */

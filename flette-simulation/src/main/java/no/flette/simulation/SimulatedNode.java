@@ -18,7 +18,8 @@ import no.flette.platform.store.KeyValueStore;
  * One machine that runs one process at a time.
  *
  * <p>The environment, network, file systems and stores belong to the current process. {@link
- * #crash} and {@link #losePower} invalidate them. To restart, get them again and start the program.
+ * #crashNode} and {@link #losePower} invalidate them. To restart, get them again and start the
+ * program.
  */
 public final class SimulatedNode {
   public static final DelayRange DEFAULT_WORK_DELAY =
@@ -126,15 +127,15 @@ public final class SimulatedNode {
   }
 
   /** Kills the process. Its connections are reset and unsynced writes survive. */
-  public void crash() {
-    world.trace(name + " crashes");
+  public void crashNode() {
+    world.traceMessage(name + " crashes");
     replaceProcess(false);
     exitListeners.forEach(Runnable::run);
   }
 
   /** Kills the process without notice to its peers, and drops part of the unsynced writes. */
   public void losePower() {
-    world.trace(name + " loses power");
+    world.traceMessage(name + " loses power");
     replaceProcess(true);
     disks.values().forEach(SimulatedDisk::losePower);
     stores.values().forEach(store -> store.losePower(random));
@@ -143,13 +144,13 @@ public final class SimulatedNode {
 
   /** Freezes or resumes the process. Its clocks keep running. */
   public void setPaused(boolean isPaused) {
-    world.trace(name + (isPaused ? " is suspended" : " resumes"));
+    world.traceMessage(name + (isPaused ? " is suspended" : " resumes"));
     process.setPaused(isPaused);
   }
 
   /** Moves the wall clock, and so the timestamps of files, by a possibly negative offset. */
   public void shiftWallClock(Duration offset) {
-    world.trace(name + " shifts its wall clock by " + offset);
+    world.traceMessage(name + " shifts its wall clock by " + offset);
     wallOffsetMillis += offset.toMillis();
   }
 
@@ -170,13 +171,13 @@ public final class SimulatedNode {
 
   /** Crashes the process and replaces the stores, leaving the disks as they are. */
   public void restoreStores(Snapshot snapshot) {
-    crash();
+    crashNode();
     stores.clear();
     snapshot.stores.forEach((storeName, store) -> stores.put(storeName, store.copyCommitted()));
   }
 
   /** Crashes the process and empties all disks and stores. */
-  public void wipe() {
+  public void wipeDisks() {
     restoreSnapshot(new Snapshot());
   }
 
@@ -202,12 +203,12 @@ public final class SimulatedNode {
     if (!isExpectedExit.test(error)) {
       throw new AssertionError("defect on " + name + ": " + error, error);
     }
-    world.trace(name + " exits: " + error.getMessage());
-    crash();
+    world.traceMessage(name + " exits: " + error.getMessage());
+    crashNode();
   }
 
   private void replaceProcess(boolean isPowerLoss) {
-    process.kill(isPowerLoss);
+    process.killProcess(isPowerLoss);
     process = new SimulatedProcess(world, this, random.split());
     environment = new Environment(process, clock, random.split());
   }

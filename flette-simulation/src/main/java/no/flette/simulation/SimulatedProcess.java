@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedProcess implements Scheduler {
   /** Something that the operating system releases when the process ends. */
   interface Resource {
-    void release(boolean isPowerLoss);
+    void releaseResource(boolean isPowerLoss);
   }
 
   /** Unwinds the stack of a task whose process was killed during a storage operation. */
@@ -58,14 +58,15 @@ final class SimulatedProcess implements Scheduler {
   }
 
   @Override
-  public Timer schedule(Duration delay, Runnable task) {
+  public Timer scheduleTask(Duration delay, Runnable task) {
     ScheduledTask scheduled = new ScheduledTask(task);
-    scheduled.event = world.schedule(delay, () -> dispatch(scheduled));
+    scheduled.event = world.scheduleTask(delay, () -> dispatchTask(scheduled));
     return scheduled;
   }
 
   @Override
-  public <T extends @Nullable Object> CompletableFuture<T> offload(Lane lane, Callable<T> work) {
+  public <T extends @Nullable Object> CompletableFuture<T> offloadWork(
+      Lane lane, Callable<T> work) {
     CompletableFuture<T> future = new CompletableFuture<>();
     dispatchAfterWorkDelay(() -> {
       try {
@@ -79,7 +80,7 @@ final class SimulatedProcess implements Scheduler {
   }
 
   /** Like {@link #execute}, for a caller that is itself a world event and may run the task. */
-  void dispatch(Runnable task) {
+  void dispatchTask(Runnable task) {
     if (isAlive && !isPaused && readyTasks.isEmpty()) {
       runTask(task);
     } else {
@@ -118,16 +119,16 @@ final class SimulatedProcess implements Scheduler {
     scheduleDrain();
   }
 
-  void kill(boolean isPowerLoss) {
+  void killProcess(boolean isPowerLoss) {
     isAlive = false;
     readyTasks.clear();
     List<Resource> held = new ArrayList<>(resources);
     resources.clear();
-    held.forEach(resource -> resource.release(isPowerLoss));
+    held.forEach(resource -> resource.releaseResource(isPowerLoss));
   }
 
   private void dispatchAfterWorkDelay(Runnable task) {
-    world.scheduleNanos(node.getWorkDelay().sampleNanos(random), () -> dispatch(task));
+    world.scheduleNanos(node.getWorkDelay().sampleNanos(random), () -> dispatchTask(task));
   }
 
   private void scheduleDrain() {

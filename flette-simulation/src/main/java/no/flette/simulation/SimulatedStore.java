@@ -25,14 +25,14 @@ final class SimulatedStore implements KeyValueStore, SimulatedProcess.Resource {
   }
 
   @Override
-  public byte @Nullable [] get(byte[] key) {
+  public byte @Nullable [] getValue(byte[] key) {
     requireOpen();
     byte[] value = state.rows.get(key);
     return value == null ? null : value.clone();
   }
 
   @Override
-  public List<Row> scan(byte[] fromKey, byte[] toKey, int limit) {
+  public List<Row> scanRows(byte[] fromKey, byte[] toKey, int limit) {
     requireOpen();
     List<Row> rows = new ArrayList<>();
     for (Map.Entry<byte[], byte[]> row : state.rows.tailMap(fromKey).entrySet()) {
@@ -45,19 +45,19 @@ final class SimulatedStore implements KeyValueStore, SimulatedProcess.Resource {
   }
 
   @Override
-  public void put(byte[] key, byte[] value) {
+  public void putValue(byte[] key, byte[] value) {
     requireOpen();
-    state.write(key.clone(), value.clone());
+    state.writeValue(key.clone(), value.clone());
   }
 
   @Override
-  public void delete(byte[] key) {
+  public void deleteKey(byte[] key) {
     requireOpen();
-    state.write(key.clone(), null);
+    state.writeValue(key.clone(), null);
   }
 
   @Override
-  public void commit() {
+  public void commitWrites() {
     requireOpen();
     try {
       process.beforeOperation(Operation.STORE_COMMIT, name, "");
@@ -65,26 +65,26 @@ final class SimulatedStore implements KeyValueStore, SimulatedProcess.Resource {
       state.rollBack();
       throw new UncheckedIOException(e);
     }
-    state.commit();
+    state.commitWrites();
   }
 
   @Override
-  public void sync() throws IOException {
+  public void syncCommits() throws IOException {
     process.beforeOperation(Operation.STORE_SYNC, name, "");
     if (isClosed) {
       throw createClosedException();
     }
-    state.sync();
+    state.syncCommits();
   }
 
   @Override
   public void close() {
     process.removeResource(this);
-    release(false);
+    releaseResource(false);
   }
 
   @Override
-  public void release(boolean isPowerLoss) {
+  public void releaseResource(boolean isPowerLoss) {
     if (!isClosed) {
       isClosed = true;
       state.rollBack();

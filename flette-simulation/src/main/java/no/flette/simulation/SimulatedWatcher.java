@@ -42,7 +42,7 @@ final class SimulatedWatcher implements Watcher {
 
   @Override
   public void addDirectory(String path) throws IOException {
-    Inode directory = tree.require(path, FileStat.Type.DIRECTORY);
+    Inode directory = tree.requireInode(path, FileStat.Type.DIRECTORY);
     int limit = faults.get().maxDirectoryCount();
     if (!pathsByDirectory.containsKey(directory) && pathsByDirectory.size() >= limit) {
       throw new IOException("cannot watch '" + path + "': the limit is " + limit + " directories");
@@ -60,7 +60,7 @@ final class SimulatedWatcher implements Watcher {
     pathsByDirectory.remove(directory);
   }
 
-  void report(Inode.Location location, Kind kind) {
+  void reportEvent(Inode.Location location, Kind kind) {
     String directory = pathsByDirectory.get(location.directory());
     if (directory == null || random.nextDouble() < faults.get().dropProbability()) {
       return;
@@ -68,14 +68,15 @@ final class SimulatedWatcher implements Watcher {
     Event event =
         new Event(kind, directory.isEmpty() ? location.name() : directory + "/" + location.name());
     if (batch.isEmpty()) {
-      scheduler.schedule(Duration.ofNanos(faults.get().delay().sampleNanos(random)), this::deliver);
+      scheduler.scheduleTask(
+          Duration.ofNanos(faults.get().delay().sampleNanos(random)), this::deliverEvents);
     } else if (batch.size() > MAX_BATCH_EVENTS || batch.getLast().equals(event)) {
       return;
     }
     batch.add(event);
   }
 
-  private void deliver() {
+  private void deliverEvents() {
     boolean isOverflow =
         batch.size() > MAX_BATCH_EVENTS || random.nextDouble() < faults.get().overflowProbability();
     List<Event> events = isOverflow ? List.of(new Event(Kind.OVERFLOW, "")) : batch;

@@ -54,7 +54,7 @@ public final class SimulatedWorld {
   }
 
   /** Schedules a task that belongs to no node, so no crash or pause affects it. */
-  public Scheduler.Timer schedule(Duration delay, Runnable task) {
+  public Scheduler.Timer scheduleTask(Duration delay, Runnable task) {
     return scheduleNanos(delay.toNanos(), task);
   }
 
@@ -82,13 +82,16 @@ public final class SimulatedWorld {
     return true;
   }
 
-  /** Like {@link #await(CompletableFuture, Duration)}, with a timeout of 10 virtual minutes. */
-  public <T extends @Nullable Object> T await(CompletableFuture<T> future) throws IOException {
-    return await(future, DEFAULT_AWAIT_TIMEOUT);
+  /**
+   * Like {@link #awaitResult(CompletableFuture, Duration)}, with a timeout of 10 virtual minutes.
+   */
+  public <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future)
+      throws IOException {
+    return awaitResult(future, DEFAULT_AWAIT_TIMEOUT);
   }
 
   /** Runs until {@code future} completes, and returns its value or throws its I/O failure. */
-  public <T extends @Nullable Object> T await(CompletableFuture<T> future, Duration timeout)
+  public <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future, Duration timeout)
       throws IOException {
     if (!runUntil(future::isDone, timeout)) {
       throw new AssertionError("future did not complete within " + timeout + " of virtual time");
@@ -110,7 +113,7 @@ public final class SimulatedWorld {
   }
 
   /** Adds {@code message} to the digest and to the readable trace. */
-  public void trace(String message) {
+  public void traceMessage(String message) {
     updateDigest(message.hashCode());
     printTrace(message);
   }

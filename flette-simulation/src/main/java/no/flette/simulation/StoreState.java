@@ -17,11 +17,11 @@ final class StoreState {
   private List<Undo> transaction = new ArrayList<>();
 
   /** Sets the value of {@code key}, or deletes the row if {@code value} is null. */
-  void write(byte[] key, byte @Nullable [] value) {
+  void writeValue(byte[] key, byte @Nullable [] value) {
     transaction.add(new Undo(key, setRow(key, value)));
   }
 
-  void commit() {
+  void commitWrites() {
     if (!transaction.isEmpty()) {
       unsyncedCommits.add(transaction);
       transaction = new ArrayList<>();
@@ -29,11 +29,11 @@ final class StoreState {
   }
 
   void rollBack() {
-    undo(transaction);
+    undoWrites(transaction);
     transaction.clear();
   }
 
-  void sync() {
+  void syncCommits() {
     unsyncedCommits.clear();
   }
 
@@ -41,19 +41,19 @@ final class StoreState {
     rollBack();
     int keptCount = random.nextBoolean() ? 0 : random.nextInt(unsyncedCommits.size() + 1);
     while (unsyncedCommits.size() > keptCount) {
-      undo(unsyncedCommits.removeLast());
+      undoWrites(unsyncedCommits.removeLast());
     }
-    sync();
+    syncCommits();
   }
 
   StoreState copyCommitted() {
     StoreState copy = new StoreState();
     copy.rows.putAll(rows);
-    copy.undo(transaction);
+    copy.undoWrites(transaction);
     return copy;
   }
 
-  private void undo(List<Undo> writes) {
+  private void undoWrites(List<Undo> writes) {
     writes.reversed().forEach(write -> setRow(write.key, write.previousValue));
   }
 

@@ -27,7 +27,7 @@ class SimulatedDiskTest {
 
   @Test
   void powerLossLeavesUnsyncedFileMissingEmptyZeroedOrComplete() throws IOException {
-    assertThat(collectPowerLossOutcomes(disk -> write(disk, "a", "xy")))
+    assertThat(collectPowerLossOutcomes(disk -> writeFile(disk, "a", "xy")))
         .containsExactlyInAnyOrder("", "a=", "a=0", "a=00", "a=x", "a=xy");
   }
 
@@ -35,8 +35,8 @@ class SimulatedDiskTest {
   void fileSyncDoesNotPersistDirectoryEntry() throws IOException {
     Set<String> outcomes =
         collectPowerLossOutcomes(disk -> {
-          write(disk, "a", "xy");
-          disk.sync(List.of("a"));
+          writeFile(disk, "a", "xy");
+          disk.syncPaths(List.of("a"));
         });
     assertThat(outcomes).containsExactlyInAnyOrder("", "a=xy");
   }
@@ -45,9 +45,9 @@ class SimulatedDiskTest {
   void powerLossKeepsSyncedFileAndMayRevertOverwrite() throws IOException {
     Set<String> outcomes =
         collectPowerLossOutcomes(disk -> {
-          write(disk, "a", "x");
-          disk.sync(List.of("a", ""));
-          write(disk, "a", "y");
+          writeFile(disk, "a", "x");
+          disk.syncPaths(List.of("a", ""));
+          writeFile(disk, "a", "y");
         });
     assertThat(outcomes).containsExactlyInAnyOrder("a=x", "a=y");
   }
@@ -56,11 +56,11 @@ class SimulatedDiskTest {
   void powerLossNeverLosesOrDuplicatesReplacedFile() throws IOException {
     Set<String> outcomes =
         collectPowerLossOutcomes(disk -> {
-          write(disk, "source", "n");
-          write(disk, "target", "o");
+          writeFile(disk, "source", "n");
+          writeFile(disk, "target", "o");
           disk.syncAll();
           disk.createDirectory("d");
-          disk.replace("source", "target", "d/old");
+          disk.replaceFile("source", "target", "d/old");
         });
     assertThat(outcomes)
         .containsExactlyInAnyOrder("source=n target=o", "source=o target=n", "d/old=o target=n");
@@ -70,8 +70,8 @@ class SimulatedDiskTest {
   void independentDirectoryOperationsPersistInAnyOrder() throws IOException {
     Set<String> outcomes =
         collectPowerLossOutcomes(disk -> {
-          write(disk, "a", "");
-          write(disk, "b", "");
+          writeFile(disk, "a", "");
+          writeFile(disk, "b", "");
         });
     assertThat(outcomes).containsExactlyInAnyOrder("", "a=", "b=", "a= b=");
   }
@@ -80,8 +80,8 @@ class SimulatedDiskTest {
   void macosFoldsNamesButStatRequiresExactSpelling() throws IOException {
     node.setFileSystemProfile(FileSystemProfile.MACOS);
     SimulatedDisk disk = node.getDisk("disk");
-    write(disk, "M\u00e5l", "x");
-    assertThat(disk.stat("ma\u030al")).isNull();
+    writeFile(disk, "M\u00e5l", "x");
+    assertThat(disk.statPath("ma\u030al")).isNull();
     assertThatThrownBy(() -> disk.createDirectory("ma\u030al"))
         .isInstanceOf(FileAlreadyExistsException.class);
   }
@@ -90,21 +90,21 @@ class SimulatedDiskTest {
   void windowsBlocksRenameOnlyForHandlesOfOtherPrograms() throws IOException {
     node.setFileSystemProfile(FileSystemProfile.WINDOWS);
     SimulatedDisk disk = node.getDisk("disk");
-    write(disk, "a", "x");
-    try (FileHandle _ = node.getFileSystem("disk").open("a", OpenMode.READ)) {
-      disk.rename("a", "b");
+    writeFile(disk, "a", "x");
+    try (FileHandle _ = node.getFileSystem("disk").openFile("a", OpenMode.READ)) {
+      disk.renamePath("a", "b");
     }
-    try (FileHandle _ = disk.open("b", OpenMode.READ)) {
-      assertThatThrownBy(() -> disk.rename("b", "c")).hasMessageContaining("sharing violation");
+    try (FileHandle _ = disk.openFile("b", OpenMode.READ)) {
+      assertThatThrownBy(() -> disk.renamePath("b", "c")).hasMessageContaining("sharing violation");
     }
-    assertThatThrownBy(() -> write(disk, "con.txt", "")).hasMessageContaining("reserves");
+    assertThatThrownBy(() -> writeFile(disk, "con.txt", "")).hasMessageContaining("reserves");
   }
 
   @Test
   void fullDiskWritesPrefixAndFails() throws IOException {
     SimulatedDisk disk = node.getDisk("disk");
     disk.setUsableBytes(2);
-    assertThatThrownBy(() -> write(disk, "a", "xyz")).hasMessageContaining("No space");
+    assertThatThrownBy(() -> writeFile(disk, "a", "xyz")).hasMessageContaining("No space");
     assertThat(describeFiles(disk)).isEqualTo("a=xy");
   }
 
@@ -113,9 +113,9 @@ class SimulatedDiskTest {
     SimulatedDisk disk = node.getDisk("disk");
     disk.createDirectory("d");
     List<Watcher.Event> events = new ArrayList<>();
-    disk.watch(node.getEnvironment().scheduler(), events::addAll).addDirectory("");
-    write(disk, "a", "x");
-    disk.rename("a", "d/a");
+    disk.createWatcher(node.getEnvironment().scheduler(), events::addAll).addDirectory("");
+    writeFile(disk, "a", "x");
+    disk.renamePath("a", "d/a");
     world.runFor(Duration.ofSeconds(1));
     assertThat(events)
         .containsExactly(
@@ -126,9 +126,9 @@ class SimulatedDiskTest {
 
   @Test
   void snapshotClonesDiskToAnotherNode() throws IOException {
-    write(node.getDisk("disk"), "a", "x");
+    writeFile(node.getDisk("disk"), "a", "x");
     SimulatedNode.Snapshot snapshot = node.takeSnapshot();
-    write(node.getDisk("disk"), "a", "y");
+    writeFile(node.getDisk("disk"), "a", "y");
     SimulatedNode clone = world.addNode("clone");
     clone.restoreSnapshot(snapshot);
     assertThat(describeFiles(clone.getDisk("disk"))).isEqualTo("a=x");
@@ -156,7 +156,8 @@ class SimulatedDiskTest {
     return String.join(" ", files);
   }
 
-  private static void write(SimulatedDisk disk, String path, String content) throws IOException {
+  private static void writeFile(SimulatedDisk disk, String path, String content)
+      throws IOException {
     disk.writeFile(path, content.getBytes(UTF_8));
   }
 }

@@ -46,9 +46,12 @@ class SimulatedNetworkTest {
 
   @BeforeEach
   void openConnection() throws IOException {
-    server.getNetwork(SERVER_KEY).listen(ADDRESS, accepted -> accepted.start(serverEvents));
-    connection = world.await(client.getNetwork(CLIENT_KEY).connect(ADDRESS, SERVER_KEY));
-    connection.start(clientEvents);
+    server
+        .getNetwork(SERVER_KEY)
+        .listenOnAddress(ADDRESS, accepted -> accepted.startReceiving(serverEvents));
+    connection =
+        world.awaitResult(client.getNetwork(CLIENT_KEY).connectToPeer(ADDRESS, SERVER_KEY));
+    connection.startReceiving(clientEvents);
   }
 
   @Test
@@ -65,13 +68,13 @@ class SimulatedNetworkTest {
 
   @Test
   void blockedLinkHoldsFramesAndFailsConnects() {
-    network.block(client, server);
+    network.blockLink(client, server);
     sendBytes(1);
-    assertThatThrownBy(
-            () -> world.await(client.getNetwork(CLIENT_KEY).connect(ADDRESS, SERVER_KEY)))
+    assertThatThrownBy(() ->
+            world.awaitResult(client.getNetwork(CLIENT_KEY).connectToPeer(ADDRESS, SERVER_KEY)))
         .hasMessageContaining("timed out");
     assertThat(serverEvents.frameLengths).isEmpty();
-    network.heal();
+    network.healPartitions();
     world.runFor(Duration.ofSeconds(1));
     assertThat(serverEvents.frameLengths).hasSize(1);
   }
@@ -99,12 +102,12 @@ class SimulatedNetworkTest {
 
   @Test
   void serverWithAnotherKeyIsRejected() {
-    assertThatThrownBy(
-            () -> world.await(client.getNetwork(CLIENT_KEY).connect(ADDRESS, CLIENT_KEY)))
+    assertThatThrownBy(() ->
+            world.awaitResult(client.getNetwork(CLIENT_KEY).connectToPeer(ADDRESS, CLIENT_KEY)))
         .hasMessageContaining("unexpected key");
   }
 
   private void sendBytes(int length) {
-    connection.send(BytesValue.of(ByteString.copyFrom(new byte[length])));
+    connection.sendMessage(BytesValue.of(ByteString.copyFrom(new byte[length])));
   }
 }

@@ -38,11 +38,11 @@ class SimulatedNodeTest {
     FileSystem files = node.getFileSystem("disk");
     node.setOperationHook((_, _, path) -> {
       if (path.equals("second")) {
-        node.crash();
+        node.crashNode();
       }
     });
     var result =
-        scheduler.offload(
+        scheduler.offloadWork(
             Lane.BULK,
             () -> {
               files.createDirectory("first");
@@ -62,7 +62,7 @@ class SimulatedNodeTest {
   void pauseDefersTasksAndKeepsTimersCancelable() {
     List<String> calls = new ArrayList<>();
     scheduler.execute(() -> calls.add("task"));
-    Scheduler.Timer timer = scheduler.schedule(Duration.ofMillis(1), () -> calls.add("timer"));
+    Scheduler.Timer timer = scheduler.scheduleTask(Duration.ofMillis(1), () -> calls.add("timer"));
     node.setPaused(true);
     world.runFor(Duration.ofSeconds(1));
     assertThat(calls).isEmpty();
@@ -75,8 +75,8 @@ class SimulatedNodeTest {
   @Test
   void crashKeepsEveryCommitOfStore() throws IOException {
     writeVersions(node);
-    node.crash();
-    assertThat(node.getStores().open("store").get(KEY)).containsExactly(3);
+    node.crashNode();
+    assertThat(node.getStores().openStore("store").getValue(KEY)).containsExactly(3);
   }
 
   @Test
@@ -86,21 +86,21 @@ class SimulatedNodeTest {
       SimulatedNode other = new SimulatedWorld(seed).addNode("other");
       writeVersions(other);
       other.losePower();
-      values.add((int) other.getStores().open("store").get(KEY)[0]);
+      values.add((int) other.getStores().openStore("store").getValue(KEY)[0]);
     }
     assertThat(values).containsExactly(1, 2, 3);
   }
 
   /** Leaves value 1 synced, 2 and 3 committed, and 4 uncommitted. */
   private static void writeVersions(SimulatedNode node) throws IOException {
-    KeyValueStore store = node.getStores().open("store");
+    KeyValueStore store = node.getStores().openStore("store");
     for (byte value = 1; value <= 3; value++) {
-      store.put(KEY, new byte[] {value});
-      store.commit();
+      store.putValue(KEY, new byte[] {value});
+      store.commitWrites();
       if (value == 1) {
-        store.sync();
+        store.syncCommits();
       }
     }
-    store.put(KEY, new byte[] {4});
+    store.putValue(KEY, new byte[] {4});
   }
 }

@@ -59,7 +59,7 @@ final class AdministrationRow {
     server.wipeStorage();
     figures.addKeyFigure("grid_status_degraded_ms", measureGridStatusMillis("unreachable"));
     Stopwatch stopwatch = new Stopwatch();
-    server.start();
+    server.startDaemon();
     waitForFullRedundancy();
     figures
         .addKeyFigure("repair_s", stopwatch.getSeconds())
@@ -73,8 +73,8 @@ final class AdministrationRow {
   private void measureClusterRestart() throws IOException {
     system.checkNoCrash();
     figures.addKeyFigure("cluster_down_s", measureClusterSeconds("down"));
-    system.getServers().forEach(ClusterNode::kill);
-    trial.listDevices().forEach(index -> system.getDevice(index).kill());
+    system.getServers().forEach(ClusterNode::killDaemon);
+    trial.listDevices().forEach(index -> system.getDevice(index).killDaemon());
     try {
       figures.addKeyFigure("cluster_up_s", measureClusterSeconds("up"));
     } finally {
@@ -107,7 +107,7 @@ final class AdministrationRow {
   }
 
   private GridStatus readGridStatus() throws IOException {
-    return Json.parse(
+    return Json.parseValue(
         device.runFlette("grid", "status", "--json").requireSuccess(), GridStatus.class);
   }
 }

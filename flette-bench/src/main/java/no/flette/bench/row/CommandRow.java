@@ -79,7 +79,8 @@ final class CommandRow {
     String hotPath = MAIN_FOLDER + "/" + HOT_PATH;
     String importedPath = MAIN_FOLDER + "/" + tree.files().getLast().path();
     History history =
-        Json.parse(reader.runFlette("history", hotPath, "--json").requireSuccess(), History.class);
+        Json.parseValue(
+            reader.runFlette("history", hotPath, "--json").requireSuccess(), History.class);
     int versionCount = Math.ceilDiv(options.scaleCount(SAVE_COUNT), SAVES_PER_HOT_SAVE);
     addMedian("history_file_ms", output -> output.lines().count() == 1, "history", importedPath);
     addMedian(
@@ -141,7 +142,8 @@ final class CommandRow {
         _ -> true);
     trial.waitUntilSynced(trial.listDevices().reversed());
     int remainingCount =
-        Json.parse(writer.runFlette("conflicts", "--json").requireSuccess(), ConflictList.class)
+        Json.parseValue(
+                writer.runFlette("conflicts", "--json").requireSuccess(), ConflictList.class)
             .conflicts()
             .size();
     if (remainingCount != conflictCount - paths.size()) {

@@ -63,7 +63,7 @@ public final class RooflineRow {
   private static double timeHash(byte[] data) throws IOException {
     return timeNanosPerByte(() -> {
       // Feeding the result back keeps the compiler from removing the call.
-      data[0] = (byte) Hash.compute(data, 0, data.length).hashCode();
+      data[0] = (byte) Hash.computeHash(data, 0, data.length).hashCode();
       return data.length;
     });
   }
@@ -93,7 +93,7 @@ public final class RooflineRow {
   private static Figures addCodingCosts(Figures figures, byte[] data) throws IOException {
     byte[][] fragments = {data, data.clone(), data.clone()};
     List<Integer> servers = IntStream.range(10, 20).boxed().toList();
-    List<byte[]> shares = ReedSolomon.encode(fragments, data.length, servers);
+    List<byte[]> shares = ReedSolomon.encodeShares(fragments, data.length, servers);
     List<ShareSlice> slices =
         IntStream.range(0, fragments.length)
             .mapToObj(index -> new ShareSlice(servers.get(index), shares.get(index)))
@@ -103,10 +103,10 @@ public final class RooflineRow {
             "encode_ns_per_byte",
             timeNanosPerByte(() ->
                 fragments.length
-                    * ReedSolomon.encode(fragments, data.length, servers).getFirst().length))
+                    * ReedSolomon.encodeShares(fragments, data.length, servers).getFirst().length))
         .addKeyFigure(
             "decode_ns_per_byte",
-            timeNanosPerByte(() -> ReedSolomon.decode(slices, data.length).length));
+            timeNanosPerByte(() -> ReedSolomon.decodeShares(slices, data.length).length));
   }
 
   /** Returns the nanoseconds per byte of one TCP connection without TLS. */

@@ -78,7 +78,8 @@ public enum Row {
   }
 
   /** Starts the system and runs the workload. The caller verifies the result. */
-  public Figures measure(Trial trial, Options options) throws IOException, InterruptedException {
+  public Figures measureTrial(Trial trial, Options options)
+      throws IOException, InterruptedException {
     int deviceCount = trial.getTopology().deviceCount();
     trial.startDevices(this == S7L ? deviceCount - 1 : deviceCount);
     return switch (this) {

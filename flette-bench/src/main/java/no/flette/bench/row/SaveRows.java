@@ -125,7 +125,7 @@ final class SaveRows {
     List<ClusterNode> failedServers = drawServers(trial, FAILED_SERVER_COUNT);
     for (ClusterNode server : failedServers) {
       if (fault == Fault.KILL) {
-        server.kill();
+        server.killDaemon();
       } else {
         server.suspendProcess();
       }

@@ -85,7 +85,7 @@ final class TailLatencyRows {
     trial.waitUntilIdle(trial.listDevices());
     Map<ClusterNode, Long> byteCountsByServer = new HashMap<>();
     for (ClusterNode server : SaveRows.drawServers(trial, WIPED_SERVER_COUNT)) {
-      server.kill();
+      server.killDaemon();
       byteCountsByServer.put(server, DirectorySize.sumFileSizes(server.getStorageDirectory()));
       server.wipeStorage();
     }
@@ -116,7 +116,7 @@ final class TailLatencyRows {
       trial.getSystem().stopDevice(device);
     }
     if (trial.getSystem() instanceof FletteSystem system) {
-      system.getServers().forEach(ClusterNode::stop);
+      system.getServers().forEach(ClusterNode::stopDaemon);
     }
     Stopwatch stopwatch = new Stopwatch();
     trial.startDevices(trial.listDevices().size());

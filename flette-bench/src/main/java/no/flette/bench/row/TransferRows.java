@@ -30,7 +30,7 @@ final class TransferRows {
   /** Changes the writer's folder and waits for the readers. */
   private interface Change {
     /** Returns the seconds from the end of the write to the last arrival. */
-    double apply() throws IOException;
+    double applyChange() throws IOException;
   }
 
   private TransferRows() {}
@@ -121,7 +121,7 @@ final class TransferRows {
       throws IOException {
     trial.waitUntilIdle(trial.listDevices());
     long startByteCount = getSentByteCount(trial);
-    figures.addKeyFigure(name + "_s", change.apply());
+    figures.addKeyFigure(name + "_s", change.applyChange());
     trial.waitUntilSynced(trial.listDevices());
     figures.addFigure(
         name + "_sent_before_coding_mb",
@@ -161,7 +161,7 @@ final class TransferRows {
   private static double timeLargeFileArrival(Trial trial) throws IOException {
     Stopwatch stopwatch = new Stopwatch();
     FileStamp stamp =
-        FileStamp.read(trial.getSystem().getRoot(Trial.WRITER, MAIN_FOLDER), LARGE_FILE_NAME);
+        FileStamp.readStamp(trial.getSystem().getRoot(Trial.WRITER, MAIN_FOLDER), LARGE_FILE_NAME);
     trial.waitForFiles(trial.listReaders(), MAIN_FOLDER, List.of(stamp));
     double seconds = stopwatch.getSeconds();
     // Hashing the file is kept out of the timed section.

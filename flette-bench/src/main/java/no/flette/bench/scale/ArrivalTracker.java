@@ -70,7 +70,7 @@ final class ArrivalTracker {
   }
 
   private void removeArrivedSaves(Path file, List<Save> pending) throws IOException {
-    FileStamp stamp = FileStamp.read(file, "");
+    FileStamp stamp = FileStamp.readStamp(file, "");
     if (stamp.equals(lastStamps.put(file, stamp))) {
       return;
     }

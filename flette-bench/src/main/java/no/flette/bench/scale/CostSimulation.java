@@ -58,14 +58,14 @@ final class CostSimulation {
             .filter(save -> save.timeMicros() < warmUpMicros + plan.phaseMillis() * 1000)
             .toList();
     for (Save save : saves) {
-      world.schedule(
+      world.scheduleTask(
           Duration.of(save.timeMicros(), ChronoUnit.MICROS),
           () -> writeSave(save, save.timeMicros() >= warmUpMicros));
     }
     world.runFor(Duration.of(warmUpMicros, ChronoUnit.MICROS));
     TrafficCounter counter = new TrafficCounter();
     world.getNetwork().addFrameObserver(counter);
-    world.schedule(duration.dividedBy(2), () -> failServers(failure));
+    world.scheduleTask(duration.dividedBy(2), () -> failServers(failure));
     world.runFor(duration);
     int saveCount = (int) saves.stream().filter(save -> save.timeMicros() >= warmUpMicros).count();
     List<String> lines =
@@ -90,11 +90,11 @@ final class CostSimulation {
       SimulatedNode server = firm.getServer(number);
       switch (failure) {
         case NONE -> {}
-        case KILL -> server.crash();
+        case KILL -> server.crashNode();
         case SUSPEND -> server.setPaused(true);
         case PARTITION -> {
           for (int device = 1; device < plan.deviceCount(); device += 2) {
-            world.getNetwork().partition(firm.getDevice(device), server);
+            world.getNetwork().partitionNodes(firm.getDevice(device), server);
           }
         }
       }
@@ -130,7 +130,7 @@ final class CostSimulation {
       latencyMillis.add((world.getNanos() - startNanos) / 1e6);
       pendingCount--;
     } else {
-      world.schedule(
+      world.scheduleTask(
           POLL_INTERVAL, () -> pollReaders(file, versions, versionIndex, readers, startNanos));
     }
   }
@@ -138,7 +138,7 @@ final class CostSimulation {
   private boolean hasAnyVersion(int device, FileKey file, List<Save> versions) {
     SimulatedDisk disk = firm.getDisk(device, file.folder());
     try {
-      FileStat stat = disk.stat(file.path());
+      FileStat stat = disk.statPath(file.path());
       for (Save version : versions) {
         if (stat != null
             && stat.size() == version.file().size()

@@ -34,12 +34,13 @@ record HostRecord(
   record Usage(String node, Phase phase, long cpuMillis, long residentKib) {}
 
   static HostRecord readFrom(Path directory, int roundNumber, String host) throws IOException {
-    return Json.parse(Files.readString(getFile(directory, roundNumber, host)), HostRecord.class);
+    return Json.parseValue(
+        Files.readString(getFile(directory, roundNumber, host)), HostRecord.class);
   }
 
   void writeTo(Path directory) throws IOException {
     Files.createDirectories(directory);
-    Files.writeString(getFile(directory, round.number(), host), Json.format(this));
+    Files.writeString(getFile(directory, round.number(), host), Json.formatValue(this));
   }
 
   private static Path getFile(Path directory, int roundNumber, String host) {

@@ -31,11 +31,11 @@ record Plan(
   private static final String FILE_NAME = "plan.json";
 
   static Plan readFrom(Path directory) throws IOException {
-    return Json.parse(Files.readString(directory.resolve(FILE_NAME)), Plan.class);
+    return Json.parseValue(Files.readString(directory.resolve(FILE_NAME)), Plan.class);
   }
 
   void writeTo(Path directory) throws IOException {
-    Files.writeString(directory.resolve(FILE_NAME), Json.format(this));
+    Files.writeString(directory.resolve(FILE_NAME), Json.formatValue(this));
   }
 
   static String getFolderName(int folder) {

@@ -53,7 +53,7 @@ final class SimulatedFirm {
     Membership membership = createMembership(plan);
     for (SimulatedNode node : servers) {
       var _ =
-          StorageServer.start(
+          StorageServer.startServer(
               node.getEnvironment(),
               getNetwork(node),
               getIdentity(node),
@@ -103,7 +103,7 @@ final class SimulatedFirm {
   }
 
   private Membership createMembership(Plan plan) throws IOException {
-    Administrator administrator = Administrator.generate(random);
+    Administrator administrator = Administrator.generateKeys(random);
     MembershipEdit edit = administrator.startEdit(administrator.createMembership());
     for (int server = 0; server < plan.serverCount(); server++) {
       SimulatedNode node = addNode("s" + server, servers);
@@ -133,7 +133,7 @@ final class SimulatedFirm {
   }
 
   private Identity getIdentity(SimulatedNode node) {
-    return identities.computeIfAbsent(node, _ -> Identity.generate(random));
+    return identities.computeIfAbsent(node, _ -> Identity.generateIdentity(random));
   }
 
   private Network getNetwork(SimulatedNode node) {
@@ -143,8 +143,8 @@ final class SimulatedFirm {
   /** All nodes share the result of each signature check, which would dominate the run time. */
   private MembershipStore openMembership(SimulatedNode node, Membership membership)
       throws IOException {
-    MembershipStore.create(node.getDisk("home"), membership);
-    return MembershipStore.open(
+    MembershipStore.createStore(node.getDisk("home"), membership);
+    return MembershipStore.openStore(
         node.getEnvironment().scheduler(),
         node.getFileSystem("home"),
         (publicKey, digest, signature) ->

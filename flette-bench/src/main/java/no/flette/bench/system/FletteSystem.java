@@ -38,7 +38,7 @@ public final class FletteSystem implements SyncSystem {
             "--base-port=" + spec.basePort(),
             "--server-hosts=localhost")
         .requireSuccess();
-    cluster = ProcessCluster.open(directory, spec.serverCount(), spec.deviceCount());
+    cluster = ProcessCluster.openCluster(directory, spec.serverCount(), spec.deviceCount());
     LinkProxy proxy = topology.proxy();
     if (proxy != null) {
       // All nodes share one signed list of server addresses, so only name resolution can differ.
@@ -76,7 +76,7 @@ public final class FletteSystem implements SyncSystem {
   }
 
   @Override
-  public void start(int deviceCount, Duration timeout) throws IOException {
+  public void startNodes(int deviceCount, Duration timeout) throws IOException {
     List<ClusterDevice> devices = cluster.getDevices().subList(0, deviceCount);
     ProcessCluster.startNodes(cluster.getServers());
     ProcessCluster.startNodes(devices);
@@ -96,7 +96,7 @@ public final class FletteSystem implements SyncSystem {
   @Override
   public void stopDevice(int device) throws IOException {
     checkNoCrash();
-    cluster.getDevice(device).stop();
+    cluster.getDevice(device).stopDaemon();
   }
 
   @Override
@@ -158,7 +158,7 @@ public final class FletteSystem implements SyncSystem {
   }
 
   private static Status parseStatus(CommandResult result) throws IOException {
-    return Json.parse(result.requireSuccess(), Status.class);
+    return Json.parseValue(result.requireSuccess(), Status.class);
   }
 
   private static FolderStatus parseFolderStatus(CommandResult result, String folder)

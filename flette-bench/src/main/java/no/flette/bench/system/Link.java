@@ -11,7 +11,7 @@ public record Link(double bytesPerSecond, Duration roundTrip) {
   private static final Pattern FORMAT = Pattern.compile("([1-9][0-9]{0,5})mbit,([0-9]{1,4})ms");
 
   /** Parses a rate and a round-trip time, such as {@code 20mbit,40ms}. */
-  public static Link parse(String text) {
+  public static Link parseLink(String text) {
     Matcher matcher = FORMAT.matcher(text);
     if (!matcher.matches()) {
       throw new IllegalArgumentException(

@@ -17,7 +17,7 @@ public interface SyncSystem extends Closeable {
   Path getIndexDirectory(int device);
 
   /** Starts the servers and the first {@code deviceCount} devices, and waits for connections. */
-  void start(int deviceCount, Duration timeout) throws IOException;
+  void startNodes(int deviceCount, Duration timeout) throws IOException;
 
   /** Starts a device's process without waiting for it. */
   void spawnDevice(int device) throws IOException;

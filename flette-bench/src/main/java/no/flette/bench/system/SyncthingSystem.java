@@ -97,7 +97,7 @@ public final class SyncthingSystem implements SyncSystem {
   }
 
   @Override
-  public void start(int deviceCount, Duration timeout) throws IOException {
+  public void startNodes(int deviceCount, Duration timeout) throws IOException {
     for (int device = 0; device < deviceCount; device++) {
       spawnDevice(device);
     }

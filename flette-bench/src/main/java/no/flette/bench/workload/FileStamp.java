@@ -13,7 +13,7 @@ import java.util.Optional;
  * install by rename, so a matching file is complete. Its bytes are verified after the timing.
  */
 public record FileStamp(String path, long size, FileTime modifiedTime) {
-  public static FileStamp read(Path root, String path) throws IOException {
+  public static FileStamp readStamp(Path root, String path) throws IOException {
     BasicFileAttributes attributes =
         Files.readAttributes(root.resolve(path), BasicFileAttributes.class);
     return new FileStamp(path, attributes.size(), attributes.lastModifiedTime());
@@ -22,7 +22,9 @@ public record FileStamp(String path, long size, FileTime modifiedTime) {
   public static Optional<FileStamp> findStamp(Path root, String path) throws IOException {
     try {
       // The first test avoids the cost of an exception for each poll.
-      return Files.exists(root.resolve(path)) ? Optional.of(read(root, path)) : Optional.empty();
+      return Files.exists(root.resolve(path))
+          ? Optional.of(readStamp(root, path))
+          : Optional.empty();
     } catch (NoSuchFileException _) {
       return Optional.empty();
     }

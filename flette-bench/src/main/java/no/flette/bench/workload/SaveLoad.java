@@ -205,7 +205,7 @@ public final class SaveLoad implements Closeable {
   private void pollFile(SavedFile file, int device) throws IOException {
     Path root = trial.getSystem().getRoot(device, file.target.folder());
     try {
-      FileStamp stamp = FileStamp.read(root, file.target.path());
+      FileStamp stamp = FileStamp.readStamp(root, file.target.path());
       if (!stamp.equals(file.stampsByDevice[device])) {
         byte[] bytes = Files.readAllBytes(root.resolve(file.target.path()));
         file.history.recordObservation(device, bytes, System.nanoTime());

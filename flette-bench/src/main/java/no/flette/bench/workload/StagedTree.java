@@ -16,12 +16,12 @@ import no.flette.testkit.process.TreeSnapshot;
  */
 public record StagedTree(
     Path directory, String name, TreeSnapshot snapshot, List<FileStamp> files) {
-  static StagedTree read(Path directory, String name) throws IOException {
-    TreeSnapshot snapshot = TreeSnapshot.read(directory);
+  static StagedTree readTree(Path directory, String name) throws IOException {
+    TreeSnapshot snapshot = TreeSnapshot.readTree(directory);
     List<FileStamp> files = new ArrayList<>();
     for (String path : snapshot.descriptionsByPath().keySet()) {
       if (Files.isRegularFile(directory.resolve(path))) {
-        files.add(FileStamp.read(directory, path));
+        files.add(FileStamp.readStamp(directory, path));
       }
     }
     return new StagedTree(directory, name, snapshot, files);

@@ -100,21 +100,21 @@ public final class Trial {
   }
 
   public void startDevices(int deviceCount) throws IOException {
-    system.start(deviceCount, timeout);
+    system.startNodes(deviceCount, timeout);
   }
 
   /** Generates an import tree that {@code folder} is expected to contain from now on. */
   public StagedTree stageImportTree(String folder, String name, int fileCount) throws IOException {
     Path staging = Files.createTempDirectory(directory, "staging-");
     TestFiles.writeImportTree(staging.resolve(name), fileCount, random.nextLong(), maxFileBytes);
-    return expectTree(folder, StagedTree.read(staging, name));
+    return expectTree(folder, StagedTree.readTree(staging, name));
   }
 
   /** Generates a file that {@code folder} is expected to contain from now on. */
   public StagedTree stageFile(String folder, String name, long size) throws IOException {
     Path staging = Files.createTempDirectory(directory, "staging-");
     TestFiles.writeRandomFile(staging.resolve(name), size, random.nextLong());
-    return expectTree(folder, StagedTree.read(staging, name));
+    return expectTree(folder, StagedTree.readTree(staging, name));
   }
 
   /** Moves {@code tree} into the writer's folder and waits until all readers have it. */
@@ -148,7 +148,7 @@ public final class Trial {
   public FileStamp expectFile(int device, String folder, String path) throws IOException {
     Path root = system.getRoot(device, folder);
     getDescriptions(folder).put(path, TreeSnapshot.describePath(root.resolve(path)));
-    return FileStamp.read(root, path);
+    return FileStamp.readStamp(root, path);
   }
 
   /** Expects {@code tree} under {@code newName} only, and returns its files at their new paths. */
@@ -223,7 +223,7 @@ public final class Trial {
 
   private void verifyFolder(int device, String folder) throws IOException {
     Path root = system.getRoot(device, folder);
-    TreeSnapshot actual = TreeSnapshot.read(root);
+    TreeSnapshot actual = TreeSnapshot.readTree(root);
     actual
         .descriptionsByPath()
         .keySet()

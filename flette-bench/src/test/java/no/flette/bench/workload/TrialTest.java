@@ -91,7 +91,7 @@ class TrialTest {
     }
 
     @Override
-    public void start(int deviceCount, Duration timeout) {}
+    public void startNodes(int deviceCount, Duration timeout) {}
 
     @Override
     public void spawnDevice(int device) {}

@@ -80,7 +80,7 @@ public final class ApiRequest {
   }
 
   void sendResponse(int statusCode, Object body) throws IOException {
-    writeResponse(statusCode, Json.format(body));
+    writeResponse(statusCode, Json.formatValue(body));
   }
 
   private void writeResponse(int statusCode, String text) throws IOException {

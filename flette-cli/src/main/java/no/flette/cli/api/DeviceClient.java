@@ -62,7 +62,7 @@ public final class DeviceClient {
     if (response.has("error")) {
       throw new IOException(response.get("error").getAsString());
     }
-    return Json.parse(response.toString(), History.class);
+    return Json.parseValue(response.toString(), History.class);
   }
 
   public void setPaused(boolean isPaused) throws IOException {

@@ -93,6 +93,6 @@ final class HistoryRoutes {
     if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
       throw new IOException("output '%s' exists and is not overwritten".formatted(text));
     }
-    return new HistoryApi.Output(FileSystems.open(parent), path.getFileName().toString());
+    return new HistoryApi.Output(FileSystems.openRoot(parent), path.getFileName().toString());
   }
 }

@@ -104,9 +104,9 @@ public final class LocalApiClient {
       connection.disconnect();
     }
     if (!isSuccess) {
-      throw new IOException(Json.parse(body, Failure.class).error());
+      throw new IOException(Json.parseValue(body, Failure.class).error());
     }
-    return Json.parse(body, responseType);
+    return Json.parseValue(body, responseType);
   }
 
   private URI createUri(String path, Map<String, String> parameters) {

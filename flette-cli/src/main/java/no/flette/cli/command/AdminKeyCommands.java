@@ -48,7 +48,7 @@ final class AdminKeyCommands {
         throw new IOException("the two passphrases differ");
       }
       KeyBackup backup = new KeyBackup(session.getAdministrator(), session.getMembership());
-      DurableFiles.writeFile(file, backup.encrypt(passphrase, new SecureRandom()));
+      DurableFiles.writeFile(file, backup.encryptBackup(passphrase, new SecureRandom()));
       printLine("wrote %s; keep it and the passphrase off this machine".formatted(file));
     }
   }
@@ -66,7 +66,7 @@ final class AdminKeyCommands {
     @Override
     void runCommand() throws IOException {
       KeyBackup backup =
-          KeyBackup.decrypt(
+          KeyBackup.decryptBackup(
               SetupFiles.readBytes(file), readPassphrase(passphraseFile, "Passphrase: "));
       AdminHome home = new AdminHome(getHome());
       home.writeFiles(backup.administrator(), backup.membership());

@@ -42,7 +42,7 @@ abstract class BaseCommand implements Callable<Integer> {
 
   final void printJson(Object value) {
     PrintWriter output = spec.commandLine().getOut();
-    Json.format(value).lines().forEach(line -> output.print(Terminal.escapeText(line) + "\n"));
+    Json.formatValue(value).lines().forEach(line -> output.print(Terminal.escapeText(line) + "\n"));
     output.flush();
   }
 

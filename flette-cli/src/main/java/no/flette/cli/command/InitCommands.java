@@ -45,7 +45,7 @@ final class InitCommands {
       String code = EnrollmentRequests.computeCode(request, invitation);
       boolean isApproved = !Files.exists(getHome().getRequestFile());
       if (json.isEnabled) {
-        printJson(new InitResult(EnrollmentRequests.format(request), code, isApproved));
+        printJson(new InitResult(EnrollmentRequests.formatRequest(request), code, isApproved));
       } else if (isApproved) {
         printLine(getHome() + " is already enrolled; its name or address is unchanged");
       } else {

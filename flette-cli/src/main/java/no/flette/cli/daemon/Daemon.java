@@ -67,7 +67,7 @@ public final class Daemon implements Closeable {
             SqliteLibrary.loadLibrary();
             return true;
           });
-      var _ = threads.submit(() -> FileSystems.open(Path.of("")).stat(""));
+      var _ = threads.submit(() -> FileSystems.openRoot(Path.of("")).statPath(""));
     }
   }
 
@@ -105,8 +105,8 @@ public final class Daemon implements Closeable {
   }
 
   private void startNode(Node node) throws IOException {
-    FileSystem homeFiles = FileSystems.open(home.directory());
-    Identity identity = Identity.load(homeFiles);
+    FileSystem homeFiles = FileSystems.openRoot(home.directory());
+    Identity identity = Identity.loadIdentity(homeFiles);
     EventLoop eventLoop = addResource(new EventLoop("flette", this::handleFailure));
     LoopBridge loop = new LoopBridge(eventLoop);
     Node.Context context =
@@ -114,7 +114,7 @@ public final class Daemon implements Closeable {
             eventLoop.createEnvironment(),
             addResource(new NettyNetwork(eventLoop, identity.toTlsCredentials())),
             identity,
-            MembershipStore.open(eventLoop, homeFiles),
+            MembershipStore.openStore(eventLoop, homeFiles),
             loop);
     Node.Running running = loop.runOperation(() -> node.startNode(context));
     resources.push(() ->

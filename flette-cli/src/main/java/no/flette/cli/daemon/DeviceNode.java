@@ -41,7 +41,7 @@ public record DeviceNode(
   public Running startNode(Context context) throws IOException {
     Map<String, FileSystem> roots = new LinkedHashMap<>();
     for (Map.Entry<String, Path> folder : settings.rootsByFolderName().entrySet()) {
-      roots.put(folder.getKey(), FileSystems.open(folder.getValue()));
+      roots.put(folder.getKey(), FileSystems.openRoot(folder.getValue()));
     }
     context
         .network()

@@ -90,20 +90,20 @@ public final class PendingNode implements Node {
             context.network(),
             context.identity().getFingerprint(),
             context.membership());
-    scheduler.observe(
+    scheduler.observeFuture(
         exchange.exchangeStatements(Map.of()),
-        _ -> scheduler.schedule(POLL_INTERVAL, () -> pollServers(context)));
+        _ -> scheduler.scheduleTask(POLL_INTERVAL, () -> pollServers(context)));
   }
 
   private void checkApproval(Context context) {
     MembershipStore store = context.membership();
-    if (store.get().wasEnrolled(context.identity().getFingerprint())) {
+    if (store.getMembership().wasEnrolled(context.identity().getFingerprint())) {
       Scheduler scheduler = context.environment().scheduler();
-      scheduler.schedule(
+      scheduler.scheduleTask(
           HANDOVER_DELAY,
           () ->
               successor.complete(() -> {
-                NodeInitializer.completeEnrollment(home, store.get());
+                NodeInitializer.completeEnrollment(home, store.getMembership());
                 return approvedNode.loadNode();
               }));
     }

@@ -29,12 +29,12 @@ public record ServerNode(Home home, ServerSettings settings) implements Node {
   public Running startNode(Context context) throws IOException {
     Files.createDirectories(home.getDataDirectory());
     StorageServer server =
-        StorageServer.start(
+        StorageServer.startServer(
             context.environment(),
             new ListenAddressOverride(context.network(), settings.listenAddress()),
             context.identity(),
             context.membership(),
-            FileSystems.open(home.getDataDirectory()),
+            FileSystems.openRoot(home.getDataDirectory()),
             SqliteStore.createFactory(home.getDataDirectory()),
             ServerConfig.DEFAULT.withRepairAfter(settings.repairAfter()));
     Monitor monitor =
@@ -49,13 +49,14 @@ public record ServerNode(Home home, ServerSettings settings) implements Node {
   /** Binds the configured address instead of the one that the membership advertises. */
   private record ListenAddressOverride(Network network, Address listenAddress) implements Network {
     @Override
-    public CompletableFuture<Connection> connect(Address address, Fingerprint expectedPeer) {
-      return network.connect(address, expectedPeer);
+    public CompletableFuture<Connection> connectToPeer(Address address, Fingerprint expectedPeer) {
+      return network.connectToPeer(address, expectedPeer);
     }
 
     @Override
-    public Closeable listen(Address address, Consumer<Connection> onAccept) throws IOException {
-      return network.listen(listenAddress, onAccept);
+    public Closeable listenOnAddress(Address address, Consumer<Connection> onAccept)
+        throws IOException {
+      return network.listenOnAddress(listenAddress, onAccept);
     }
   }
 }

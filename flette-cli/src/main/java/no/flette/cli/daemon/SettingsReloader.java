@@ -48,7 +48,7 @@ final class SettingsReloader implements LocalApiServer.Handler {
     Set<String> folderNames = new HashSet<>(applied.rootsByFolderName().keySet());
     for (Map.Entry<String, Path> folder : settings.rootsByFolderName().entrySet()) {
       if (folderNames.add(folder.getKey())) {
-        FileSystem root = FileSystems.open(folder.getValue());
+        FileSystem root = FileSystems.openRoot(folder.getValue());
         loop.runOperation(() -> {
           device.addFolder(
               folder.getKey(), root, new DeviceConfig(settings.selectionsByFolderName()));

@@ -148,7 +148,7 @@ public record DeviceSettings(
   private static List<String> parsePaths(String value) {
     return Stream.of(value.split("\\|"))
         .map(text ->
-            PathKeys.normalize(text.replace('\\', '/').replaceAll("^[\\h\"/]+|[\\h\"/]+$", "")))
+            PathKeys.normalizePath(text.replace('\\', '/').replaceAll("^[\\h\"/]+|[\\h\"/]+$", "")))
         .map(path -> {
           PathKeys.findProblem(path)
               .ifPresent(problem -> {

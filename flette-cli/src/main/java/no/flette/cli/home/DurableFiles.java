@@ -15,7 +15,7 @@ public final class DurableFiles {
       throw new IOException(file + " is a directory; expected a file name");
     }
     FileOperations.writeAtomically(
-        FileSystems.open(file.toAbsolutePath().resolveSibling("")),
+        FileSystems.openRoot(file.toAbsolutePath().resolveSibling("")),
         file.getFileName().toString(),
         content);
   }

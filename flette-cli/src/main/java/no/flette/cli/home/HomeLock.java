@@ -68,7 +68,7 @@ public final class HomeLock implements Closeable {
       if (!isPublished(channel)) {
         return Optional.empty();
       }
-      DaemonInfo info = Json.parse(Files.readString(getInfoFile(home)), DaemonInfo.class);
+      DaemonInfo info = Json.parseValue(Files.readString(getInfoFile(home)), DaemonInfo.class);
       if (info.version() != DaemonInfo.VERSION) {
         throw new IOException(
             "%s has version %d, expected %d; restart the daemon"
@@ -127,7 +127,7 @@ public final class HomeLock implements Closeable {
 
   private static String formatInfo(boolean isReady, @Nullable ApiEndpoint api) {
     ProcessHandle process = ProcessHandle.current();
-    return Json.format(
+    return Json.formatValue(
         new DaemonInfo(
             DaemonInfo.VERSION, process.pid(), DaemonInfo.getStartMillis(process), isReady, api));
   }

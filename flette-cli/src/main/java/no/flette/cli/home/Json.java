@@ -17,11 +17,11 @@ public final class Json {
 
   private Json() {}
 
-  public static String format(Object value) {
+  public static String formatValue(Object value) {
     return GSON.toJson(value);
   }
 
-  public static <T> T parse(String text, Class<T> type) throws IOException {
+  public static <T> T parseValue(String text, Class<T> type) throws IOException {
     try {
       T value = GSON.fromJson(text, type);
       if (value == null) {

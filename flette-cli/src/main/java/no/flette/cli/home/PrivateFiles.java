@@ -15,7 +15,7 @@ public final class PrivateFiles {
   public static FileSystem createDirectory(Path directory) throws IOException {
     Files.createDirectories(directory);
     setPermissions(directory, "rwx------");
-    return FileSystems.open(directory);
+    return FileSystems.openRoot(directory);
   }
 
   /** Durably writes a file in a directory from {@link #createDirectory}. */

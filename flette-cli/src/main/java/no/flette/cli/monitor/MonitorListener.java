@@ -48,7 +48,7 @@ final class MonitorListener {
               exchange,
               health.isHealthy() ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
               "application/json",
-              Json.format(health) + "\n");
+              Json.formatValue(health) + "\n");
         }
         default ->
             sendResponse(

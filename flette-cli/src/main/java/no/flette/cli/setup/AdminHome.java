@@ -16,7 +16,7 @@ import no.flette.platform.fs.FileSystems;
 public record AdminHome(Home home) {
   /** Creates the key of a new grid. */
   public Membership createGrid() throws IOException {
-    Administrator administrator = Administrator.generate(new SecureRandom());
+    Administrator administrator = Administrator.generateKeys(new SecureRandom());
     MembershipEdit edit = administrator.startEdit(administrator.createMembership());
     edit.addAdministrator();
     Membership membership = edit.toMembership();
@@ -29,7 +29,7 @@ public record AdminHome(Home home) {
     if (hasKey() || Files.exists(home.directory().resolve(Identity.FILE_NAME))) {
       throw new IOException(home + " already has a key; choose a new directory with --home");
     }
-    MembershipStore.create(PrivateFiles.createDirectory(home.directory()), membership);
+    MembershipStore.createStore(PrivateFiles.createDirectory(home.directory()), membership);
     PrivateFiles.writeKey(
         home.directory(), Identity.FILE_NAME, administrator.deriveIdentity().toBytes());
     PrivateFiles.writeKey(home.directory(), Administrator.FILE_NAME, administrator.toBytes());
@@ -45,10 +45,10 @@ public record AdminHome(Home home) {
           "%s is not an administrator's home: it has no %s"
               .formatted(home, Administrator.FILE_NAME));
     }
-    return Administrator.load(FileSystems.open(home.directory()));
+    return Administrator.loadKeys(FileSystems.openRoot(home.directory()));
   }
 
   public void saveMembership(Membership membership) throws IOException {
-    MembershipStore.create(FileSystems.open(home.directory()), membership);
+    MembershipStore.createStore(FileSystems.openRoot(home.directory()), membership);
   }
 }

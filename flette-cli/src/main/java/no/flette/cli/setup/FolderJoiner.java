@@ -110,8 +110,9 @@ public record FolderJoiner(Home home) {
     }
     DeviceSettings.removeFolder(home, name);
     new DeviceClient(home).reloadSettings();
-    FileSystem files = FileSystems.open(home.directory());
-    for (FolderAccess folder : MembershipStore.load(files).listFolders(Identity.load(files))) {
+    FileSystem files = FileSystems.openRoot(home.directory());
+    for (FolderAccess folder :
+        MembershipStore.loadMembership(files).listFolders(Identity.loadIdentity(files))) {
       if (folder.name().equals(name)) {
         deleteIndex(folder.id());
       }
@@ -163,7 +164,7 @@ public record FolderJoiner(Home home) {
   /** Creates {@code root}, and fails if it is the working copy of another folder. */
   private static void checkDirectory(Path root, FolderId folderId) throws IOException {
     Files.createDirectories(root);
-    RootMarker.findName(FileSystems.open(root), folderId);
+    RootMarker.findName(FileSystems.openRoot(root), folderId);
   }
 
   /** With an index of an earlier join, files removed since then would be published as deletes. */
@@ -175,6 +176,6 @@ public record FolderJoiner(Home home) {
         Files.delete(file);
       }
     }
-    FileSystems.open(home.getStateDirectory()).sync(List.of(""));
+    FileSystems.openRoot(home.getStateDirectory()).syncPaths(List.of(""));
   }
 }

@@ -39,15 +39,15 @@ public final class GridConnection implements Closeable {
     if (!Files.exists(home.directory().resolve(Identity.FILE_NAME))) {
       throw new IOException(home + " is not the home of a server, a device or an administrator");
     }
-    FileSystem homeFiles = FileSystems.open(home.directory());
-    identity = Identity.load(homeFiles);
-    Membership membership = MembershipStore.load(homeFiles);
+    FileSystem homeFiles = FileSystems.openRoot(home.directory());
+    identity = Identity.loadIdentity(homeFiles);
+    Membership membership = MembershipStore.loadMembership(homeFiles);
     eventLoop = new EventLoop("flette", defect::completeExceptionally);
     network = new NettyNetwork(eventLoop, identity.toTlsCredentials());
     storeDirectory = Files.createTempDirectory("flette-grid-");
-    FileSystem copy = FileSystems.open(storeDirectory);
-    MembershipStore.create(copy, membership);
-    store = MembershipStore.open(eventLoop, copy);
+    FileSystem copy = FileSystems.openRoot(storeDirectory);
+    MembershipStore.createStore(copy, membership);
+    store = MembershipStore.openStore(eventLoop, copy);
   }
 
   public Identity getIdentity() {
@@ -55,11 +55,11 @@ public final class GridConnection implements Closeable {
   }
 
   public Membership getMembership() {
-    return store.get();
+    return store.getMembership();
   }
 
   public void mergeMembership(Membership membership) throws IOException {
-    runOperation(() -> store.merge(membership.listStatements()));
+    runOperation(() -> store.mergeStatements(membership.listStatements()));
   }
 
   /** Fetches statements from, and publishes them to, each server not in {@code knownFailures}. */

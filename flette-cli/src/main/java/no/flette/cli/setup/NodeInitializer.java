@@ -58,7 +58,7 @@ public record NodeInitializer(Home home, Membership invitation) {
 
   /** Completes an enrollment without the network, with a membership that names the node. */
   public static void completeEnrollment(Home home, Membership membership) throws IOException {
-    MembershipStore.create(FileSystems.open(home.directory()), membership);
+    MembershipStore.createStore(FileSystems.openRoot(home.directory()), membership);
     Files.delete(home.getRequestFile());
   }
 
@@ -71,35 +71,36 @@ public record NodeInitializer(Home home, Membership invitation) {
     FileSystem files = PrivateFiles.createDirectory(home.directory());
     if (Files.exists(home.directory().resolve(Identity.FILE_NAME))) {
       mergeInvitation(files);
-      return Identity.load(files);
+      return Identity.loadIdentity(files);
     }
-    Identity identity = Identity.generate(new SecureRandom());
-    MembershipStore.create(files, invitation);
+    Identity identity = Identity.generateIdentity(new SecureRandom());
+    MembershipStore.createStore(files, invitation);
     PrivateFiles.writeKey(home.directory(), Identity.FILE_NAME, identity.toBytes());
     return identity;
   }
 
   private void mergeInvitation(FileSystem files) throws IOException {
-    Membership known = MembershipStore.load(files);
+    Membership known = MembershipStore.loadMembership(files);
     if (!known.hasSameAdministrator(invitation)) {
       throw new IOException(
           home + " belongs to a grid with another administrator key; choose a new --home");
     }
     if (!invitation.listStatementsExcept(known.listStatementIds()).isEmpty()) {
       try (var _ = HomeLock.lockHome(home)) {
-        MembershipStore.create(
-            files, MembershipStore.load(files).merge(invitation.listStatements()));
+        MembershipStore.createStore(
+            files,
+            MembershipStore.loadMembership(files).mergeStatements(invitation.listStatements()));
       }
     }
   }
 
   /** The file exists exactly as long as the node does not know that it is approved. */
   private void saveRequest(EnrollmentRequest request) throws IOException {
-    FileSystem files = FileSystems.open(home.directory());
-    if (!MembershipStore.load(files).wasEnrolled(request.identity().fingerprint())) {
+    FileSystem files = FileSystems.openRoot(home.directory());
+    if (!MembershipStore.loadMembership(files).wasEnrolled(request.identity().fingerprint())) {
       DurableFiles.writeFile(
           home.getRequestFile(),
-          (EnrollmentRequests.format(request) + "\n").getBytes(StandardCharsets.UTF_8));
+          (EnrollmentRequests.formatRequest(request) + "\n").getBytes(StandardCharsets.UTF_8));
     }
   }
 }

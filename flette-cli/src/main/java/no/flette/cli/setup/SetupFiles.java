@@ -36,7 +36,7 @@ public final class SetupFiles {
     List<EnrollmentRequest> requests = new ArrayList<>();
     try {
       for (String line : lines) {
-        requests.add(EnrollmentRequests.parse(line.strip()));
+        requests.add(EnrollmentRequests.parseRequest(line.strip()));
       }
     } catch (IOException error) {
       throw new IOException(file + ": " + error.getMessage(), error);

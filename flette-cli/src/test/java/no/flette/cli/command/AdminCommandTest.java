@@ -88,8 +88,10 @@ class AdminCommandTest {
         "approve @server/enrollment-request --trust-channel --replace 3"
       })
   void signsNothingWhenRepeated(String command) throws IOException {
-    assertThat(run("device init --home @device --invitation @invitation --name pc")).isZero();
-    assertThat(run("server init --home @server --invitation @invitation --address 127.0.0.1:1"))
+    assertThat(runCommand("device init --home @device --invitation @invitation --name pc"))
+        .isZero();
+    assertThat(
+            runCommand("server init --home @server --invitation @invitation --address 127.0.0.1:1"))
         .isZero();
     Hash original = loadMembership("admin").getDigest();
 
@@ -142,7 +144,8 @@ class AdminCommandTest {
     assertThat(runAdmin("approve @device/enrollment-request --offline --code " + code))
         .isEqualTo(1);
     assertThat(output.toString()).contains("no --code matches");
-    assertThat(run("device init --home @device --invitation @invitation --name pc")).isEqualTo(1);
+    assertThat(runCommand("device init --home @device --invitation @invitation --name pc"))
+        .isEqualTo(1);
     assertThat(output.toString()).contains("another administrator key");
   }
 
@@ -150,12 +153,15 @@ class AdminCommandTest {
   void refusesAnInvitationWithAStatementOfAnotherKey() throws IOException {
     Envelope envelope = new Envelope("membership", 1, 1 << 20);
     MembershipProto mixed =
-        envelope.unwrap(loadMembership("admin").toBytes(), MembershipProto.parser()).toBuilder()
+        envelope
+            .unwrapMessage(loadMembership("admin").toBytes(), MembershipProto.parser())
+            .toBuilder()
             .addAllStatements(loadMembership("other").listStatements())
             .build();
-    Files.write(directory.resolve("invitation"), envelope.wrap(mixed));
+    Files.write(directory.resolve("invitation"), envelope.wrapMessage(mixed));
 
-    assertThat(run("device init --home @device --invitation @invitation --name pc")).isEqualTo(1);
+    assertThat(runCommand("device init --home @device --invitation @invitation --name pc"))
+        .isEqualTo(1);
     assertThat(output.toString()).contains("is not a valid invitation");
   }
 
@@ -168,9 +174,11 @@ class AdminCommandTest {
     assertThat(runAdmin("backup @backup --passphrase-file @short")).isEqualTo(1);
     assertThat(runAdmin("backup @backup --passphrase-file @composed")).isZero();
     assertThat(runAdmin("backup @backup --passphrase-file @composed")).isEqualTo(1);
-    assertThat(run("admin recover @backup --passphrase-file @short --home @new")).isEqualTo(1);
+    assertThat(runCommand("admin recover @backup --passphrase-file @short --home @new"))
+        .isEqualTo(1);
     assertThat(output.toString()).contains("does not decrypt");
-    assertThat(run("admin recover @backup --passphrase-file @decomposed --home @new")).isZero();
+    assertThat(runCommand("admin recover @backup --passphrase-file @decomposed --home @new"))
+        .isZero();
 
     for (String name : KEY_HOME_FILES) {
       assertThat(directory.resolve("new").resolve(name))
@@ -184,7 +192,7 @@ class AdminCommandTest {
     assertThat(runAdmin("list --json")).isZero();
 
     String json = output.toString().substring(output.toString().indexOf('{'));
-    MembershipListing listing = Json.parse(json, MembershipListing.class);
+    MembershipListing listing = Json.parseValue(json, MembershipListing.class);
     assertThat(listing.servers()).hasSize(11).noneMatch(MembershipListing.Server::isReached);
     assertThat(listing.folders().getFirst().readWrite()).containsExactly("d000");
     assertThat(listing.folders().getFirst().readOnly()).containsExactly("d001");
@@ -192,29 +200,29 @@ class AdminCommandTest {
 
   @Test
   void completesEveryCommand() {
-    assertThat(run("completion")).isZero();
+    assertThat(runCommand("completion")).isZero();
     assertThat(output.toString()).contains("create-folder", "--invitation", "--until");
   }
 
   private InitCommands.InitResult initDevice(String home, String invitation) throws IOException {
     assertThat(
-            run(
+            runCommand(
                 "device init --json --name bærbar-1 --home @%s --invitation @%s"
                     .formatted(home, invitation)))
         .isZero();
-    return Json.parse(output.toString(), InitCommands.InitResult.class);
+    return Json.parseValue(output.toString(), InitCommands.InitResult.class);
   }
 
   private Membership loadMembership(String home) throws IOException {
-    return MembershipStore.load(FileSystems.open(directory.resolve(home)));
+    return MembershipStore.loadMembership(FileSystems.openRoot(directory.resolve(home)));
   }
 
   private int runAdmin(String command) {
-    return run("admin " + command + " --home @admin");
+    return runCommand("admin " + command + " --home @admin");
   }
 
   /** Runs {@code command}, in which '@' stands for the test's directory. */
-  private int run(String command) {
+  private int runCommand(String command) {
     output = new StringWriter();
     PrintWriter writer = new PrintWriter(output, true);
     String[] arguments =

@@ -38,11 +38,11 @@ class ClusterInitTest {
         .isZero();
 
     Home device = new Home(directory.resolve("devices/d002"));
-    FileSystem deviceFiles = FileSystems.open(device.directory());
-    Membership membership = MembershipStore.load(deviceFiles);
+    FileSystem deviceFiles = FileSystems.openRoot(device.directory());
+    Membership membership = MembershipStore.loadMembership(deviceFiles);
     assertThat(DeviceSettings.readSettings(device).rootsByFolderName())
         .containsOnlyKeys("Ærø", "a");
-    assertThat(membership.listFolders(Identity.load(deviceFiles)))
+    assertThat(membership.listFolders(Identity.loadIdentity(deviceFiles)))
         .allMatch(folder -> folder.retention().equals(Duration.ofSeconds(10)))
         .extracting(FolderAccess::name)
         .containsExactlyInAnyOrder("Ærø", "a");

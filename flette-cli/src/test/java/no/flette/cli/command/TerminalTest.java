@@ -16,6 +16,7 @@ class TerminalTest {
 
   @Test
   void keepsTheMeaningOfJson() throws IOException {
-    assertThat(Json.parse(Terminal.escapeText(Json.format(NAME)), String.class)).isEqualTo(NAME);
+    assertThat(Json.parseValue(Terminal.escapeText(Json.formatValue(NAME)), String.class))
+        .isEqualTo(NAME);
   }
 }

@@ -79,7 +79,7 @@ public final class CheckpointMerger {
       staged.removePages();
       return Optional.empty();
     }
-    return Optional.of(trackMerge(new Application().start()).thenApply(_ -> vector));
+    return Optional.of(trackMerge(new Application().startMerge()).thenApply(_ -> vector));
   }
 
   /** Implements {@link FolderLog.Listener#mergeCheckpoint}. */
@@ -97,7 +97,7 @@ public final class CheckpointMerger {
             .thenCompose(_ -> {
               stagedId = null;
               staged.startMerge(reader.getVector(), reader.getPageCount());
-              return new Application().start();
+              return new Application().startMerge();
             }));
   }
 
@@ -144,7 +144,7 @@ public final class CheckpointMerger {
     /** The cursor's page and its successors, so that busy workers do not delay every page. */
     private final Queue<CompletableFuture<List<CheckpointEntry>>> decodedPages = new ArrayDeque<>();
 
-    CompletableFuture<Void> start() {
+    CompletableFuture<Void> startMerge() {
       context.budgets().merges().startMerge();
       scheduler.execute(this::loadPage);
       return result;
@@ -163,7 +163,7 @@ public final class CheckpointMerger {
       while (cursor.pageIndex() + decodedPages.size() < endIndex) {
         decodedPages.add(decodePage(cursor.pageIndex() + decodedPages.size()));
       }
-      scheduler.observe(
+      scheduler.observeFuture(
           decodedPages.remove(),
           decoded -> {
             entries = decoded;
@@ -174,7 +174,7 @@ public final class CheckpointMerger {
     private CompletableFuture<List<CheckpointEntry>> decodePage(int pageIndex) {
       byte[] bytes = staged.getPage(pageIndex);
       String mergedPath = cursor.path();
-      return scheduler.offload(
+      return scheduler.offloadWork(
           Lane.BULK,
           () ->
               PageCodec.decodeEntries(bytes, vector).stream()

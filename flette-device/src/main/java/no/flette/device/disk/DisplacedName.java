@@ -43,7 +43,7 @@ public record DisplacedName(long pathDigest, long contentDigest) {
   }
 
   public static long computePathDigest(String path) {
-    return Hash.compute(path.getBytes(StandardCharsets.UTF_8)).word0();
+    return Hash.computeHash(path.getBytes(StandardCharsets.UTF_8)).word0();
   }
 
   public boolean isExpected(Hash content) {

@@ -29,8 +29,8 @@ public record Orphans(List<String> paths, List<Save> saves) {
       throws IOException {
     if (PrivateArea.hasFiles(fileSystem)) {
       String name = NAME_PREFIX + HexFormat.of().toHexDigits(random.nextLong());
-      fileSystem.rename(PrivateArea.ROOT, PathKeys.join(PathKeys.METADATA_DIRECTORY, name));
-      fileSystem.sync(List.of(PathKeys.METADATA_DIRECTORY));
+      fileSystem.renamePath(PrivateArea.ROOT, PathKeys.joinPath(PathKeys.METADATA_DIRECTORY, name));
+      fileSystem.syncPaths(List.of(PathKeys.METADATA_DIRECTORY));
     }
   }
 
@@ -44,7 +44,7 @@ public record Orphans(List<String> paths, List<Save> saves) {
     for (String name : workingCopy.fileSystem().listNames(PathKeys.METADATA_DIRECTORY)) {
       if (name.startsWith(NAME_PREFIX)) {
         orphans.addTree(
-            workingCopy, PathKeys.join(PathKeys.METADATA_DIRECTORY, name), examinedPaths);
+            workingCopy, PathKeys.joinPath(PathKeys.METADATA_DIRECTORY, name), examinedPaths);
       }
     }
     return orphans;
@@ -59,8 +59,8 @@ public record Orphans(List<String> paths, List<Save> saves) {
   private void addTree(WorkingCopy workingCopy, String directory, Set<String> examinedPaths)
       throws IOException {
     int previousCount = paths.size();
-    for (DirectoryEntry entry : workingCopy.fileSystem().list(directory)) {
-      String path = PathKeys.join(directory, entry.name());
+    for (DirectoryEntry entry : workingCopy.fileSystem().listDirectory(directory)) {
+      String path = PathKeys.joinPath(directory, entry.name());
       FileStat stat = entry.stat();
       if (stat != null && stat.type() == FileStat.Type.DIRECTORY) {
         addTree(workingCopy, path, examinedPaths);

@@ -37,17 +37,18 @@ public final class PrivateArea {
 
   /** Returns a path that was never used before. Call on the event loop. */
   public String allocatePath(String directory) {
-    return PathKeys.join(directory, runPrefix + fileCount++);
+    return PathKeys.joinPath(directory, runPrefix + fileCount++);
   }
 
   /** Creates the directories and deletes the files that are not in {@code usedPaths}. Blocking. */
-  public static void prepare(FileSystem fileSystem, Set<String> usedPaths) throws IOException {
+  public static void prepareDirectories(FileSystem fileSystem, Set<String> usedPaths)
+      throws IOException {
     FileOperations.ensureDirectory(fileSystem, ROOT);
     for (int index = 0; index <= BULK_DIRECTORY_COUNT; index++) {
       String directory = getDirectory(index);
       FileOperations.ensureDirectory(fileSystem, directory);
-      for (DirectoryEntry entry : fileSystem.list(directory)) {
-        String path = PathKeys.join(directory, entry.name());
+      for (DirectoryEntry entry : fileSystem.listDirectory(directory)) {
+        String path = PathKeys.joinPath(directory, entry.name());
         if (usedPaths.contains(path) || entry.stat() == null) {
           continue;
         }
@@ -58,13 +59,13 @@ public final class PrivateArea {
         }
       }
     }
-    fileSystem.sync(List.of(ROOT, PathKeys.METADATA_DIRECTORY));
+    fileSystem.syncPaths(List.of(ROOT, PathKeys.METADATA_DIRECTORY));
   }
 
   static boolean hasFiles(FileSystem fileSystem) throws IOException {
     for (int index = 0; index <= BULK_DIRECTORY_COUNT; index++) {
-      if (fileSystem.stat(getDirectory(index)) != null
-          && !fileSystem.list(getDirectory(index)).isEmpty()) {
+      if (fileSystem.statPath(getDirectory(index)) != null
+          && !fileSystem.listDirectory(getDirectory(index)).isEmpty()) {
         return true;
       }
     }

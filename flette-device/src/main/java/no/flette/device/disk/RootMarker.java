@@ -29,7 +29,7 @@ public final class RootMarker {
   }
 
   public static String getPath(String name) {
-    return PathKeys.join(PathKeys.METADATA_DIRECTORY, name);
+    return PathKeys.joinPath(PathKeys.METADATA_DIRECTORY, name);
   }
 
   /**
@@ -39,10 +39,10 @@ public final class RootMarker {
    */
   public static @Nullable String findName(FileSystem fileSystem, FolderId folderId)
       throws IOException {
-    if (fileSystem.stat(PathKeys.METADATA_DIRECTORY) == null) {
+    if (fileSystem.statPath(PathKeys.METADATA_DIRECTORY) == null) {
       return null;
     }
-    for (DirectoryEntry entry : fileSystem.list(PathKeys.METADATA_DIRECTORY)) {
+    for (DirectoryEntry entry : fileSystem.listDirectory(PathKeys.METADATA_DIRECTORY)) {
       if (entry.name().startsWith(VERSION_PREFIX + folderId)) {
         return entry.name();
       }
@@ -57,15 +57,15 @@ public final class RootMarker {
   }
 
   /** Durably replaces the marker {@code oldName}, if any, with {@code newName}. */
-  public static void write(FileSystem fileSystem, @Nullable String oldName, String newName)
+  public static void writeMarker(FileSystem fileSystem, @Nullable String oldName, String newName)
       throws IOException {
     if (oldName == null) {
       FileOperations.ensureDirectory(fileSystem, PathKeys.METADATA_DIRECTORY);
-      fileSystem.open(getPath(newName), FileSystem.OpenMode.CREATE_NEW).close();
+      fileSystem.openFile(getPath(newName), FileSystem.OpenMode.CREATE_NEW).close();
     } else {
-      fileSystem.rename(getPath(oldName), getPath(newName));
+      fileSystem.renamePath(getPath(oldName), getPath(newName));
     }
-    fileSystem.sync(List.of(getPath(newName), PathKeys.METADATA_DIRECTORY, ""));
+    fileSystem.syncPaths(List.of(getPath(newName), PathKeys.METADATA_DIRECTORY, ""));
   }
 
   public static IOException createMissingError() {

@@ -30,7 +30,7 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, String markerPath)
 
   /** Fails unless the root is the directory that the index describes (I7). */
   public void verifyRoot() throws IOException {
-    if (fileSystem.stat(markerPath) == null) {
+    if (fileSystem.statPath(markerPath) == null) {
       throw RootMarker.createMissingError();
     }
   }
@@ -52,7 +52,7 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, String markerPath)
 
   /** Reads and identifies the entry at {@code diskPath}. Returns null if there is none. */
   public @Nullable Snapshot takeSnapshot(String diskPath) throws IOException {
-    FileStat stat = fileSystem.stat(diskPath);
+    FileStat stat = fileSystem.statPath(diskPath);
     if (stat == null) {
       return null;
     }
@@ -61,7 +61,7 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, String markerPath)
           case DIRECTORY, OTHER -> Snapshot.DIRECTORY_HASH;
           case SYMLINK -> Snapshot.hashSymlink(fileSystem.readSymlink(diskPath));
           case FILE -> {
-            try (FileHandle file = fileSystem.open(diskPath, FileSystem.OpenMode.READ)) {
+            try (FileHandle file = fileSystem.openFile(diskPath, FileSystem.OpenMode.READ)) {
               yield ContentHasher.hashFile(file, stat.size());
             }
           }
@@ -71,14 +71,14 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, String markerPath)
 
   /** Copies a regular file's content to the new file {@code targetPath}. */
   public void copyFile(String sourcePath, String targetPath) throws IOException {
-    try (FileHandle source = fileSystem.open(sourcePath, FileSystem.OpenMode.READ);
-        FileHandle target = fileSystem.open(targetPath, FileSystem.OpenMode.CREATE_NEW)) {
-      byte[] buffer = new byte[Math.clamp(source.stat().size(), 1, COPY_BUFFER_BYTES)];
+    try (FileHandle source = fileSystem.openFile(sourcePath, FileSystem.OpenMode.READ);
+        FileHandle target = fileSystem.openFile(targetPath, FileSystem.OpenMode.CREATE_NEW)) {
+      byte[] buffer = new byte[Math.clamp(source.getStat().size(), 1, COPY_BUFFER_BYTES)];
       int count;
       for (long position = 0;
-          (count = source.read(position, buffer, 0, buffer.length)) > 0;
+          (count = source.readBytes(position, buffer, 0, buffer.length)) > 0;
           position += count) {
-        target.write(position, ByteBuffer.wrap(buffer, 0, count));
+        target.writeBytes(position, ByteBuffer.wrap(buffer, 0, count));
       }
     }
   }
@@ -87,7 +87,7 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, String markerPath)
   public void discardFiles(Collection<String> privatePaths) {
     for (String path : privatePaths) {
       try {
-        FileStat stat = fileSystem.stat(path);
+        FileStat stat = fileSystem.statPath(path);
         if (stat != null && stat.type() == FileStat.Type.DIRECTORY) {
           fileSystem.deleteDirectory(path);
         } else if (stat != null) {

@@ -27,7 +27,7 @@ final class IgnoreFile {
     this.rules = rules;
   }
 
-  static IgnoreFile parse(byte[] bytes) throws IOException {
+  static IgnoreFile parseRules(byte[] bytes) throws IOException {
     List<String> lines = TextFiles.decodeLines(bytes);
     List<FastIgnoreRule> rules = new ArrayList<>();
     for (int index = 0; index < lines.size(); index++) {
@@ -61,7 +61,7 @@ final class IgnoreFile {
   }
 
   /** Returns whether the rules match {@code path} itself; the caller checks its ancestors. */
-  boolean matches(String path, boolean isDirectory) {
+  boolean matchesPath(String path, boolean isDirectory) {
     return Objects.equals(rules.checkIgnored(Selection.foldPath(path), isDirectory), true);
   }
 

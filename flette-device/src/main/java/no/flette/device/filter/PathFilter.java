@@ -51,32 +51,32 @@ public final class PathFilter {
     return ignoreFile == null && selection.isAll();
   }
 
-  public Verdict classify(String path, boolean isDirectory) {
+  public Verdict classifyPath(String path, boolean isDirectory) {
     if (isEmpty() || path.equals(IGNORE_FILE_PATH)) {
       return Verdict.SYNCED;
     }
     if (ignoreFile != null && isIgnored(ignoreFile, path, isDirectory)) {
       return Verdict.IGNORED;
     }
-    return selection.contains(path, isDirectory) ? Verdict.SYNCED : Verdict.UNSELECTED;
+    return selection.containsPath(path, isDirectory) ? Verdict.SYNCED : Verdict.UNSELECTED;
   }
 
   /** Classifies an indexed path by its local file or, if it has none, by the grid's state. */
-  public Verdict classify(Entry entry) {
+  public Verdict classifyEntry(Entry entry) {
     LocalFile local = entry.local();
     if (isEmpty()) {
       return Verdict.SYNCED;
     }
     if (local != null) {
-      return classify(
+      return classifyPath(
           local.copy() == null ? entry.path() : local.copy().ownerPath(), local.isDirectory());
     }
-    return classify(entry.path(), entry.childCount() > 0 || !entry.hasLiveFile());
+    return classifyPath(entry.path(), entry.childCount() > 0 || !entry.hasLiveFile());
   }
 
   /** Returns why a local path that is not indexed, and not ignored, must not be published. */
   public Optional<String> findPublishProblem(String path, boolean isDirectory) {
-    if (classify(path, isDirectory) == Verdict.UNSELECTED) {
+    if (classifyPath(path, isDirectory) == Verdict.UNSELECTED) {
       return Optional.of("the path is outside this device's selection, so it is not synced");
     }
     return path.equals(IGNORE_FILE_PATH) ? Optional.empty() : getProblem();
@@ -94,11 +94,11 @@ public final class PathFilter {
    * @param isIndexed whether the index still has the file; if so, its absence is a save in progress
    * @return whether the rules changed
    */
-  public boolean reload(FileSystem fileSystem, boolean isIndexed) {
+  public boolean reloadRules(FileSystem fileSystem, boolean isIndexed) {
     Hash oldHash = ignoreFileHash;
     String oldProblem = problem;
     try {
-      FileStat stat = fileSystem.stat(IGNORE_FILE_PATH);
+      FileStat stat = fileSystem.statPath(IGNORE_FILE_PATH);
       if (stat == null
           ? isIndexed
           : stat.type() == FileStat.Type.FILE
@@ -111,8 +111,8 @@ public final class PathFilter {
             "the file has " + stat.size() + " bytes; the limit is " + IgnoreFile.MAX_BYTES);
       }
       byte[] bytes = stat == null ? null : FileOperations.readAll(fileSystem, IGNORE_FILE_PATH);
-      ignoreFile = bytes == null ? null : IgnoreFile.parse(bytes);
-      ignoreFileHash = bytes == null ? null : Hash.compute(bytes);
+      ignoreFile = bytes == null ? null : IgnoreFile.parseRules(bytes);
+      ignoreFileHash = bytes == null ? null : Hash.computeHash(bytes);
       problem = null;
     } catch (IOException e) {
       problem =
@@ -132,8 +132,8 @@ public final class PathFilter {
       cachedDirectory = directory;
       isCachedDirectoryIgnored =
           Stream.iterate(directory, ancestor -> !ancestor.isEmpty(), PathKeys::getParent)
-              .anyMatch(ancestor -> rules.matches(ancestor, true));
+              .anyMatch(ancestor -> rules.matchesPath(ancestor, true));
     }
-    return isCachedDirectoryIgnored || rules.matches(path, isDirectory);
+    return isCachedDirectoryIgnored || rules.matchesPath(path, isDirectory);
   }
 }

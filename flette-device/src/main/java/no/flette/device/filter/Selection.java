@@ -24,7 +24,7 @@ public record Selection(List<String> includedPaths, List<String> excludedPaths) 
     return includedPaths.isEmpty() && excludedPaths.isEmpty();
   }
 
-  boolean contains(String path, boolean isDirectory) {
+  boolean containsPath(String path, boolean isDirectory) {
     String folded = foldPath(path);
     String directory = isDirectory ? folded : PathKeys.getParent(folded);
     return excludedPaths.stream().noneMatch(excluded -> PathKeys.isWithin(folded, excluded))
@@ -36,6 +36,6 @@ public record Selection(List<String> includedPaths, List<String> excludedPaths) 
   }
 
   static String foldPath(String path) {
-    return PathKeys.normalize(path).toLowerCase(Locale.ROOT).replace('\u00a0', ' ');
+    return PathKeys.normalizePath(path).toLowerCase(Locale.ROOT).replace('\u00a0', ' ');
   }
 }

@@ -84,7 +84,7 @@ public final class FolderHistory implements HistoryApi {
     CompletableFuture<History> result = new CompletableFuture<>();
     context
         .getScheduler()
-        .observe(
+        .observeFuture(
             awaitSyncedWithin(FILE_SYNC_TIMEOUT)
                 .thenCompose(
                     _ -> RecentChanges.readChanges(search, path, limit, result::isCancelled))
@@ -124,7 +124,7 @@ public final class FolderHistory implements HistoryApi {
     if (output == null && source instanceof Time time) {
       context
           .getScheduler()
-          .observe(
+          .observeFuture(
               run.awaitCompletion(),
               status -> {
                 if (status.error() == null && status.skippedCount() == 0) {
@@ -148,7 +148,7 @@ public final class FolderHistory implements HistoryApi {
 
   /** Validates a path. A conflict copy stands for the path that it belongs to. */
   private String resolvePath(String argument) throws IOException {
-    String path = PathKeys.normalize(argument);
+    String path = PathKeys.normalizePath(argument);
     if (path.isEmpty()) {
       return path;
     }
@@ -208,10 +208,10 @@ public final class FolderHistory implements HistoryApi {
   private CompletableFuture<Boolean> awaitSyncedWithin(Duration timeout) {
     CompletableFuture<Boolean> isSynced = new CompletableFuture<>();
     Scheduler scheduler = context.getScheduler();
-    scheduler.schedule(
+    scheduler.scheduleTask(
         context.log().findWriteProblem().isEmpty() ? timeout : FILE_SYNC_TIMEOUT,
         () -> isSynced.complete(false));
-    scheduler.observe(
+    scheduler.observeFuture(
         awaitSynced.get(), _ -> isSynced.complete(true), _ -> isSynced.complete(false));
     return isSynced;
   }
@@ -310,8 +310,8 @@ public final class FolderHistory implements HistoryApi {
   /** A version that the device has not merged is live unless it is known to be replaced. */
   private boolean isLive(PathChange change) {
     Entry entry = context.index().getEntry(change.path());
-    return context.index().getKnowledge().contains(change.dot())
+    return context.index().getKnowledge().containsDot(change.dot())
         ? entry.getLive().stream().anyMatch(version -> version.dot().equals(change.dot()))
-        : !entry.state().pending().contains(change.dot());
+        : !entry.state().pending().containsDot(change.dot());
   }
 }

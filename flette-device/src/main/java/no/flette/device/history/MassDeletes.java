@@ -47,7 +47,7 @@ public final class MassDeletes {
     this.store = store;
     this.key = ("v1/mass-deletes/" + access.id()).getBytes(UTF_8);
     this.maxAgeMillis = Math.min(retention.toMillis(), MAX_NOTICE_AGE.toMillis());
-    byte[] stored = store.get(key);
+    byte[] stored = store.getValue(key);
     if (stored != null) {
       notices.addAll(DeleteBurstsProto.parseFrom(stored).getBurstsList());
       notices.forEach(burst -> burstsByDevice.putIfAbsent(burst.getDevice(), burst));
@@ -141,7 +141,7 @@ public final class MassDeletes {
     notices.removeIf(this::isExpired);
     notices.sort(Comparator.comparingLong(DeleteBurstProto::getFirstMillis).reversed());
     notices.subList(Math.min(notices.size(), MAX_NOTICE_COUNT), notices.size()).clear();
-    store.put(key, DeleteBurstsProto.newBuilder().addAllBursts(notices).build().toByteArray());
-    store.commit();
+    store.putValue(key, DeleteBurstsProto.newBuilder().addAllBursts(notices).build().toByteArray());
+    store.commitWrites();
   }
 }

@@ -66,7 +66,7 @@ final class OutputDestination implements Destination {
     return runOnWorker(
         Lane.INTERACTIVE,
         () -> {
-          if (fileSystem.stat(outputName) != null) {
+          if (fileSystem.statPath(outputName) != null) {
             throw new IOException("the output " + outputName + " exists and is not overwritten");
           }
         });
@@ -99,14 +99,15 @@ final class OutputDestination implements Destination {
     }
     // The extension is ignored by default, in case the output is in a synced folder.
     String token = HexFormat.of().toHexDigits(context.environment().random().nextLong());
-    String temporaryPath = PathKeys.join(directory, "flette-" + token + ".part");
+    String temporaryPath = PathKeys.joinPath(directory, "flette-" + token + ".part");
     Download download =
         new Download(step.version(), temporaryPath, lane, new CompletableFuture<>());
     long size = download.getItem().content().size();
-    (size > Content.MAX_CHUNK_BYTES ? largeDownloads : smallDownloads).add(download, size);
+    (size > Content.MAX_CHUNK_BYTES ? largeDownloads : smallDownloads).addValue(download, size);
     return download
         .result()
-        .thenCompose(_ -> runOnWorker(lane, () -> fileSystem.rename(temporaryPath, step.path())))
+        .thenCompose(
+            _ -> runOnWorker(lane, () -> fileSystem.renamePath(temporaryPath, step.path())))
         .thenApply(_ -> true)
         .exceptionallyCompose(error ->
             runOnWorker(lane, () -> FileOperations.deleteIfExists(fileSystem, temporaryPath))
@@ -116,7 +117,7 @@ final class OutputDestination implements Destination {
   @Override
   public CompletableFuture<Void> syncWrites() {
     List<String> directories = List.copyOf(changedDirectories);
-    return runOnWorker(Lane.BULK, () -> fileSystem.sync(directories));
+    return runOnWorker(Lane.BULK, () -> fileSystem.syncPaths(directories));
   }
 
   private CompletableFuture<Void> downloadLargeFile(Download download) {
@@ -144,7 +145,7 @@ final class OutputDestination implements Destination {
         CompletableFuture.allOf(contents.toArray(CompletableFuture<?>[]::new))
             .handle((_, _) -> contents)
             .thenCompose(
-                _ -> context.getScheduler().offload(lane, () -> writeFiles(batch, contents)))
+                _ -> context.getScheduler().offloadWork(lane, () -> writeFiles(batch, contents)))
             .thenAccept(errorsByIndex ->
                 errorsByIndex.forEach(
                     (index, error) -> batch.get(index).result().completeExceptionally(error))));
@@ -157,8 +158,8 @@ final class OutputDestination implements Destination {
     for (int index = 0; index < batch.size(); index++) {
       Download download = batch.get(index);
       try (FileHandle file =
-          fileSystem.open(download.temporaryPath(), FileSystem.OpenMode.CREATE_NEW)) {
-        file.write(0, ByteBuffer.wrap(contents.get(index).join()));
+          fileSystem.openFile(download.temporaryPath(), FileSystem.OpenMode.CREATE_NEW)) {
+        file.writeBytes(0, ByteBuffer.wrap(contents.get(index).join()));
         setAttributes(download, file);
       } catch (IOException | CompletionException error) {
         errorsByIndex.put(index, Futures.requireIoException(error));
@@ -170,7 +171,7 @@ final class OutputDestination implements Destination {
   /** Syncs the files of {@code batch} that have not failed, with one call. */
   private CompletableFuture<Void> completeDownloads(
       List<Download> batch, CompletableFuture<Void> written) {
-    return FolderContext.recover(
+    return FolderContext.recoverFromFailure(
         written
             .thenCompose(_ -> {
               List<String> paths =
@@ -178,7 +179,7 @@ final class OutputDestination implements Destination {
                       .filter(download -> !download.result().isDone())
                       .map(Download::temporaryPath)
                       .toList();
-              return runOnWorker(batch.getLast().lane(), () -> fileSystem.sync(paths));
+              return runOnWorker(batch.getLast().lane(), () -> fileSystem.syncPaths(paths));
             })
             .thenRun(() -> batch.forEach(download -> download.result().complete(null))),
         error -> batch.forEach(download -> download.result().completeExceptionally(error)));
@@ -189,6 +190,6 @@ final class OutputDestination implements Destination {
   }
 
   private CompletableFuture<Void> runOnWorker(Lane lane, Workers.Action action) {
-    return Workers.run(context.getScheduler(), lane, action);
+    return Workers.runAction(context.getScheduler(), lane, action);
   }
 }

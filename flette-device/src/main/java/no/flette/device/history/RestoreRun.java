@@ -88,7 +88,7 @@ final class RestoreRun implements HistoryApi.Restore {
   void finishAfter(CompletableFuture<Void> work) {
     context
         .getScheduler()
-        .observe(
+        .observeFuture(
             work.thenCompose(_ -> destination.syncWrites()),
             _ -> finishRun(null),
             error -> finishRun(Errors.describeError(error)));
@@ -140,7 +140,7 @@ final class RestoreRun implements HistoryApi.Restore {
     runningCount++;
     context
         .getScheduler()
-        .observe(
+        .observeFuture(
             restorePath(path, versions),
             isChanged -> {
               restoredCount += isChanged ? 1 : 0;
@@ -169,13 +169,13 @@ final class RestoreRun implements HistoryApi.Restore {
     Entry current = destination.getEntry(path);
     String descendant = remaining.ceilingKey(path + "/");
     Projection former =
-        Projection.project(
+        Projection.projectVersions(
             versions,
             context.deviceName(),
             descendant != null && PathKeys.isWithin(descendant, path));
     CompletableFuture<Boolean> isChanged =
         former.isDirectory() ? ensureDirectory(current.path()) : completedFuture(false);
-    if (isMissingOnly && (current.exists() || current.local() != null)) {
+    if (isMissingOnly && (current.isLive() || current.local() != null)) {
       return isChanged;
     }
     for (RestorePlanner.Step step : RestorePlanner.planSteps(former, current)) {

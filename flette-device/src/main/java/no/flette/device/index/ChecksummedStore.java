@@ -18,31 +18,31 @@ final class ChecksummedStore implements KeyValueStore {
   }
 
   @Override
-  public byte @Nullable [] get(byte[] key) {
-    byte[] value = store.get(key);
+  public byte @Nullable [] getValue(byte[] key) {
+    byte[] value = store.getValue(key);
     return value == null ? null : readPayload(key, value);
   }
 
   @Override
-  public List<Row> scan(byte[] fromKey, byte[] toKey, int limit) {
-    return store.scan(fromKey, toKey, limit).stream()
+  public List<Row> scanRows(byte[] fromKey, byte[] toKey, int limit) {
+    return store.scanRows(fromKey, toKey, limit).stream()
         .map(row -> new Row(row.key(), readPayload(row.key(), row.value())))
         .toList();
   }
 
   @Override
-  public void put(byte[] key, byte[] value) {
-    store.put(key, RowChecksums.appendChecksum(key, value));
+  public void putValue(byte[] key, byte[] value) {
+    store.putValue(key, RowChecksums.appendChecksum(key, value));
   }
 
   @Override
-  public void delete(byte[] key) {
-    store.delete(key);
+  public void deleteKey(byte[] key) {
+    store.deleteKey(key);
   }
 
   @Override
-  public void commit() {
-    store.commit();
+  public void commitWrites() {
+    store.commitWrites();
   }
 
   @Override
@@ -56,8 +56,8 @@ final class ChecksummedStore implements KeyValueStore {
   }
 
   @Override
-  public void sync() throws IOException {
-    store.sync();
+  public void syncCommits() throws IOException {
+    store.syncCommits();
   }
 
   @Override

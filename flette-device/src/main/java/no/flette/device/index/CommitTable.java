@@ -33,7 +33,7 @@ record CommitTable(KeyValueStore store, Transactions transactions) implements Co
   private List<byte[]> listKeys(DotSet dots) {
     return Table.SIGNED_COMMITS.scanAll(store).stream()
         .map(row -> Table.readDot(row.key()))
-        .filter(dots::contains)
+        .filter(dots::containsDot)
         .distinct()
         .map(CommitTable::getKey)
         .toList();

@@ -10,7 +10,7 @@ public enum Counter {
   NON_NFC_NAMES,
   PENDING;
 
-  boolean includes(Entry entry) {
+  boolean includesEntry(Entry entry) {
     LocalFile local = entry.local();
     return switch (this) {
       case FILES -> entry.hasLiveFile();

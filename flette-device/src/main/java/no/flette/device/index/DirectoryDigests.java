@@ -22,8 +22,8 @@ public final class DirectoryDigests {
   }
 
   /**
-   * Hashes a name and the fields that {@link Snapshot#matches} compares. Each step is a bijection,
-   * so a change of one field always changes the hash.
+   * Hashes a name and the fields that {@link Snapshot#matchesStat} compares. Each step is a
+   * bijection, so a change of one field always changes the hash.
    */
   public static long hashChild(String diskName, FileStat stat) {
     long hash = diskName.length();
@@ -41,7 +41,7 @@ public final class DirectoryDigests {
   }
 
   long getDigest(String directory) {
-    byte[] value = store.get(Table.DIRECTORY_DIGESTS.getKey(directory));
+    byte[] value = store.getValue(Table.DIRECTORY_DIGESTS.getKey(directory));
     return (value == null ? 0 : ByteBuffer.wrap(value).getLong())
         + unflushedDeltas.getOrDefault(directory, 0L);
   }
@@ -58,9 +58,9 @@ public final class DirectoryDigests {
       byte[] key = Table.DIRECTORY_DIGESTS.getKey(directory);
       long digest = getDigest(directory);
       if (digest == 0) {
-        store.delete(key);
+        store.deleteKey(key);
       } else {
-        store.put(key, ByteBuffer.allocate(Long.BYTES).putLong(digest).array());
+        store.putValue(key, ByteBuffer.allocate(Long.BYTES).putLong(digest).array());
       }
     }
     unflushedDeltas.clear();

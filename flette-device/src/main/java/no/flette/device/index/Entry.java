@@ -29,7 +29,7 @@ public record Entry(
   }
 
   /** Returns whether the path has a live version or a live descendant. */
-  public boolean exists() {
+  public boolean isLive() {
     return childCount > 0 || !state.live().isEmpty();
   }
 
@@ -55,13 +55,13 @@ public record Entry(
     // The device name decides only which sibling gets the file name.
     return hasLiveFile()
         && (state.live().size() > 1 || childCount > 0)
-        && Projection.project(state.live(), "", childCount > 0).isConflict();
+        && Projection.projectVersions(state.live(), "", childCount > 0).isConflict();
   }
 
   /** Returns whether the path has no conflict and the working copy shows exactly its state. */
   public boolean isSettled() {
     LocalFile main = getMain();
-    if (!copyPaths.isEmpty() || isConflict() || (main != null) != exists()) {
+    if (!copyPaths.isEmpty() || isConflict() || (main != null) != isLive()) {
       return false;
     }
     if (main == null) {
@@ -83,12 +83,12 @@ public record Entry(
     return main != null
         && main.isUnpublished()
         && main.base().isEmpty()
-        && !exists()
+        && !isLive()
         && copyPaths.isEmpty();
   }
 
   boolean isEmpty() {
-    return !exists() && state.pending().isEmpty() && local == null && copyPaths.isEmpty();
+    return !isLive() && state.pending().isEmpty() && local == null && copyPaths.isEmpty();
   }
 
   public Entry withState(PathState newState) {

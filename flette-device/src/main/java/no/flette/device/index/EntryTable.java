@@ -29,28 +29,28 @@ final class EntryTable {
     this.store = store;
   }
 
-  Entry get(String path) {
+  Entry getEntry(String path) {
     Entry entry = dirty.get(path);
     if (entry == null) {
       entry = cache.get(path);
     }
     if (entry == null) {
-      byte[] value = store.get(getKey(path));
-      entry = value == null ? Entry.ofEmpty(path) : decode(path, value);
+      byte[] value = store.getValue(getKey(path));
+      entry = value == null ? Entry.ofEmpty(path) : decodeEntry(path, value);
       addToCache(entry);
     }
     return entry;
   }
 
-  void put(Entry entry) {
+  void putEntry(Entry entry) {
     dirty.put(entry.path(), entry);
     if (dirty.size() >= MAX_DIRTY_COUNT) {
-      flush();
+      flushEntries();
     }
   }
 
   List<Entry> listChildren(String directory, String afterName, int limit) {
-    return scan(
+    return scanEntries(
         Table.ENTRIES.getKey(directory + NAME_SEPARATOR + afterName + NAME_SEPARATOR),
         Table.ENTRIES.getKey(directory + (char) (NAME_SEPARATOR + 1)),
         limit);
@@ -59,15 +59,15 @@ final class EntryTable {
   /** Returns the entries that follow {@code path}. A directory precedes its children. */
   List<Entry> listAfter(String path, int limit) {
     byte[] key = getKey(path);
-    return scan(Arrays.copyOf(key, key.length + 1), Table.ENTRIES.getEndKey(), limit);
+    return scanEntries(Arrays.copyOf(key, key.length + 1), Table.ENTRIES.getEndKey(), limit);
   }
 
-  void flush() {
+  void flushEntries() {
     for (Entry entry : dirty.values()) {
       if (entry.isEmpty()) {
-        store.delete(getKey(entry.path()));
+        store.deleteKey(getKey(entry.path()));
       } else {
-        store.put(getKey(entry.path()), RowCodec.encodeEntry(entry, pendingSets));
+        store.putValue(getKey(entry.path()), RowCodec.encodeEntry(entry, pendingSets));
       }
       addToCache(entry);
     }
@@ -79,13 +79,13 @@ final class EntryTable {
     cachedEntries.setUsage(0);
   }
 
-  private List<Entry> scan(byte[] fromKey, byte[] toKey, int limit) {
-    flush();
+  private List<Entry> scanEntries(byte[] fromKey, byte[] toKey, int limit) {
+    flushEntries();
     List<Entry> entries = new ArrayList<>();
-    for (KeyValueStore.Row row : store.scan(fromKey, toKey, limit)) {
+    for (KeyValueStore.Row row : store.scanRows(fromKey, toKey, limit)) {
       String key = Table.readText(row.key(), 1);
       entries.add(
-          decode(
+          decodeEntry(
               key.charAt(0) == NAME_SEPARATOR ? key.substring(1) : key.replace(NAME_SEPARATOR, '/'),
               row.value()));
     }
@@ -101,7 +101,7 @@ final class EntryTable {
     }
   }
 
-  private Entry decode(String path, byte[] value) {
+  private Entry decodeEntry(String path, byte[] value) {
     return RowCodec.parseRow(() -> RowCodec.decodeEntry(path, value, pendingSets));
   }
 

@@ -48,7 +48,7 @@ public final class FolderIndex implements Closeable {
     this.store = new ChecksummedStore(backingStore);
     this.pendingSets = new PendingSets(store);
     this.entries = new EntryTable(store, pendingSets, cacheBudget);
-    this.transactions = new Transactions(scheduler, store, this::flush, this::releaseMemory);
+    this.transactions = new Transactions(scheduler, store, this::flushChanges, this::releaseMemory);
     this.journal = new Journal(store, transactions);
     this.unexplainedCopies = new UnexplainedCopies(store);
     this.metadata = new IndexMetadata(store, transactions);
@@ -110,7 +110,7 @@ public final class FolderIndex implements Closeable {
   }
 
   public Entry getEntry(String path) {
-    return entries.get(path);
+    return entries.getEntry(path);
   }
 
   public List<Entry> listChildren(String directory) {
@@ -130,7 +130,7 @@ public final class FolderIndex implements Closeable {
   /** Pages through the conflicts. The first page follows the empty path. */
   public List<String> listConflictPaths(String afterPath, int limit) {
     return store
-        .scan(Table.CONFLICTS.getKey(afterPath + '\0'), Table.CONFLICTS.getEndKey(), limit)
+        .scanRows(Table.CONFLICTS.getKey(afterPath + '\0'), Table.CONFLICTS.getEndKey(), limit)
         .stream()
         .map(row -> Table.readText(row.key(), 1))
         .toList();
@@ -158,7 +158,7 @@ public final class FolderIndex implements Closeable {
 
   /** Returns the disk path of {@code path} if its last component is spelled {@code diskName}. */
   public String getDiskPath(String path, @Nullable String diskName) {
-    return PathKeys.join(
+    return PathKeys.joinPath(
         getDiskPath(PathKeys.getParent(path)),
         diskName == null ? PathKeys.getName(path) : diskName);
   }
@@ -168,13 +168,13 @@ public final class FolderIndex implements Closeable {
    *
    * @param onChange receives each path whose projection may have changed, parents first
    */
-  public void merge(CommittedSegment committed, Consumer<String> onChange) {
+  public void mergeSegment(CommittedSegment committed, Consumer<String> onChange) {
     segmentObserver.accept(committed);
     SegmentMerge merge = new SegmentMerge(committed, getKnowledge());
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
       Entry entry = getEntry(records.get(index).path());
-      put(entry, entry.withState(merge.apply(index, entry.state())), onChange);
+      putEntry(entry, entry.withState(merge.applyRecord(index, entry.state())), onChange);
       onChange.accept(entry.path());
     }
     advanceKnowledge(merge.getKnowledge(), committed.segment().getDots());
@@ -183,14 +183,15 @@ public final class FolderIndex implements Closeable {
   /** Stores the result of merging the staged checkpoint at {@code path}. */
   public void setState(String path, PathState state) {
     Entry entry = getEntry(path);
-    put(entry, entry.withState(state), _ -> {});
+    putEntry(entry, entry.withState(state), _ -> {});
   }
 
   /** Adds the staged checkpoint's vector to the knowledge, after every path was merged. */
   public void finishCheckpointMerge() {
-    DotSet arrived = Objects.requireNonNull(stagedCheckpoint.getVector()).minus(getKnowledge());
+    DotSet arrived =
+        Objects.requireNonNull(stagedCheckpoint.getVector()).computeDifference(getKnowledge());
     stagedCheckpoint.endMerge();
-    advanceKnowledge(getKnowledge().union(arrived), arrived);
+    advanceKnowledge(getKnowledge().computeUnion(arrived), arrived);
     CompletableFuture<Void> finished = checkpointMerged;
     checkpointMerged = new CompletableFuture<>();
     finished.complete(null);
@@ -221,13 +222,13 @@ public final class FolderIndex implements Closeable {
     LocalFile.Copy oldCopy = entry.local() == null ? null : entry.local().copy();
     LocalFile.Copy newCopy = local == null ? null : local.copy();
     Entry changed = entry.withLocal(local);
-    put(entry, changed, _ -> {});
+    putEntry(entry, changed, _ -> {});
     unexplainedCopies.updatePath(entry, changed);
     digests.replaceLocal(path, entry.local(), local);
     localObserver.accept(entry, changed);
     if (oldCopy != null) {
       Entry owner = getEntry(oldCopy.ownerPath());
-      put(
+      putEntry(
           owner,
           owner.withCopyPaths(
               owner.copyPaths().stream().filter(copyPath -> !copyPath.equals(path)).toList()),
@@ -235,7 +236,7 @@ public final class FolderIndex implements Closeable {
     }
     if (newCopy != null) {
       Entry owner = getEntry(newCopy.ownerPath());
-      put(
+      putEntry(
           owner,
           owner.withCopyPaths(Stream.concat(owner.copyPaths().stream(), Stream.of(path)).toList()),
           _ -> {});
@@ -251,31 +252,31 @@ public final class FolderIndex implements Closeable {
   }
 
   /** Discards everything but the unacknowledged commits, which stay valid in any working copy. */
-  public void reset() {
-    entries.flush();
+  public void resetIndex() {
+    entries.flushEntries();
     digests.flushDeltas();
     entries.clearCache();
     Stream.of(Table.values())
         .filter(table -> table != Table.OUTBOX)
-        .forEach(table -> table.clear(store));
+        .forEach(table -> table.clearRows(store));
     stagedCheckpoint.endMerge();
-    unexplainedCopies.clear();
+    unexplainedCopies.clearCopies();
     knowledgeTable.clearCache();
     metadata.resetValues();
   }
 
   @Override
   public void close() throws IOException {
-    transactions.commit();
+    transactions.commitTransaction();
     store.close();
   }
 
-  private void put(Entry before, Entry after, Consumer<String> onAncestorChange) {
+  private void putEntry(Entry before, Entry after, Consumer<String> onAncestorChange) {
     String path = after.path();
     if (view != null && !after.state().equals(before.state())) {
       view.keepPreImage(before);
     }
-    entries.put(after);
+    entries.putEntry(after);
     transactions.markDirty();
     metadata.updateCounts(before, after);
     if (after.isConflict() != before.isConflict()) {
@@ -285,10 +286,10 @@ public final class FolderIndex implements Closeable {
       pendingSets.movePath(path, before.state().pending(), after.state().pending(), getKnowledge());
     }
     String parentPath = PathKeys.getParent(path);
-    if (after.exists() != before.exists() && !parentPath.isEmpty()) {
+    if (after.isLive() != before.isLive() && !parentPath.isEmpty()) {
       Entry parent = getEntry(parentPath);
-      int childCount = parent.childCount() + (after.exists() ? 1 : -1);
-      put(parent, parent.withChildCount(childCount), onAncestorChange);
+      int childCount = parent.childCount() + (after.isLive() ? 1 : -1);
+      putEntry(parent, parent.withChildCount(childCount), onAncestorChange);
       if (childCount == 0 || parent.childCount() == 0) {
         onAncestorChange.accept(parentPath);
       }
@@ -300,16 +301,16 @@ public final class FolderIndex implements Closeable {
     if (getCount(Counter.PENDING) > 0) {
       for (String path : pendingSets.listReleasedPaths(arrived, getKnowledge())) {
         Entry entry = getEntry(path);
-        put(entry, entry.withState(new PathState(entry.getLive(), DotSet.EMPTY)), _ -> {});
+        putEntry(entry, entry.withState(new PathState(entry.getLive(), DotSet.EMPTY)), _ -> {});
       }
     }
   }
 
   private void setKey(byte[] key, boolean isPresent) {
     if (isPresent) {
-      store.put(key, new byte[0]);
+      store.putValue(key, new byte[0]);
     } else {
-      store.delete(key);
+      store.deleteKey(key);
     }
   }
 
@@ -318,8 +319,8 @@ public final class FolderIndex implements Closeable {
     store.releaseMemory();
   }
 
-  private void flush() {
-    entries.flush();
+  private void flushChanges() {
+    entries.flushEntries();
     digests.flushDeltas();
     metadata.writeRow();
   }

@@ -27,7 +27,7 @@ public final class IndexMetadata {
   IndexMetadata(KeyValueStore store, Transactions transactions) throws IOException {
     this.store = store;
     this.transactions = transactions;
-    byte[] metadataBytes = store.get(Table.METADATA.getStartKey());
+    byte[] metadataBytes = store.getValue(Table.METADATA.getStartKey());
     if (metadataBytes != null) {
       MetadataProto metadata = MetadataProto.parseFrom(metadataBytes);
       FormatException.checkVersion("the folder index", metadata.getFormatVersion(), FORMAT_VERSION);
@@ -88,7 +88,7 @@ public final class IndexMetadata {
 
   void updateCounts(Entry before, Entry after) {
     for (Counter counter : COUNTERS) {
-      long delta = Boolean.compare(counter.includes(after), counter.includes(before));
+      long delta = Boolean.compare(counter.includesEntry(after), counter.includesEntry(before));
       if (delta != 0) {
         counts.merge(counter, delta, Long::sum);
       }
@@ -112,6 +112,6 @@ public final class IndexMetadata {
             .setIsHashing(isHashing)
             .setShownLogSize(shownLogSize);
     COUNTERS.forEach(counter -> metadata.putCounters(counter.name(), getCount(counter)));
-    store.put(Table.METADATA.getStartKey(), metadata.build().toByteArray());
+    store.putValue(Table.METADATA.getStartKey(), metadata.build().toByteArray());
   }
 }

@@ -85,7 +85,7 @@ final class IndexView implements CheckpointSource.View {
   }
 
   private void addEntry(List<CheckpointEntry> slice, String path, PathState state) {
-    DotSet pending = state.pending().minus(knowledge);
+    DotSet pending = state.pending().computeDifference(knowledge);
     if (!state.live().isEmpty() || !pending.isEmpty()) {
       slice.add(new CheckpointEntry(path, new PathState(state.live(), pending)));
     }

@@ -19,11 +19,11 @@ public final class Journal {
   }
 
   public void putIntent(Intent intent) {
-    put(Table.INTENTS.getKey(intent.stagedPath()), RowCodec.encodeIntent(intent));
+    putRow(Table.INTENTS.getKey(intent.stagedPath()), RowCodec.encodeIntent(intent));
   }
 
   public void removeIntent(Intent intent) {
-    remove(Table.INTENTS.getKey(intent.stagedPath()));
+    removeRow(Table.INTENTS.getKey(intent.stagedPath()));
   }
 
   public List<Intent> listIntents() {
@@ -33,7 +33,7 @@ public final class Journal {
   }
 
   public void putCommit(OutboxCommit commit) {
-    put(
+    putRow(
         Table.OUTBOX.getKey(commit.sequence()),
         OutboxCommitProto.newBuilder()
             .setCommit(commit.commit())
@@ -43,7 +43,7 @@ public final class Journal {
   }
 
   public void removeCommit(OutboxCommit commit) {
-    remove(Table.OUTBOX.getKey(commit.sequence()));
+    removeRow(Table.OUTBOX.getKey(commit.sequence()));
   }
 
   /** Returns the unacknowledged commits, oldest first. */
@@ -59,11 +59,11 @@ public final class Journal {
   }
 
   public void putSpooled(SpooledFile file) {
-    put(Table.SPOOL.getKey(file.sequence()), RowCodec.encodeSpooled(file));
+    putRow(Table.SPOOL.getKey(file.sequence()), RowCodec.encodeSpooled(file));
   }
 
   public void removeSpooled(SpooledFile file) {
-    remove(Table.SPOOL.getKey(file.sequence()));
+    removeRow(Table.SPOOL.getKey(file.sequence()));
   }
 
   /** Returns the spooled files, oldest first. */
@@ -76,11 +76,11 @@ public final class Journal {
   }
 
   public void putUnreadRoot(String path) {
-    put(Table.UNREAD_ROOTS.getKey(path), new byte[0]);
+    putRow(Table.UNREAD_ROOTS.getKey(path), new byte[0]);
   }
 
   public void removeUnreadRoot(String path) {
-    remove(Table.UNREAD_ROOTS.getKey(path));
+    removeRow(Table.UNREAD_ROOTS.getKey(path));
   }
 
   public List<String> listUnreadRoots() {
@@ -90,17 +90,18 @@ public final class Journal {
   }
 
   public boolean isWithinUnreadRoot(String path) {
-    return PathKeys.findAncestor(path, root -> store.get(Table.UNREAD_ROOTS.getKey(root)) != null)
+    return PathKeys.findAncestor(
+            path, root -> store.getValue(Table.UNREAD_ROOTS.getKey(root)) != null)
         != null;
   }
 
-  private void put(byte[] key, byte[] value) {
-    store.put(key, value);
+  private void putRow(byte[] key, byte[] value) {
+    store.putValue(key, value);
     transactions.markDirty();
   }
 
-  private void remove(byte[] key) {
-    store.delete(key);
+  private void removeRow(byte[] key) {
+    store.deleteKey(key);
     transactions.markDirty();
   }
 }

@@ -45,7 +45,7 @@ public final class KnowledgeTable {
   void advanceKnowledge(DotSet advanced, DotSet arrived) {
     knowledge = advanced;
     for (DotSet.Interval interval : arrived.listIntervals()) {
-      store.put(
+      store.putValue(
           Table.KNOWLEDGE.getKey(interval.replicaId()),
           WireTypes.toProto(knowledge.restrictTo(interval.replicaId())).toByteArray());
     }

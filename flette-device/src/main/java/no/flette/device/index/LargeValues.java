@@ -27,19 +27,19 @@ final class LargeValues {
     deleteValue(store, key);
     for (int offset = 0; offset < value.length; offset += FRAGMENT_BYTES) {
       int end = Math.min(value.length, offset + FRAGMENT_BYTES);
-      store.put(getFragmentKey(key, offset), Arrays.copyOfRange(value, offset, end));
+      store.putValue(getFragmentKey(key, offset), Arrays.copyOfRange(value, offset, end));
     }
   }
 
   /** Returns whether there was a value. */
   static boolean deleteValue(KeyValueStore store, byte[] key) {
     List<KeyValueStore.Row> fragments = listFragments(store, key);
-    fragments.forEach(row -> store.delete(row.key()));
+    fragments.forEach(row -> store.deleteKey(row.key()));
     return !fragments.isEmpty();
   }
 
   private static List<KeyValueStore.Row> listFragments(KeyValueStore store, byte[] key) {
-    return store.scan(key, getFragmentKey(key, Integer.MAX_VALUE), Integer.MAX_VALUE);
+    return store.scanRows(key, getFragmentKey(key, Integer.MAX_VALUE), Integer.MAX_VALUE);
   }
 
   private static byte[] getFragmentKey(byte[] key, int offset) {

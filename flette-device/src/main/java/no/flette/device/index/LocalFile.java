@@ -61,7 +61,7 @@ public record LocalFile(
 
   /** Returns whether this is a conflict copy that shows some of {@code dots}. */
   public boolean isConflictCopyOf(DotSet dots) {
-    return copy != null && !copy.isIncoming() && !base.minus(dots).equals(base);
+    return copy != null && !copy.isIncoming() && !base.computeDifference(dots).equals(base);
   }
 
   public LocalFile withSnapshot(Snapshot newSnapshot) {

@@ -36,7 +36,7 @@ final class PendingSets {
         return cached.getKey();
       }
     }
-    Hash id = Hash.compute(WireTypes.toProto(dots).toByteArray());
+    Hash id = Hash.computeHash(WireTypes.toProto(dots).toByteArray());
     addToCache(id, dots);
     return id;
   }
@@ -58,18 +58,18 @@ final class PendingSets {
   void movePath(String path, DotSet before, DotSet after, DotSet knowledge) {
     if (!before.isEmpty()) {
       Hash id = computeId(before);
-      store.delete(Table.PENDING_PATHS.getKey(id, path));
+      store.deleteKey(Table.PENDING_PATHS.getKey(id, path));
       if (addPathCount(id, -1) == 0) {
-        store.delete(getAwaitKey(id, readSet(id)));
+        store.deleteKey(getAwaitKey(id, readSet(id)));
         LargeValues.deleteValue(store, Table.PENDING_SETS.getKey(id, ""));
       }
     }
     if (!after.isEmpty()) {
       Hash id = computeId(after);
       if (addPathCount(id, 1) == 1) {
-        writeSet(id, after, after.minus(knowledge));
+        writeSet(id, after, after.computeDifference(knowledge));
       }
-      store.put(Table.PENDING_PATHS.getKey(id, path), new byte[0]);
+      store.putValue(Table.PENDING_PATHS.getKey(id, path), new byte[0]);
     }
   }
 
@@ -82,17 +82,17 @@ final class PendingSets {
     List<String> paths = new ArrayList<>();
     for (DotSet.Interval interval : arrived.listIntervals()) {
       for (KeyValueStore.Row row :
-          store.scan(
+          store.scanRows(
               Table.AWAITED_DOTS.getKey(new Dot(interval.replicaId(), interval.first()), ""),
               Table.AWAITED_DOTS.getKey(new Dot(interval.replicaId(), interval.last() + 1), ""),
               Integer.MAX_VALUE)) {
-        Hash id = Hash.read(ByteBuffer.wrap(row.value()));
+        Hash id = Hash.readHash(ByteBuffer.wrap(row.value()));
         DotSet dots = getDots(id);
-        DotSet missing = dots.minus(knowledge);
+        DotSet missing = dots.computeDifference(knowledge);
         if (missing.isEmpty()) {
           paths.addAll(listPaths(id));
         } else {
-          store.delete(row.key());
+          store.deleteKey(row.key());
           writeSet(id, dots, missing);
         }
       }
@@ -106,12 +106,12 @@ final class PendingSets {
    */
   private long addPathCount(Hash id, int delta) {
     byte[] key = Table.PENDING_PATH_COUNTS.getKey(id, "");
-    byte[] stored = store.get(key);
+    byte[] stored = store.getValue(key);
     long pathCount = (stored == null ? 0 : ByteBuffer.wrap(stored).getLong()) + delta;
     if (pathCount == 0) {
-      store.delete(key);
+      store.deleteKey(key);
     } else {
-      store.put(key, ByteBuffer.allocate(Long.BYTES).putLong(pathCount).array());
+      store.putValue(key, ByteBuffer.allocate(Long.BYTES).putLong(pathCount).array());
     }
     return pathCount;
   }
@@ -126,7 +126,7 @@ final class PendingSets {
             .setAwaitedCounter(awaited.last())
             .build();
     LargeValues.putValue(store, Table.PENDING_SETS.getKey(id, ""), set.toByteArray());
-    store.put(getAwaitKey(id, set), id.toBytes());
+    store.putValue(getAwaitKey(id, set), id.toBytes());
   }
 
   private PendingSetProto readSet(Hash id) {
@@ -144,7 +144,7 @@ final class PendingSets {
     byte[] end = Arrays.copyOf(prefix, prefix.length + 1);
     // No UTF-8 text has this byte.
     end[prefix.length] = (byte) 0xff;
-    return store.scan(prefix, end, Integer.MAX_VALUE).stream()
+    return store.scanRows(prefix, end, Integer.MAX_VALUE).stream()
         .map(row -> Table.readText(row.key(), prefix.length))
         .toList();
   }

@@ -49,7 +49,7 @@ final class RowReader {
 
   Hash readHash() throws FormatException {
     checkRange("hash size", Hash.BYTES, 0, buffer.remaining());
-    return Hash.read(buffer);
+    return Hash.readHash(buffer);
   }
 
   byte[] readBytes() throws FormatException {

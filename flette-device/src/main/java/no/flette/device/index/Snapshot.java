@@ -13,7 +13,7 @@ import no.flette.platform.fs.FileStat;
  * @param isRacy whether the content could change without a change of {@code stat}
  */
 public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
-  public static final Hash DIRECTORY_HASH = Hash.compute(new byte[0]);
+  public static final Hash DIRECTORY_HASH = Hash.computeHash(new byte[0]);
 
   /** The precisions of NTFS, utimes, java.io.File, exFAT, tar, and zip or FAT. */
   private static final List<Long> TIMESTAMP_PRECISIONS_NANOS =
@@ -34,7 +34,7 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
   }
 
   public static Hash hashSymlink(String target) {
-    return Hash.compute(target.getBytes(StandardCharsets.UTF_8));
+    return Hash.computeHash(target.getBytes(StandardCharsets.UTF_8));
   }
 
   public static FileStat.Type getType(Item item) {
@@ -75,7 +75,7 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
   }
 
   /** Returns whether {@code current} shows no sign of a change since this observation. */
-  public boolean matches(FileStat current) {
+  public boolean matchesStat(FileStat current) {
     if (current.type() != stat.type()) {
       return false;
     }
@@ -89,7 +89,7 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
 
   /** Returns whether {@code current} proves that the content is unchanged. */
   public boolean isCurrent(FileStat current) {
-    return !isRacy && matches(current);
+    return !isRacy && matchesStat(current);
   }
 
   public Snapshot markRacy() {

@@ -29,7 +29,9 @@ public final class StagedCheckpoint {
     this.transactions = transactions;
     byte[] bytes = LargeValues.getValue(store, VECTOR_KEY);
     this.vector =
-        store.get(CURSOR_KEY) == null ? null : WireTypes.fromProto(DotSetProto.parseFrom(bytes));
+        store.getValue(CURSOR_KEY) == null
+            ? null
+            : WireTypes.fromProto(DotSetProto.parseFrom(bytes));
   }
 
   /** Returns the vector of the merge that has started and not finished, if there is one. */
@@ -68,12 +70,13 @@ public final class StagedCheckpoint {
   public Cursor getCursor() {
     MergeCursorProto proto =
         RowCodec.parseRow(() ->
-            MergeCursorProto.parseFrom(Objects.requireNonNull(store.get(CURSOR_KEY), "cursor")));
+            MergeCursorProto.parseFrom(
+                Objects.requireNonNull(store.getValue(CURSOR_KEY), "cursor")));
     return new Cursor(proto.getPageIndex(), proto.getPageCount(), proto.getPath());
   }
 
   public void setCursor(Cursor cursor) {
-    store.put(
+    store.putValue(
         CURSOR_KEY,
         MergeCursorProto.newBuilder()
             .setPageIndex(cursor.pageIndex())
@@ -86,7 +89,7 @@ public final class StagedCheckpoint {
 
   void endMerge() {
     vector = null;
-    Table.MERGE.clear(store);
+    Table.MERGE.clearRows(store);
     transactions.markDirty();
   }
 }

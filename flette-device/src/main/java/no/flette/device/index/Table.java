@@ -83,15 +83,15 @@ enum Table {
     return new String(key, offset, key.length - offset, StandardCharsets.UTF_8);
   }
 
-  void clear(KeyValueStore store) {
+  void clearRows(KeyValueStore store) {
     List<KeyValueStore.Row> rows;
     do {
-      rows = store.scan(getStartKey(), getEndKey(), DELETE_PAGE_ROW_COUNT);
-      rows.forEach(row -> store.delete(row.key()));
+      rows = store.scanRows(getStartKey(), getEndKey(), DELETE_PAGE_ROW_COUNT);
+      rows.forEach(row -> store.deleteKey(row.key()));
     } while (!rows.isEmpty());
   }
 
   List<KeyValueStore.Row> scanAll(KeyValueStore store) {
-    return store.scan(getStartKey(), getEndKey(), Integer.MAX_VALUE);
+    return store.scanRows(getStartKey(), getEndKey(), Integer.MAX_VALUE);
   }
 }

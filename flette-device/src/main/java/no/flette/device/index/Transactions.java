@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Commits the index between loop tasks. Every task leaves the index consistent, so a crash returns
- * to the state after some task. Code that acts outside the index on a write calls {@link #sync}.
+ * to the state after some task. Code that acts outside the index on a write calls {@link
+ * #syncStore}.
  */
 public final class Transactions {
   private static final Duration COMMIT_DELAY = Duration.ofMillis(100);
@@ -33,15 +34,15 @@ public final class Transactions {
   }
 
   /** Makes all writes so far durable. Call it only when the index is consistent. */
-  public CompletableFuture<Void> sync(Lane lane) {
-    commit();
-    return Workers.run(scheduler, lane, store::sync);
+  public CompletableFuture<Void> syncStore(Lane lane) {
+    commitTransaction();
+    return Workers.runAction(scheduler, lane, store::syncCommits);
   }
 
   void markDirty() {
     if (!isDirty) {
       isDirty = true;
-      restartTimer(COMMIT_DELAY, this::commit);
+      restartTimer(COMMIT_DELAY, this::commitTransaction);
     }
   }
 
@@ -49,17 +50,17 @@ public final class Transactions {
    * A failed commit loses writes that the caches still reflect, so it stops the node even if the
    * caller is a future chain that would handle the exception, and no later commit may succeed.
    */
-  void commit() {
+  void commitTransaction() {
     if (failure != null) {
       throw failure;
     }
     if (isDirty) {
       try {
         beforeCommit.run();
-        store.commit();
+        store.commitWrites();
       } catch (UncheckedIOException e) {
         failure = e;
-        scheduler.execute(this::commit);
+        scheduler.execute(this::commitTransaction);
         throw e;
       }
       isDirty = false;
@@ -72,6 +73,6 @@ public final class Transactions {
     if (timer != null) {
       timer.cancel();
     }
-    timer = scheduler.schedule(delay, task);
+    timer = scheduler.scheduleTask(delay, task);
   }
 }

@@ -31,14 +31,14 @@ final class UnexplainedCopies {
     if (delta != 0 && CopyNames.hasMarker(PathKeys.getName(path))) {
       addCount(path, delta);
       if (delta > 0) {
-        store.put(Table.UNEXPLAINED_COPIES.getKey(path), new byte[0]);
+        store.putValue(Table.UNEXPLAINED_COPIES.getKey(path), new byte[0]);
       } else {
-        store.delete(Table.UNEXPLAINED_COPIES.getKey(path));
+        store.deleteKey(Table.UNEXPLAINED_COPIES.getKey(path));
       }
     }
   }
 
-  void clear() {
+  void clearCopies() {
     countsByDirectory.clear();
   }
 

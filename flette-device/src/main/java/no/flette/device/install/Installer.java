@@ -11,8 +11,8 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Snapshot;
 import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.Ticket;
 import no.flette.device.work.TransferLimits;
+import no.flette.device.work.WorkToken;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
@@ -20,28 +20,28 @@ import org.jspecify.annotations.Nullable;
 public final class Installer {
   /** What the installer needs to know about, and report to, the publishing side. */
   public interface LocalChanges {
-    boolean contains(String path);
+    boolean containsPath(String path);
 
     boolean isModified(String path);
 
     @Nullable Hash findModifiedHash(String path);
 
-    /** Requests a scan of {@code path}, and passes ownership of {@code ticket}. */
-    void rescan(String path, Lane lane, Ticket ticket);
+    /** Requests a scan of {@code path}, and passes ownership of {@code token}. */
+    void rescanPath(String path, Lane lane, WorkToken token);
 
     void onDirectoryInstalled(String path);
 
     /** Removes the versions that the unread part of the log may have replaced long ago. */
     Entry hideReplayedVersions(Entry entry);
 
-    default void rescan(String path, Ticket ticket) {
-      rescan(path, Lane.INTERACTIVE, ticket);
+    default void rescanPath(String path, WorkToken token) {
+      rescanPath(path, Lane.INTERACTIVE, token);
     }
 
     /**
      * Queues a capture of an indexed path at once, which keeps the installer away until it ends.
      */
-    void nominate(String path);
+    void requestCapture(String path);
 
     /** Moves a capture of {@code path} that is queued behind an import to the interactive lane. */
     void promoteCapture(String path);
@@ -49,7 +49,7 @@ public final class Installer {
     /**
      * Publishes the private file {@code displacedPath} at {@code path}, as an edit of {@code base}.
      */
-    void rescue(String path, String displacedPath, Snapshot snapshot, DotSet base);
+    void rescueDisplacedFile(String path, String displacedPath, Snapshot snapshot, DotSet base);
   }
 
   private final FolderContext context;
@@ -67,12 +67,12 @@ public final class Installer {
     this.localChanges = localChanges;
     this.tasks = new TaskTable(context, this::planTask);
     this.renames = new Renames(index, tasks);
-    this.swapper = new Swapper(context, localChanges, path -> request(path, Lane.BULK));
+    this.swapper = new Swapper(context, localChanges, path -> requestInstall(path, Lane.BULK));
     this.runner =
         new JobRunner(
             context,
             tasks,
-            new Stager(context, limits, swapper::add),
+            new Stager(context, limits, swapper::addJob),
             swapper,
             renames,
             this::handleFailure);
@@ -80,9 +80,9 @@ public final class Installer {
   }
 
   /** Resumes the work of the previous run. */
-  public void start() {
+  public void startInstalls() {
     swapper.recoverIntents();
-    index.listConflictPaths("", Integer.MAX_VALUE).forEach(path -> request(path, Lane.BULK));
+    index.listConflictPaths("", Integer.MAX_VALUE).forEach(path -> requestInstall(path, Lane.BULK));
     if (index.getCount(Counter.UNSETTLED) > 0 || !context.filter().isEmpty()) {
       tasks.requestSweep();
     }
@@ -98,19 +98,19 @@ public final class Installer {
     tasks.requestSweep();
   }
 
-  /** The same for those who wait for {@code ticket}, whose ownership passes. */
-  public void requestAll(Ticket ticket) {
-    tasks.requestSweep(ticket);
+  /** The same for those who wait for {@code token}, whose ownership passes. */
+  public void requestAll(WorkToken token) {
+    tasks.requestSweep(token);
   }
 
   /** Reconciles {@code path} with the index. */
-  public void request(String path, Lane lane) {
-    tasks.request(path, lane);
+  public void requestInstall(String path, Lane lane) {
+    tasks.requestTask(path, lane);
   }
 
   /** Reconciles {@code path}, and the paths that it depends on, even while paused. */
-  public void expedite(String path, Lane lane) {
-    tasks.expedite(path, lane);
+  public void expediteInstall(String path, Lane lane) {
+    tasks.expediteTask(path, lane);
   }
 
   /** Lets the files that a merged segment renames be moved instead of downloaded. */
@@ -126,33 +126,35 @@ public final class Installer {
   /** Retries the blocked and held paths that a change in {@code directory} may have freed. */
   public void retryDirectory(String directory) {
     tasks.retrySuspended(directory);
-    Task task = tasks.find(directory);
+    Task task = tasks.findTask(directory);
     if (task != null && task.hasUnsyncedChildren && task.timer != null) {
-      tasks.enqueue(task);
+      tasks.enqueueTask(task);
     }
   }
 
   /** See {@code DeviceApi.resolveConflict}. */
   public CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
-    Resolution resolution = Resolution.create(index, path, keepPath);
-    Task task = tasks.require(path, Lane.INTERACTIVE, context.remoteWork().openTicket());
+    Resolution resolution = Resolution.createResolution(index, path, keepPath);
+    Task task = tasks.requireTask(path, Lane.INTERACTIVE, context.remoteWork().openToken());
     if (task.resolution != null) {
       throw new IOException("another resolution of " + path + " is in progress");
     }
     task.resolution = resolution;
-    return resolution.result().thenCompose(_ -> index.getTransactions().sync(Lane.INTERACTIVE));
+    return resolution
+        .result()
+        .thenCompose(_ -> index.getTransactions().syncStore(Lane.INTERACTIVE));
   }
 
   public Restorations createRestorations() {
     return new Restorations(context, localChanges, tasks, runner);
   }
 
-  /** Returns whether older saves can use the interactive lane and leave room for new ones. */
+  /** Returns whether older saves can use the interactive lane and leave capacity for new ones. */
   public boolean hasSpareInteractiveCapacity() {
     return tasks.hasSpareInteractiveCapacity();
   }
 
-  /** Returns whether older paths can be expedited and leave room for new ones. */
+  /** Returns whether older paths can be expedited and leave capacity for new ones. */
   public boolean hasSpareExpeditedCapacity() {
     return tasks.hasSpareExpeditedCapacity();
   }

@@ -44,31 +44,34 @@ final class JobRunner {
     this.onFailure = onFailure;
   }
 
-  void start(Task task, List<Operation> operations, Predicate<Operation> isValid) {
-    start(task, operations, isValid, _ -> {});
+  void startJob(Task task, List<Operation> operations, Predicate<Operation> isValid) {
+    startJob(task, operations, isValid, _ -> {});
   }
 
   /** Starts an operation with an unpublished target, and reports its outcome in a new task. */
   void startUnpublished(
       Task task, Operation operation, Predicate<Operation> isValid, Consumer<Outcome> onOutcome) {
-    start(task, List.of(operation), isValid, onOutcome);
+    startJob(task, List.of(operation), isValid, onOutcome);
   }
 
   void startResolution(Task task, Operation operation, Resolution resolution) {
-    start(
+    startJob(
         task,
         List.of(operation),
         _ -> true,
         outcome -> {
           switch (outcome.kind()) {
             case APPLIED -> resolution.result().complete(null);
-            case OPEN -> resolution.fail(task.path + " is open in an application; close it first");
-            case CHANGED -> resolution.fail(task.path + " changed; list the conflict again");
+            case OPEN ->
+                resolution.failResolution(task.path + " is open in an application; close it first");
+            case CHANGED ->
+                resolution.failResolution(task.path + " changed; list the conflict again");
             case OBSOLETE ->
                 context
                     .getScheduler()
-                    .schedule(Backoff.getDelay(0), () -> retryResolution(task.path, resolution));
-            default -> resolution.fail(outcome.reason());
+                    .scheduleTask(
+                        Backoff.getDelay(0), () -> retryResolution(task.path, resolution));
+            default -> resolution.failResolution(outcome.reason());
           }
         });
   }
@@ -82,7 +85,8 @@ final class JobRunner {
     Consumer<Boolean> update =
         isHeld -> {
           if (isHeld && task.isRequestedAgain) {
-            tasks.enqueue(task); // The answer may predate the change that requested the task again.
+            tasks.enqueueTask(
+                task); // The answer may predate the change that requested the task again.
             return;
           }
           task.isOpen &= isHeld && !isDirectory;
@@ -91,14 +95,14 @@ final class JobRunner {
         };
     context
         .getScheduler()
-        .observe(
+        .observeFuture(
             context
                 .getScheduler()
-                .offload(
+                .offloadWork(
                     task.lane,
                     () ->
                         isDirectory
-                            ? !SwapExecutor.hasOnlyOsMetadata(fileSystem.list(diskPath))
+                            ? !SwapExecutor.hasOnlyOsMetadata(fileSystem.listDirectory(diskPath))
                             : new OpenDocuments(fileSystem).isOpen(diskPath)),
             update,
             _ -> update.accept(false));
@@ -111,20 +115,20 @@ final class JobRunner {
     }
   }
 
-  private void start(
+  private void startJob(
       Task task,
       List<Operation> operations,
       Predicate<Operation> isValid,
       Consumer<Outcome> onOutcome) {
     tasks.setState(task, Task.State.RUNNING);
-    SaveTrace.PLANNED.record(context, task.path);
+    SaveTrace.PLANNED.recordStage(context, task.path);
     task.runningJobCount = operations.size();
     task.hasProgress = false;
     task.failure = null;
     tasks.changeJobCount(task.lane, operations.size());
     for (Operation operation : operations) {
-      Job job =
-          new Job(
+      InstallJob job =
+          new InstallJob(
               operation,
               task.lane,
               operation.needsStaging() ? findSource(task, operation) : null,
@@ -144,9 +148,9 @@ final class JobRunner {
         task.staged = null;
       }
       if (operation.needsStaging() && job.staged == null) {
-        stager.add(job);
+        stager.addJob(job);
       } else {
-        swapper.add(job);
+        swapper.addJob(job);
       }
     }
   }
@@ -155,16 +159,16 @@ final class JobRunner {
    * A check that finds the file unchanged also makes a job obsolete. The planner validates again.
    */
   private void retryResolution(String path, Resolution resolution) {
-    Task task = tasks.require(path, Lane.INTERACTIVE, context.remoteWork().openTicket());
+    Task task = tasks.requireTask(path, Lane.INTERACTIVE, context.remoteWork().openToken());
     if (task.resolution == null && resolution.remainingRetryCount() > 0) {
       task.resolution = resolution.createRetry();
     } else {
-      resolution.fail(path + " changed; list the conflict again");
+      resolution.failResolution(path + " changed; list the conflict again");
     }
   }
 
   /** Returns a local file with the same content or, failing that, the file being replaced. */
-  private Job.@Nullable LocalSource findSource(Task task, Operation operation) {
+  private InstallJob.@Nullable LocalSource findSource(Task task, Operation operation) {
     if (task.failureCount > 1) {
       return null; // The source may be what fails.
     }
@@ -174,20 +178,20 @@ final class JobRunner {
     if (task.renameSource != null) {
       paths.add(task.renameSource);
     }
-    Job.LocalSource source = null;
+    InstallJob.LocalSource source = null;
     for (String path : paths) {
       LocalFile local = index.getEntry(path).local();
       if (local != null
           && local.version() != null
           && local.snapshot().isFile()
           && (source == null || local.snapshot().hasContentOf(item))) {
-        source = new Job.LocalSource(index.getDiskPath(path), local.version());
+        source = new InstallJob.LocalSource(index.getDiskPath(path), local.version());
       }
     }
     return source;
   }
 
-  private void finishJob(Task task, Job job, Outcome outcome) {
+  private void finishJob(Task task, InstallJob job, Outcome outcome) {
     tasks.changeJobCount(job.lane, -1);
     renames.cancelMove(task);
     if (job.staged != null) {
@@ -213,7 +217,7 @@ final class JobRunner {
     boolean revealsHold =
         failure != null && (failure.kind() == Kind.OPEN || failure.kind() == Kind.NOT_EMPTY);
     if (failure == null || ((task.hasProgress || task.isRequestedAgain) && !revealsHold)) {
-      tasks.enqueue(task);
+      tasks.enqueueTask(task);
     } else {
       onFailure.accept(task, failure);
     }

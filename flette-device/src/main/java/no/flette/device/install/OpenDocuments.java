@@ -23,7 +23,7 @@ final class OpenDocuments {
     if (lockNames == null) {
       lockNames =
           fileSystem.listNames(directory).stream()
-              .filter(name -> IgnoreRules.classify(name, false) == IgnoreRules.Tier.LOCK)
+              .filter(name -> IgnoreRules.classifyName(name, false) == IgnoreRules.Tier.LOCK)
               .toList();
       lockNamesByDirectory.put(directory, lockNames);
     }

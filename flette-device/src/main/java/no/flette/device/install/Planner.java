@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Planner {
   /** Why the file under the path's own name must stay as it is. */
-  enum Hold {
+  enum HoldReason {
     NONE,
     /** It may still be unchanged, so a newer version appears as an incoming copy. */
     IN_USE,
@@ -45,22 +45,22 @@ final class Planner {
       Entry entry,
       Map<String, LocalFile> copies,
       String deviceName,
-      Hold hold,
+      HoldReason hold,
       @Nullable Hash heldHash,
       Predicate<String> isTaken) {}
 
   private Planner() {}
 
-  static List<Operation> plan(Input input) {
+  static List<Operation> planOperations(Input input) {
     Entry entry = input.entry();
     Projection projection =
-        Projection.project(entry.getLive(), input.deviceName(), entry.childCount() > 0);
+        Projection.projectVersions(entry.getLive(), input.deviceName(), entry.childCount() > 0);
     Map<String, Target> desiredCopies = listDesiredCopies(input, projection);
     List<Operation> operations = new ArrayList<>(1);
     desiredCopies.forEach(
         (path, target) -> addOperation(operations, input, path, input.copies().get(path), target));
     // A path that is occupied by another path's copy waits until that copy has moved.
-    if (input.hold() == Hold.NONE && (entry.local() == null || entry.getMain() != null)) {
+    if (input.hold() == HoldReason.NONE && (entry.local() == null || entry.getMain() != null)) {
       addOperation(operations, input, entry.path(), entry.getMain(), getMainTarget(projection));
     }
     input
@@ -83,7 +83,7 @@ final class Planner {
 
   private static Map<String, Target> listDesiredCopies(Input input, Projection projection) {
     List<Sibling> siblings = new ArrayList<>(projection.copies());
-    if (input.hold() != Hold.NONE) {
+    if (input.hold() != HoldReason.NONE) {
       if (projection.main() != null && !projection.isDirectory()) {
         siblings.add(projection.main());
       }
@@ -94,7 +94,7 @@ final class Planner {
     }
     LocalFile.Copy copy =
         new LocalFile.Copy(
-            input.entry().path(), input.hold() == Hold.IN_USE && !projection.isConflict());
+            input.entry().path(), input.hold() == HoldReason.IN_USE && !projection.isConflict());
     Map<String, Target> targets = new LinkedHashMap<>();
     for (Sibling sibling : siblings) {
       targets.put(
@@ -141,8 +141,8 @@ final class Planner {
       Input input, String path, LocalFile file, @Nullable Target replacement) {
     for (Version version : input.entry().getLive()) {
       Dot dot = version.dot();
-      if (file.base().contains(dot)
-          && (replacement == null || !replacement.base().contains(dot))
+      if (file.base().containsDot(dot)
+          && (replacement == null || !replacement.base().containsDot(dot))
           && !isShownElsewhere(input, path, version)) {
         return false;
       }
@@ -156,26 +156,26 @@ final class Planner {
       // A copy yields to the main file only if that is going to keep the version.
       boolean isInMain =
           main != null
-              && main.base().contains(version.dot())
-              && (input.hold() != Hold.NONE || isMainVersion(input, version));
+              && main.base().containsDot(version.dot())
+              && (input.hold() != HoldReason.NONE || isMainVersion(input, version));
       if (isInMain || Snapshot.getHash(version.item()).equals(input.heldHash())) {
         return true;
       }
     }
     Projection projection =
-        Projection.project(
+        Projection.projectVersions(
             input.entry().getLive(), input.deviceName(), input.entry().childCount() > 0);
     return listDesiredCopies(input, projection).keySet().stream()
         .filter(copyPath -> !copyPath.equals(path))
         .map(input.copies()::get)
-        .anyMatch(copy -> copy != null && copy.base().contains(version.dot()));
+        .anyMatch(copy -> copy != null && copy.base().containsDot(version.dot()));
   }
 
   private static boolean isMainVersion(Input input, Version version) {
     Sibling main =
-        Projection.project(
+        Projection.projectVersions(
                 input.entry().getLive(), input.deviceName(), input.entry().childCount() > 0)
             .main();
-    return main != null && main.dots().contains(version.dot());
+    return main != null && main.dots().containsDot(version.dot());
   }
 }

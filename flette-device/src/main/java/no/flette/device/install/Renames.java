@@ -45,7 +45,7 @@ final class Renames {
     for (LogRecord record : segment.records()) {
       Deque<Task> sources =
           record.item() instanceof Item.File file ? sourcesByHash.get(file.content().hash()) : null;
-      Task target = sources == null ? null : tasks.find(record.path());
+      Task target = sources == null ? null : tasks.findTask(record.path());
       if (sources != null && target != null && !index.isLocalDirectory(target.path)) {
         // The last source also serves any further targets, which copy it.
         Task source = sources.size() > 1 ? sources.remove() : sources.element();
@@ -60,7 +60,7 @@ final class Renames {
 
   /** Returns true, and makes {@code target} wait, if its file is about to be moved to it. */
   boolean awaitSource(Task target) {
-    Task source = target.renameSource == null ? null : tasks.find(target.renameSource);
+    Task source = target.renameSource == null ? null : tasks.findTask(target.renameSource);
     if (source == null || !target.equals(source.moveTarget)) {
       return false;
     }
@@ -74,17 +74,17 @@ final class Renames {
 
   /** Returns true, and makes {@code source} wait, if its file must be copied before it goes. */
   boolean awaitTarget(Task source) {
-    Task target = source.renameTarget == null ? null : tasks.find(source.renameTarget);
+    Task target = source.renameTarget == null ? null : tasks.findTask(source.renameTarget);
     source.renameTarget = null;
     if (target == null && source.moveTarget == null) {
       return false;
     }
     Entry entry = index.getEntry(source.path);
-    if (!entry.exists() && findMovedVersion(source, entry.getMain()) != null) {
+    if (!entry.isLive() && findMovedVersion(source, entry.getMain()) != null) {
       return false;
     }
     cancelMove(source);
-    if (target == null || target.ticket == null || entry.exists()) {
+    if (target == null || target.token == null || entry.isLive()) {
       return false;
     }
     tasks.awaitTask(source, target);
@@ -92,7 +92,7 @@ final class Renames {
   }
 
   /** Returns the move that {@code operation} of {@code source} starts, if it starts one. */
-  Job.@Nullable Move createMove(Task source, Operation operation) {
+  InstallJob.@Nullable Move createMove(Task source, Operation operation) {
     LocalFile removed = operation.previous();
     if (source.moveTarget == null
         || removed == null
@@ -100,14 +100,14 @@ final class Renames {
         || !operation.path().equals(source.path)) {
       return null;
     }
-    return new Job.Move() {
+    return new InstallJob.Move() {
       @Override
       public boolean offerFile(SwapExecutor.Displaced displaced) {
         return stageFile(source, removed, displaced);
       }
 
       @Override
-      public void cancel() {
+      public void abortMove() {
         cancelMove(source);
       }
     };
@@ -137,7 +137,7 @@ final class Renames {
       return false;
     }
     target.staged =
-        new Job.StagedFile(
+        new InstallJob.StagedFile(
             displaced.path(),
             version.dot(),
             new Snapshot(actual, removed.snapshot().hash(), false),
@@ -148,13 +148,13 @@ final class Renames {
   private Map<Hash, Deque<Task>> findSources(Segment segment) {
     Map<Hash, Deque<Task>> sourcesByHash = new HashMap<>();
     for (LogRecord record : segment.records()) {
-      Task task = record.item() == null ? tasks.find(record.path()) : null;
+      Task task = record.item() == null ? tasks.findTask(record.path()) : null;
       if (task == null) {
         continue;
       }
       Entry entry = index.getEntry(task.path);
       LocalFile main = entry.getMain();
-      if (main != null && main.snapshot().isFile() && !entry.exists()) {
+      if (main != null && main.snapshot().isFile() && !entry.isLive()) {
         sourcesByHash.computeIfAbsent(main.snapshot().hash(), _ -> new ArrayDeque<>(1)).add(task);
       }
     }
@@ -166,7 +166,7 @@ final class Renames {
     Task target = source.moveTarget;
     if (file == null
         || target == null
-        || !target.equals(tasks.find(target.path))
+        || !target.equals(tasks.findTask(target.path))
         || target.state == Task.State.RUNNING
         || target.staged != null) {
       return null;

@@ -21,7 +21,8 @@ record Resolution(
   private static final int MAX_RETRY_COUNT = 3;
 
   /** Validates a choice against the index. */
-  static Resolution create(FolderIndex index, String path, String keepPath) throws IOException {
+  static Resolution createResolution(FolderIndex index, String path, String keepPath)
+      throws IOException {
     Entry entry = index.getEntry(path);
     Map<String, LocalFile> shown = new LinkedHashMap<>();
     if (entry.getMain() != null) {
@@ -51,7 +52,7 @@ record Resolution(
     }
     return new Resolution(
         kept,
-        shown.values().stream().map(LocalFile::base).reduce(DotSet.EMPTY, DotSet::union),
+        shown.values().stream().map(LocalFile::base).reduce(DotSet.EMPTY, DotSet::computeUnion),
         new CompletableFuture<>(),
         MAX_RETRY_COUNT);
   }
@@ -60,7 +61,7 @@ record Resolution(
     return new Resolution(kept, shownDots, result, remainingRetryCount - 1);
   }
 
-  void fail(String reason) {
+  void failResolution(String reason) {
     result.completeExceptionally(new IOException(reason));
   }
 }

@@ -76,7 +76,7 @@ public final class Restorations {
     }
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     runner.startUnpublished(
-        tasks.require(path, lane, context.remoteWork().openTicket()),
+        tasks.requireTask(path, lane, context.remoteWork().openToken()),
         new Operation(path, local, target),
         _ -> index.isLocalDirectory(PathKeys.getParent(path)),
         outcome -> completeResult(result, outcome));
@@ -94,13 +94,14 @@ public final class Restorations {
   /** The base must be all that the path has: no unpublished bytes, and no version on its way. */
   private void requireIdle(Entry entry, Operation.Target target) throws IOException {
     String path = entry.path();
-    if (context.filter().classify(path, target.isDirectory()) != PathFilter.Verdict.SYNCED) {
+    if (context.filter().classifyPath(path, target.isDirectory()) != PathFilter.Verdict.SYNCED) {
       throw new IOException("the path is ignored, or is outside this device's selection");
     }
-    if (localChanges.contains(path) || (entry.local() != null && entry.local().isUnpublished())) {
+    if (localChanges.containsPath(path)
+        || (entry.local() != null && entry.local().isUnpublished())) {
       throw new BusyException("the path has a local change that is not published yet");
     }
-    Task task = tasks.find(path);
+    Task task = tasks.findTask(path);
     boolean isCopy = entry.local() != null && entry.local().copy() != null;
     if (task != null
         || context.swapLocks().isLocked(path)

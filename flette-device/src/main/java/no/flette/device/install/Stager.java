@@ -30,13 +30,13 @@ final class Stager {
 
   /** A job, its staging path, and its result so far. Owned by one thread at a time. */
   private static final class Slot {
-    final Job job;
+    final InstallJob job;
     final String path;
     byte @Nullable [] bytes;
     @Nullable FileStat stat;
     @Nullable Outcome failure;
 
-    Slot(Job job, String path) {
+    Slot(InstallJob job, String path) {
       this.job = job;
       this.path = path;
     }
@@ -48,24 +48,24 @@ final class Stager {
 
   private final FolderContext context;
   private final FileSystem fileSystem;
-  private final Consumer<Job> onStaged;
-  private final TransferLimits.TransferQueue<Job> queue;
+  private final Consumer<InstallJob> onStaged;
+  private final TransferLimits.TransferQueue<InstallJob> queue;
 
-  Stager(FolderContext context, TransferLimits limits, Consumer<Job> onStaged) {
+  Stager(FolderContext context, TransferLimits limits, Consumer<InstallJob> onStaged) {
     this.context = context;
     this.fileSystem = context.getFileSystem();
     this.onStaged = onStaged;
     this.queue = limits.createQueue(this::stageBatch);
   }
 
-  void add(Job job) {
-    queue.add(job, job.lane, job.getSize());
+  void addJob(InstallJob job) {
+    queue.addTransfer(job, job.lane, job.getSize());
   }
 
-  private CompletableFuture<Void> stageBatch(Lane lane, List<Job> jobs) {
+  private CompletableFuture<Void> stageBatch(Lane lane, List<InstallJob> jobs) {
     String directory = context.privateArea().chooseDirectory(lane);
     List<Slot> slots = new ArrayList<>(jobs.size());
-    for (Job job : jobs) {
+    for (InstallJob job : jobs) {
       slots.add(new Slot(job, context.privateArea().allocatePath(directory)));
     }
     List<Slot> localSlots =
@@ -78,17 +78,17 @@ final class Stager {
         .thenCompose(_ ->
             runOnWorker(
                 lane, localSlots.stream().filter(Slot::isPending).toList(), this::stageLocally))
-        .thenCompose(_ -> download(lane, slots.stream().filter(Slot::isPending).toList()))
-        .thenRun(() -> slots.forEach(this::finish));
+        .thenCompose(_ -> downloadSlots(lane, slots.stream().filter(Slot::isPending).toList()))
+        .thenRun(() -> slots.forEach(this::finishSlot));
   }
 
-  private static boolean hasIdenticalSource(Job job) {
+  private static boolean hasIdenticalSource(InstallJob job) {
     return job.source != null
         && Snapshot.getHash(job.source.version().item())
             .equals(Snapshot.getHash(job.getVersion().item()));
   }
 
-  private CompletableFuture<Void> download(Lane lane, List<Slot> slots) {
+  private CompletableFuture<Void> downloadSlots(Lane lane, List<Slot> slots) {
     if (slots.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -103,7 +103,7 @@ final class Stager {
     for (int index = 0; index < handled.length; index++) {
       Slot slot = slots.get(index);
       handled[index] =
-          FolderContext.recover(
+          FolderContext.recoverFromFailure(
               downloads.get(index).thenAccept(bytes -> slot.bytes = bytes),
               error -> slot.failure = Outcome.of(Outcome.Kind.UNAVAILABLE, error));
     }
@@ -113,7 +113,7 @@ final class Stager {
   }
 
   private CompletableFuture<Void> downloadLargeFile(Lane lane, Slot slot) {
-    Job job = slot.job;
+    InstallJob job = slot.job;
     CompletableFuture<FileStat> written =
         context.useFile(
             slot.path,
@@ -123,16 +123,16 @@ final class Stager {
                     .thenCompose(_ ->
                         context
                             .getScheduler()
-                            .offload(
+                            .offloadWork(
                                 lane,
                                 () -> {
                                   FileStat stat = setAttributes(target, job);
                                   // Synced here, so that the batch that swaps it in does not wait
                                   // for this much data.
-                                  target.sync();
+                                  target.syncFile();
                                   return stat;
                                 })));
-    return FolderContext.recover(
+    return FolderContext.recoverFromFailure(
         written.thenAccept(stat -> slot.stat = stat),
         error ->
             slot.failure =
@@ -143,8 +143,8 @@ final class Stager {
                     error));
   }
 
-  private CompletableFuture<Void> downloadWithSource(Job job, FileHandle target) {
-    Job.LocalSource source = job.source;
+  private CompletableFuture<Void> downloadWithSource(InstallJob job, FileHandle target) {
+    InstallJob.LocalSource source = job.source;
     if (source == null) {
       return context.content().downloadFile(job.getVersion(), target, null);
     }
@@ -166,7 +166,7 @@ final class Stager {
     if (slots.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    return Workers.run(
+    return Workers.runAction(
         context.getScheduler(),
         lane,
         () -> {
@@ -191,10 +191,10 @@ final class Stager {
   }
 
   private void stageLocally(Slot slot) throws IOException {
-    Job job = slot.job;
+    InstallJob job = slot.job;
     if (job.getVersion().item() instanceof Item.Symlink symlink) {
       fileSystem.createSymlink(slot.path, symlink.target());
-      slot.stat = fileSystem.stat(slot.path);
+      slot.stat = fileSystem.statPath(slot.path);
     } else if (job.getVersion().item() instanceof Item.Directory) {
       fileSystem.createDirectory(slot.path);
       slot.stat = Snapshot.ofDirectory().stat();
@@ -202,7 +202,7 @@ final class Stager {
       slot.bytes = new byte[0];
       writeBytes(slot);
     } else if (copySource(slot)) {
-      try (FileHandle file = fileSystem.open(slot.path, FileSystem.OpenMode.READ_WRITE)) {
+      try (FileHandle file = fileSystem.openFile(slot.path, FileSystem.OpenMode.READ_WRITE)) {
         slot.stat = setAttributes(file, job);
       }
     } else {
@@ -223,36 +223,36 @@ final class Stager {
 
   private void writeBytes(Slot slot) throws IOException {
     FileStat stat;
-    try (FileHandle file = fileSystem.open(slot.path, FileSystem.OpenMode.CREATE_NEW)) {
-      file.write(0, ByteBuffer.wrap(Objects.requireNonNull(slot.bytes)));
+    try (FileHandle file = fileSystem.openFile(slot.path, FileSystem.OpenMode.CREATE_NEW)) {
+      file.writeBytes(0, ByteBuffer.wrap(Objects.requireNonNull(slot.bytes)));
       stat = setAttributes(file, slot.job);
     }
     slot.stat = stat;
   }
 
-  private static FileStat setAttributes(FileHandle file, Job job) throws IOException {
+  private static FileStat setAttributes(FileHandle file, InstallJob job) throws IOException {
     Item.File item = (Item.File) job.getVersion().item();
     file.setAttributes(item.modifiedNanos(), item.isExecutable());
-    return file.stat();
+    return file.getStat();
   }
 
-  private void finish(Slot slot) {
-    Job job = slot.job;
+  private void finishSlot(Slot slot) {
+    InstallJob job = slot.job;
     if (slot.stat == null || slot.failure != null) {
       if (slot.failure == null
           || slot.failure.kind() == Outcome.Kind.FAILED
           || job.getSize() > Content.MAX_CHUNK_BYTES) {
         context.discardFiles(List.of(slot.path));
       }
-      job.finish(Objects.requireNonNullElse(slot.failure, Outcome.of(Outcome.Kind.OBSOLETE)));
+      job.finishJob(Objects.requireNonNullElse(slot.failure, Outcome.of(Outcome.Kind.OBSOLETE)));
     } else {
       job.staged =
-          new Job.StagedFile(
+          new InstallJob.StagedFile(
               slot.path,
               job.getVersion().dot(),
               new Snapshot(slot.stat, Snapshot.getHash(job.getVersion().item()), false),
               true);
-      SaveTrace.STAGED.record(context, job.operation.path());
+      SaveTrace.STAGED.recordStage(context, job.operation.path());
       onStaged.accept(job);
     }
   }

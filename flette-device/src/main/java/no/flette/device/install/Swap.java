@@ -4,8 +4,8 @@ import no.flette.device.index.Intent;
 import org.jspecify.annotations.Nullable;
 
 /** An intent and the job it came from; there is none after a restart. */
-record Swap(Intent intent, @Nullable Job job) {
-  Job.@Nullable Move findMove() {
+record Swap(Intent intent, @Nullable InstallJob job) {
+  InstallJob.@Nullable Move findMove() {
     return job == null ? null : job.move;
   }
 }

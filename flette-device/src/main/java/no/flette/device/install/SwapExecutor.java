@@ -77,7 +77,7 @@ final class SwapExecutor {
    * @param sourceCopies by intent path, the conflict copies that must be unchanged
    * @throws IOException if no outcome is known
    */
-  List<Result> execute(
+  List<Result> executeIntents(
       List<Intent> intents, Map<String, List<SourceCopy>> sourceCopies, boolean isRecovery)
       throws IOException {
     workingCopy.verifyRoot();
@@ -86,23 +86,23 @@ final class SwapExecutor {
       try {
         results.add(
             isRecovery
-                ? recover(intent, Outcome.of(Kind.OBSOLETE))
-                : apply(intent, sourceCopies.getOrDefault(intent.path(), List.of())));
+                ? recoverIntent(intent, Outcome.of(Kind.OBSOLETE))
+                : applyIntent(intent, sourceCopies.getOrDefault(intent.path(), List.of())));
       } catch (IOException e) {
         results.add(new Result(Outcome.of(Kind.UNKNOWN, e)));
       }
     }
-    fileSystem.sync(directoriesToSync);
+    fileSystem.syncPaths(directoriesToSync);
     workingCopy.verifyRoot();
     return results;
   }
 
-  private Result apply(Intent intent, List<SourceCopy> sourceCopies) throws IOException {
+  private Result applyIntent(Intent intent, List<SourceCopy> sourceCopies) throws IOException {
     try {
       for (SourceCopy copy : sourceCopies) {
-        FileStat stat = fileSystem.stat(copy.diskPath());
+        FileStat stat = fileSystem.statPath(copy.diskPath());
         if (stat == null
-            || !copy.snapshot().matches(stat)
+            || !copy.snapshot().matchesStat(stat)
             || !hasContent(copy.diskPath(), stat, copy.snapshot())) {
           return new Result(Outcome.of(Kind.CHANGED));
         }
@@ -119,21 +119,21 @@ final class SwapExecutor {
           Outcome.of(Kind.APPLIED), Objects.requireNonNull(intent.next()).snapshot(), null);
     }
     try {
-      swap(intent);
+      swapFiles(intent);
     } catch (DirectoryNotEmptyException _) {
       return new Result(Outcome.of(Kind.NOT_EMPTY));
     } catch (FileAlreadyExistsException _) {
-      return recover(
+      return recoverIntent(
           intent,
           new Outcome(
               Kind.CHANGED,
               "the name is taken by another entry, or by one that differs only in letter case or Unicode normalization"));
     } catch (NoSuchFileException e) {
-      return recover(intent, Outcome.of(Kind.CHANGED, e));
+      return recoverIntent(intent, Outcome.of(Kind.CHANGED, e));
     } catch (IOException e) {
-      return recover(intent, Outcome.of(Kind.FAILED, e));
+      return recoverIntent(intent, Outcome.of(Kind.FAILED, e));
     }
-    return complete(intent, DisplacedName.formatPath(intent), false);
+    return completeIntent(intent, DisplacedName.formatPath(intent), false);
   }
 
   /** A new path needs no check, because the rename and mkdir never replace anything. */
@@ -143,8 +143,10 @@ final class SwapExecutor {
       return null;
     }
     Snapshot expected = previous.snapshot();
-    FileStat stat = fileSystem.stat(intent.diskPath());
-    if (stat == null || !expected.matches(stat) || WorkingCopy.findTypeProblem(stat).isPresent()) {
+    FileStat stat = fileSystem.statPath(intent.diskPath());
+    if (stat == null
+        || !expected.matchesStat(stat)
+        || WorkingCopy.findTypeProblem(stat).isPresent()) {
       return Kind.CHANGED;
     }
     if (expected.isFile() && !isRebase(intent) && openDocuments.isOpen(intent.diskPath())) {
@@ -162,25 +164,26 @@ final class SwapExecutor {
     return current != null && current.hasContentOf(expected);
   }
 
-  private void swap(Intent intent) throws IOException {
+  private void swapFiles(Intent intent) throws IOException {
     LocalFile previous = intent.previous();
     LocalFile next = intent.next();
     if (next != null && next.isDirectory() && next.version() == null) {
       fileSystem.createDirectory(intent.diskPath());
     } else if (previous == null) {
-      fileSystem.rename(intent.stagedPath(), intent.diskPath());
+      fileSystem.renamePath(intent.stagedPath(), intent.diskPath());
     } else if (previous.isDirectory()) {
       deleteWithOsMetadata(intent.diskPath());
     } else if (next == null) {
-      fileSystem.rename(intent.diskPath(), DisplacedName.formatPath(intent));
+      fileSystem.renamePath(intent.diskPath(), DisplacedName.formatPath(intent));
     } else {
-      fileSystem.replace(intent.stagedPath(), intent.diskPath(), DisplacedName.formatPath(intent));
+      fileSystem.replaceFile(
+          intent.stagedPath(), intent.diskPath(), DisplacedName.formatPath(intent));
     }
   }
 
   /** Deletes a directory that holds nothing but files such as {@code .DS_Store}. */
   private void deleteWithOsMetadata(String directory) throws IOException {
-    List<DirectoryEntry> entries = fileSystem.list(directory);
+    List<DirectoryEntry> entries = fileSystem.listDirectory(directory);
     if (!hasOnlyOsMetadata(entries)) {
       throw new DirectoryNotEmptyException(directory);
     }
@@ -191,15 +194,15 @@ final class SwapExecutor {
     return entries.stream()
         .allMatch(entry ->
             entry.stat() != null
-                && IgnoreRules.classify(entry.name(), isDirectory(entry.stat()))
+                && IgnoreRules.classifyName(entry.name(), isDirectory(entry.stat()))
                     == IgnoreRules.Tier.OS_METADATA);
   }
 
   private void deleteTree(String directory, List<DirectoryEntry> entries) throws IOException {
     for (DirectoryEntry entry : entries) {
-      String path = PathKeys.join(directory, entry.name());
+      String path = PathKeys.joinPath(directory, entry.name());
       if (isDirectory(entry.stat())) {
-        deleteTree(path, fileSystem.list(path));
+        deleteTree(path, fileSystem.listDirectory(path));
       } else {
         fileSystem.deleteFile(path);
       }
@@ -210,7 +213,7 @@ final class SwapExecutor {
   /**
    * Decides from the disk whether the swap happened. Returns {@code ifNotApplied} if it did not.
    */
-  private Result recover(Intent intent, Outcome ifNotApplied) throws IOException {
+  private Result recoverIntent(Intent intent, Outcome ifNotApplied) throws IOException {
     LocalFile previous = intent.previous();
     LocalFile next = intent.next();
     String displacedPath = DisplacedName.formatPath(intent);
@@ -219,19 +222,19 @@ final class SwapExecutor {
       isApplied = false;
     } else if ((next != null && next.isDirectory())
         || (previous != null && previous.isDirectory())) {
-      FileStat stat = fileSystem.stat(intent.diskPath());
+      FileStat stat = fileSystem.statPath(intent.diskPath());
       isApplied =
           (isDirectory(stat) && !Objects.requireNonNull(stat).isMountPoint()) == (next != null);
       if (!isApplied && next != null && next.version() != null) {
         // The user may have removed the directory after it was moved in.
         isApplied =
-            fileSystem.stat(intent.stagedPath()) == null && wasInstalled(intent, ifNotApplied);
+            fileSystem.statPath(intent.stagedPath()) == null && wasInstalled(intent, ifNotApplied);
       }
     } else if (next == null) {
-      isApplied = fileSystem.stat(displacedPath) != null;
+      isApplied = fileSystem.statPath(displacedPath) != null;
     } else if (isStagedFileIntact(intent.stagedPath(), next.snapshot())) {
       return new Result(ifNotApplied, null, previous == null ? null : undoDisplacement(intent));
-    } else if (fileSystem.stat(intent.stagedPath()) != null) {
+    } else if (fileSystem.statPath(intent.stagedPath()) != null) {
       // Only an exchange puts another file under the staged name.
       isApplied = previous != null;
       displacedPath = intent.stagedPath();
@@ -240,25 +243,25 @@ final class SwapExecutor {
       isApplied =
           previous == null
               ? wasInstalled(intent, ifNotApplied)
-              : fileSystem.stat(displacedPath) != null;
+              : fileSystem.statPath(displacedPath) != null;
       ifNotApplied =
           new Outcome(Kind.FAILED, "the staged file " + intent.stagedPath() + " is missing");
     }
-    return isApplied ? complete(intent, displacedPath, true) : new Result(ifNotApplied);
+    return isApplied ? completeIntent(intent, displacedPath, true) : new Result(ifNotApplied);
   }
 
   private boolean wasInstalled(Intent intent, Outcome ifNotApplied) throws IOException {
     boolean isAfterCrash = ifNotApplied.kind() == Kind.OBSOLETE;
     if (isAfterCrash) {
-      return fileSystem.stat(PathKeys.getParent(intent.stagedPath())) != null;
+      return fileSystem.statPath(PathKeys.getParent(intent.stagedPath())) != null;
     }
-    FileStat stat = fileSystem.stat(intent.diskPath());
+    FileStat stat = fileSystem.statPath(intent.diskPath());
     return stat != null
         && isSameFile(stat, Objects.requireNonNull(intent.next()).snapshot().stat());
   }
 
   private boolean isStagedFileIntact(String stagedPath, Snapshot staged) throws IOException {
-    FileStat stat = fileSystem.stat(stagedPath);
+    FileStat stat = fileSystem.statPath(stagedPath);
     if (stat == null || isSameFile(stat, staged.stat())) {
       return stat != null;
     }
@@ -269,25 +272,25 @@ final class SwapExecutor {
 
   /** Completes the rollback of a non-atomic replace that stopped after moving the old file away. */
   private @Nullable Displaced undoDisplacement(Intent intent) throws IOException {
-    if (fileSystem.stat(DisplacedName.formatPath(intent)) == null) {
+    if (fileSystem.statPath(DisplacedName.formatPath(intent)) == null) {
       return null;
     }
     addDirectoriesToSync(intent);
     try {
-      fileSystem.rename(DisplacedName.formatPath(intent), intent.diskPath());
+      fileSystem.renamePath(DisplacedName.formatPath(intent), intent.diskPath());
       return null;
     } catch (FileAlreadyExistsException | NoSuchFileException _) {
       return examineDisplaced(intent, DisplacedName.formatPath(intent));
     }
   }
 
-  private Result complete(Intent intent, String displacedPath, boolean isRecovered)
+  private Result completeIntent(Intent intent, String displacedPath, boolean isRecovered)
       throws IOException {
     addDirectoriesToSync(intent);
     LocalFile previous = intent.previous();
     Snapshot installed = intent.next() == null ? null : intent.next().snapshot();
     if (installed != null && !installed.isDirectory()) {
-      FileStat stat = fileSystem.stat(intent.diskPath());
+      FileStat stat = fileSystem.statPath(intent.diskPath());
       if (stat == null || isRecovered || !isSameFile(stat, installed.stat())) {
         installed = installed.markRacy();
       } else {
@@ -309,7 +312,7 @@ final class SwapExecutor {
 
   /** Identifies the old file. A directory that has taken its name returns to the working copy. */
   private @Nullable Displaced examineDisplaced(Intent intent, String path) throws IOException {
-    FileStat stat = fileSystem.stat(path);
+    FileStat stat = fileSystem.statPath(path);
     if (stat == null) {
       return null;
     }
@@ -322,9 +325,9 @@ final class SwapExecutor {
       return snapshot == null ? null : new Displaced(path, snapshot);
     }
     String directory = PathKeys.getParent(intent.diskPath());
-    directory = isDirectory(fileSystem.stat(directory)) ? directory : "";
-    fileSystem.rename(
-        path, PathKeys.join(directory, "recovered-" + PathKeys.getName(intent.stagedPath())));
+    directory = isDirectory(fileSystem.statPath(directory)) ? directory : "";
+    fileSystem.renamePath(
+        path, PathKeys.joinPath(directory, "recovered-" + PathKeys.getName(intent.stagedPath())));
     directoriesToSync.add(directory);
     return null;
   }

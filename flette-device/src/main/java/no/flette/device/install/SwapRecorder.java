@@ -36,11 +36,11 @@ final class SwapRecorder {
   void recordResult(Swap swap, SwapExecutor.Result result, List<String> garbage) {
     String path = swap.intent().path();
     updateIndex(swap.intent(), result);
-    SaveTrace.INSTALLED.record(context, path);
+    SaveTrace.INSTALLED.recordStage(context, path);
     if (result.outcome().kind() == Kind.APPLIED && index.isLocalDirectory(path)) {
       localChanges.onDirectoryInstalled(path);
     }
-    context.swapLocks().unlock(path);
+    context.swapLocks().unlockPath(path);
     handleDisplaced(swap, result.displaced(), garbage);
     requestRescan(swap, result);
     releaseStagedFile(swap, result, garbage);
@@ -77,7 +77,7 @@ final class SwapRecorder {
       index.markRacy(path);
       for (Entry copy : listSourceCopies(path, next)) {
         index.markRacy(copy.path());
-        localChanges.rescan(copy.path(), context.localWork().openTicket());
+        localChanges.rescanPath(copy.path(), context.localWork().openToken());
       }
     }
   }
@@ -107,12 +107,12 @@ final class SwapRecorder {
       return;
     }
     if (displaced.snapshot().hasContentOf(previous.snapshot())) {
-      Job.Move move = swap.findMove();
+      InstallJob.Move move = swap.findMove();
       if (move == null || !move.offerFile(displaced)) {
         garbage.add(displaced.path());
       }
     } else {
-      localChanges.rescue(
+      localChanges.rescueDisplacedFile(
           intent.path(),
           displaced.path(),
           displaced.snapshot(),
@@ -127,18 +127,18 @@ final class SwapRecorder {
     if (kind == Kind.CHANGED) {
       if (swap.intent().previous() != null) {
         // A scan alone can starve: each retry locks the path before the scan's result arrives.
-        localChanges.nominate(path);
+        localChanges.requestCapture(path);
       }
-      localChanges.rescan(path, context.localWork().openTicket());
+      localChanges.rescanPath(path, context.localWork().openToken());
     } else if (kind == Kind.APPLIED
         && next != null
         && (next.isUnpublished() || next.isDirectory())) {
       // A new directory needs a watch, and its parent may have none to report it.
       // A restored directory is a bulk change, which must not delay saves.
-      localChanges.rescan(
-          path, swap.job() == null ? Lane.BULK : swap.job().lane, context.localWork().openTicket());
+      localChanges.rescanPath(
+          path, swap.job() == null ? Lane.BULK : swap.job().lane, context.localWork().openToken());
     } else if (result.installed() != null && result.installed().isRacy()) {
-      context.scheduleRacyRescan(result.installed(), ticket -> localChanges.rescan(path, ticket));
+      context.scheduleRacyRescan(result.installed(), token -> localChanges.rescanPath(path, token));
     }
   }
 
@@ -146,7 +146,7 @@ final class SwapRecorder {
   private static void releaseStagedFile(
       Swap swap, SwapExecutor.Result result, List<String> garbage) {
     Kind kind = result.outcome().kind();
-    Job job = swap.job();
+    InstallJob job = swap.job();
     if (job != null) {
       if (kind != Kind.APPLIED && kind != Kind.FAILED && result.displaced() == null) {
         return;
@@ -162,7 +162,7 @@ final class SwapRecorder {
 
   private void reportOutcome(Swap swap, Outcome outcome) {
     Intent intent = swap.intent();
-    Job job = swap.job();
+    InstallJob job = swap.job();
     Stream.of(intent.previous(), intent.next())
         .filter(local -> local != null && local.copy() != null)
         .findFirst()
@@ -172,7 +172,7 @@ final class SwapRecorder {
     if (job == null) {
       onPathChanged.accept(intent.path());
     } else {
-      job.finish(outcome);
+      job.finishJob(outcome);
     }
   }
 }

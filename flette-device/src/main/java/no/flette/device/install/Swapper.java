@@ -23,7 +23,7 @@ import no.flette.device.work.FolderContext;
 import no.flette.device.work.Permits;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Slices;
-import no.flette.device.work.Ticket;
+import no.flette.device.work.WorkToken;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -52,17 +52,17 @@ final class Swapper {
 
   /** One step of the pipeline. */
   private interface Stage {
-    void processBatch(Lane lane, List<Job> jobs, Runnable onDone);
+    void processBatch(Lane lane, List<InstallJob> jobs, Runnable onDone);
   }
 
   private final FolderContext context;
   private final FolderIndex index;
   private final Installer.LocalChanges localChanges;
   private final SwapRecorder recorder;
-  private final BatchQueue<Job> interactiveSyncs;
-  private final BatchQueue<Job> interactiveSwaps;
-  private final BatchQueue<Job> bulkSyncs;
-  private final BatchQueue<Job> bulkSwaps;
+  private final BatchQueue<InstallJob> interactiveSyncs;
+  private final BatchQueue<InstallJob> interactiveSwaps;
+  private final BatchQueue<InstallJob> bulkSyncs;
+  private final BatchQueue<InstallJob> bulkSwaps;
 
   /** Creates a swapper that reports paths without a job to {@code onPathChanged}. */
   Swapper(
@@ -90,9 +90,9 @@ final class Swapper {
         createQueue(Lane.BULK, CONCURRENT_BATCH_COUNT, MAX_BULK_BATCH_SIZE, this::journalIntents);
   }
 
-  void add(Job job) {
+  void addJob(InstallJob job) {
     if (job.staged != null && job.staged.needsSync()) {
-      (job.lane == Lane.INTERACTIVE ? interactiveSyncs : bulkSyncs).add(job, 0);
+      (job.lane == Lane.INTERACTIVE ? interactiveSyncs : bulkSyncs).addValue(job, 0);
     } else {
       addDurableJob(job);
     }
@@ -103,22 +103,23 @@ final class Swapper {
     List<Swap> swaps =
         index.getJournal().listIntents().stream().map(intent -> new Swap(intent, null)).toList();
     if (!swaps.isEmpty()) {
-      swaps.forEach(swap -> context.swapLocks().lock(swap.intent().path()));
-      Ticket localTicket = context.localWork().openTicket();
-      Ticket remoteTicket = context.remoteWork().openTicket();
-      execute(
+      swaps.forEach(swap -> context.swapLocks().lockPath(swap.intent().path()));
+      WorkToken localToken = context.localWork().openToken();
+      WorkToken remoteToken = context.remoteWork().openToken();
+      executeSwaps(
           Lane.BULK,
           swaps,
           1,
           () -> {
-            swaps.forEach(swap -> localChanges.rescan(swap.intent().path(), localTicket.fork()));
-            localTicket.close();
-            remoteTicket.close();
+            swaps.forEach(
+                swap -> localChanges.rescanPath(swap.intent().path(), localToken.forkToken()));
+            localToken.close();
+            remoteToken.close();
           });
     }
   }
 
-  private BatchQueue<Job> createQueue(
+  private BatchQueue<InstallJob> createQueue(
       Lane lane, int concurrentCount, int maxBatchSize, Stage stage) {
     return new BatchQueue<>(
         context.getScheduler(),
@@ -131,16 +132,16 @@ final class Swapper {
         });
   }
 
-  private void addDurableJob(Job job) {
-    (job.lane == Lane.INTERACTIVE ? interactiveSwaps : bulkSwaps).add(job, 0);
+  private void addDurableJob(InstallJob job) {
+    (job.lane == Lane.INTERACTIVE ? interactiveSwaps : bulkSwaps).addValue(job, 0);
   }
 
-  private void syncStagedFiles(Lane lane, List<Job> jobs, Runnable onDone) {
+  private void syncStagedFiles(Lane lane, List<InstallJob> jobs, Runnable onDone) {
     List<String> stagedPaths =
         jobs.stream().map(job -> Objects.requireNonNull(job.staged).path()).toList();
     context
         .getScheduler()
-        .observe(
+        .observeFuture(
             syncWithDirectories(lane, stagedPaths),
             _ -> {
               jobs.forEach(this::addDurableJob);
@@ -149,9 +150,9 @@ final class Swapper {
             error -> {
               // After a failed fsync the page cache no longer tells what is on disk.
               discardAfterSync(stagedPaths);
-              for (Job job : jobs) {
+              for (InstallJob job : jobs) {
                 job.staged = null;
-                job.finish(Outcome.of(Kind.FAILED, error));
+                job.finishJob(Outcome.of(Kind.FAILED, error));
               }
               onDone.run();
             });
@@ -167,12 +168,12 @@ final class Swapper {
     return Futures.awaitAll(
         groups
             .map(paths ->
-                Workers.run(
-                    context.getScheduler(), lane, () -> context.getFileSystem().sync(paths)))
+                Workers.runAction(
+                    context.getScheduler(), lane, () -> context.getFileSystem().syncPaths(paths)))
             .toList());
   }
 
-  private void journalIntents(Lane lane, List<Job> jobs, Runnable onDone) {
+  private void journalIntents(Lane lane, List<InstallJob> jobs, Runnable onDone) {
     List<Swap> swaps = new ArrayList<>(jobs.size());
     String directory = context.privateArea().chooseDirectory(lane);
     Slices.runLoop(
@@ -184,30 +185,30 @@ final class Swapper {
           if (swaps.isEmpty()) {
             onDone.run();
           } else {
-            context.syncIndex(lane, () -> execute(lane, swaps, 0, onDone));
+            context.syncIndex(lane, () -> executeSwaps(lane, swaps, 0, onDone));
           }
         });
   }
 
   /** Locks the job's path, unless the job is obsolete. */
-  private Optional<Swap> journalIntent(Job job, String directory) {
+  private Optional<Swap> journalIntent(InstallJob job, String directory) {
     String path = job.operation.path();
     if (context.swapLocks().isLocked(path)
-        || localChanges.contains(path)
+        || localChanges.containsPath(path)
         || !Objects.equals(index.getEntry(path).local(), job.operation.previous())
         || !job.isValid.getAsBoolean()) {
-      job.finish(Outcome.of(Kind.OBSOLETE));
+      job.finishJob(Outcome.of(Kind.OBSOLETE));
       return Optional.empty();
     }
     Intent intent = createIntent(job, directory);
-    context.swapLocks().lock(path);
+    context.swapLocks().lockPath(path);
     if (!SwapExecutor.isRebase(intent)) {
       index.getJournal().putIntent(intent);
     }
     return Optional.of(new Swap(intent, job));
   }
 
-  private Intent createIntent(Job job, String directory) {
+  private Intent createIntent(InstallJob job, String directory) {
     Operation operation = job.operation;
     LocalFile previous = operation.previous();
     LocalFile next = null;
@@ -226,12 +227,15 @@ final class Swapper {
   }
 
   /** Attempt 0 applies the intents; later attempts only find out what happened to them. */
-  private void execute(Lane lane, List<Swap> swaps, int attempt, Runnable onDone) {
+  private void executeSwaps(Lane lane, List<Swap> swaps, int attempt, Runnable onDone) {
     if (attempt > 0) {
-      swaps.stream().map(Swap::findMove).filter(Objects::nonNull).forEach(Job.Move::cancel);
+      swaps.stream()
+          .map(Swap::findMove)
+          .filter(Objects::nonNull)
+          .forEach(InstallJob.Move::abortMove);
     }
     List<Intent> intents = swaps.stream().map(Swap::intent).toList();
-    intents.forEach(intent -> SaveTrace.JOURNALED.record(context, intent.path()));
+    intents.forEach(intent -> SaveTrace.JOURNALED.recordStage(context, intent.path()));
     Map<String, List<SwapExecutor.SourceCopy>> sourceCopies = new HashMap<>();
     for (Intent intent : intents) {
       for (Entry copy : recorder.listSourceCopies(intent.path(), intent.next())) {
@@ -244,12 +248,12 @@ final class Swapper {
       }
     }
     Scheduler scheduler = context.getScheduler();
-    scheduler.observe(
-        scheduler.offload(
+    scheduler.observeFuture(
+        scheduler.offloadWork(
             lane,
             () ->
                 new SwapExecutor(context.workingCopy())
-                    .execute(intents, sourceCopies, attempt > 0)),
+                    .executeIntents(intents, sourceCopies, attempt > 0)),
         results -> {
           List<Swap> unknown = new ArrayList<>();
           List<String> garbage = new ArrayList<>();
@@ -269,16 +273,16 @@ final class Swapper {
               () -> {
                 discardAfterSync(garbage);
                 if (!unknown.isEmpty()) {
-                  scheduler.schedule(
+                  scheduler.scheduleTask(
                       Backoff.getDelay(attempt),
-                      () -> execute(lane, unknown, attempt + 1, () -> {}));
+                      () -> executeSwaps(lane, unknown, attempt + 1, () -> {}));
                 }
                 onDone.run();
               });
         },
         _ ->
-            scheduler.schedule(
-                Backoff.getDelay(attempt), () -> execute(lane, swaps, attempt + 1, onDone)));
+            scheduler.scheduleTask(
+                Backoff.getDelay(attempt), () -> executeSwaps(lane, swaps, attempt + 1, onDone)));
   }
 
   /** Deletes private files once no durable intent refers to them. */

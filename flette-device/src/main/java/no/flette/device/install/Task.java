@@ -1,7 +1,7 @@
 package no.flette.device.install;
 
 import java.util.List;
-import no.flette.device.work.Ticket;
+import no.flette.device.work.WorkToken;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ final class Task {
   Lane lane;
 
   /** Null while the path is blocked or held, since callers do not wait for such paths. */
-  @Nullable Ticket ticket;
+  @Nullable WorkToken token;
 
   Scheduler.@Nullable Timer timer;
   int failureCount;
@@ -56,7 +56,7 @@ final class Task {
   @Nullable Resolution resolution;
 
   /** A file from an attempt that failed, kept so that a retry downloads nothing. */
-  Job.@Nullable StagedFile staged;
+  InstallJob.@Nullable StagedFile staged;
 
   int runningJobCount;
 

@@ -15,7 +15,7 @@ import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.install.Outcome.Kind;
-import no.flette.device.install.Planner.Hold;
+import no.flette.device.install.Planner.HoldReason;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Lane;
@@ -56,7 +56,7 @@ final class TaskPlanner {
 
   void planTask(Task task) {
     if (context.swapLocks().isLocked(task.path)) {
-      tasks.suspend(task, Backoff.getDelay(task.failureCount++), true);
+      tasks.suspendTask(task, Backoff.getDelay(task.failureCount++), true);
     } else if (task.resolution != null) {
       startResolution(task, task.resolution);
     } else if (task.isOpen || task.hasUnsyncedChildren) {
@@ -72,7 +72,7 @@ final class TaskPlanner {
   /** Returns the entry as this device is to show it: outside the selection, nothing exists. */
   private Entry getSelectedEntry(String path) {
     Entry entry = index.getEntry(path);
-    return context.filter().classify(entry) == PathFilter.Verdict.UNSELECTED
+    return context.filter().classifyEntry(entry) == PathFilter.Verdict.UNSELECTED
         ? new Entry(path, PathState.EMPTY, 0, entry.local(), entry.copyPaths())
         : localChanges.hideReplayedVersions(entry);
   }
@@ -80,12 +80,12 @@ final class TaskPlanner {
   private void planOperations(Task task) {
     resumeSkippedChildren(task);
     Entry entry = getSelectedEntry(task.path);
-    List<Operation> operations = listOperations(entry, Hold.NONE, null);
+    List<Operation> operations = listOperations(entry, HoldReason.NONE, null);
     // Unsynced children hold only a removal, which a later version of the directory cancels.
     task.hasUnsyncedChildren =
         task.hasUnsyncedChildren && operations.stream().anyMatch(Operation::removesDirectory);
-    if ((operations.isEmpty() && (entry.getMain() != null || !entry.exists()))
-        || context.filter().classify(entry) == PathFilter.Verdict.IGNORED) {
+    if ((operations.isEmpty() && (entry.getMain() != null || !entry.isLive()))
+        || context.filter().classifyEntry(entry) == PathFilter.Verdict.IGNORED) {
       finishTask(task);
       return;
     }
@@ -93,41 +93,41 @@ final class TaskPlanner {
       // A stale scan of the previous install can have nominated the path.
       localChanges.promoteCapture(task.path);
     }
-    Hold hold = findHold(task, entry);
+    HoldReason hold = findHold(task, entry);
     if (hold == null) {
-      tasks.suspend(task, HOLD_POLL_INTERVAL, true);
+      tasks.suspendTask(task, HOLD_POLL_INTERVAL, true);
       return;
     }
-    if (hold != Hold.NONE) {
+    if (hold != HoldReason.NONE) {
       operations = listOperations(entry, hold, findHeldHash(entry));
     }
     List<Operation> available =
         operations.stream().filter(operation -> !awaitsLocalChange(entry, operation)).toList();
     if (available.isEmpty()) {
-      awaitRelease(task, entry, operations.isEmpty() && hold != Hold.NONE);
+      awaitRelease(task, entry, operations.isEmpty() && hold != HoldReason.NONE);
     } else if (arePrerequisitesMet(task, available)) {
-      runner.start(task, available, operation -> isStillValid(task, operation, hold));
+      runner.startJob(task, available, operation -> isStillValid(task, operation, hold));
     }
   }
 
   /** A version stays out of the main file while the delete of its conflict copy is pending. */
   private boolean awaitsLocalChange(Entry entry, Operation operation) {
     Operation.Target target = operation.target();
-    return localChanges.contains(operation.path())
+    return localChanges.containsPath(operation.path())
         || (target != null
             && target.copy() == null
             && entry.copyPaths().stream()
-                .filter(localChanges::contains)
+                .filter(localChanges::containsPath)
                 .map(path -> Objects.requireNonNull(index.getEntry(path).local()))
                 .anyMatch(copy -> copy.isConflictCopyOf(target.base())));
   }
 
-  private List<Operation> listOperations(Entry entry, Hold hold, @Nullable Hash heldHash) {
+  private List<Operation> listOperations(Entry entry, HoldReason hold, @Nullable Hash heldHash) {
     Map<String, LocalFile> copies = new LinkedHashMap<>();
     entry
         .copyPaths()
         .forEach(path -> copies.put(path, Objects.requireNonNull(index.getEntry(path).local())));
-    return Planner.plan(
+    return Planner.planOperations(
         new Planner.Input(
             entry,
             copies,
@@ -135,20 +135,20 @@ final class TaskPlanner {
             hold,
             heldHash,
             path ->
-                index.getEntry(path).exists()
+                index.getEntry(path).isLive()
                     || (index.getEntry(path).local() != null && !copies.containsKey(path))));
   }
 
   /** Returns how the main file is held, or null if it is too early to tell. */
-  private @Nullable Hold findHold(Task task, Entry entry) {
+  private @Nullable HoldReason findHold(Task task, Entry entry) {
     LocalFile main = entry.getMain();
     boolean isUnpublished = main != null && main.isUnpublished();
     if (task.hasUnsyncedChildren || (isUnpublished && main != null && !main.base().isEmpty())) {
-      return Hold.MODIFIED;
+      return HoldReason.MODIFIED;
     }
-    if (!isUnpublished && !localChanges.contains(task.path)) {
+    if (!isUnpublished && !localChanges.containsPath(task.path)) {
       task.heldSinceNanos = null;
-      return task.isOpen ? Hold.IN_USE : Hold.NONE;
+      return task.isOpen ? HoldReason.IN_USE : HoldReason.NONE;
     }
     long heldSinceNanos =
         Objects.requireNonNullElseGet(task.heldSinceNanos, context::getMonotonicNanos);
@@ -156,12 +156,12 @@ final class TaskPlanner {
     if (!context.hasElapsed(heldSinceNanos, HOLD_GRACE_PERIOD)) {
       return null;
     }
-    return localChanges.isModified(task.path) ? Hold.MODIFIED : Hold.IN_USE;
+    return localChanges.isModified(task.path) ? HoldReason.MODIFIED : HoldReason.IN_USE;
   }
 
   private @Nullable Hash findHeldHash(Entry entry) {
     LocalFile main = entry.getMain();
-    if (localChanges.contains(entry.path())) {
+    if (localChanges.containsPath(entry.path())) {
       return localChanges.findModifiedHash(entry.path());
     }
     return main == null || main.isDirectory() ? null : main.snapshot().hash();
@@ -171,7 +171,7 @@ final class TaskPlanner {
   private void awaitRelease(Task task, Entry entry, boolean isShown) {
     LocalFile local = entry.local();
     if (!isShown && local != null && local.copy() != null) {
-      tasks.request(local.copy().ownerPath(), task.lane);
+      tasks.requestTask(local.copy().ownerPath(), task.lane);
     }
     Duration delay = Backoff.getDelay(task.failureCount++);
     boolean isAwaited = !isShown && task.failureCount < 2 * BLOCKED_FAILURE_COUNT;
@@ -182,14 +182,14 @@ final class TaskPlanner {
       reason = "the update waits until a local change is published";
     }
     tasks.getBlocked().setReason(task.path, reason);
-    tasks.suspend(task, delay, isAwaited);
+    tasks.suspendTask(task, delay, isAwaited);
   }
 
   /**
    * A main file whose version was replaced during the download is installed anyway. Otherwise a
    * file that changes faster than it downloads would never arrive.
    */
-  private boolean isStillValid(Task task, Operation operation, Hold hold) {
+  private boolean isStillValid(Task task, Operation operation, HoldReason hold) {
     Entry entry = getSelectedEntry(task.path);
     if (operation.target() != null && !index.isLocalDirectory(PathKeys.getParent(task.path))) {
       return false;
@@ -203,7 +203,7 @@ final class TaskPlanner {
         && entry.copyPaths().isEmpty()) {
       return true;
     }
-    return listOperations(entry, hold, hold == Hold.NONE ? null : findHeldHash(entry))
+    return listOperations(entry, hold, hold == HoldReason.NONE ? null : findHeldHash(entry))
         .contains(operation);
   }
 
@@ -239,7 +239,7 @@ final class TaskPlanner {
 
   private Optional<String> findNameProblem(String path, boolean isDirectory) {
     String name = PathKeys.getName(path);
-    return IgnoreRules.classify(name, isDirectory) == IgnoreRules.Tier.SYNCED
+    return IgnoreRules.classifyName(name, isDirectory) == IgnoreRules.Tier.SYNCED
         ? context.getFileSystem().findNameProblem(name)
         : Optional.of("the name matches an ignore rule");
   }
@@ -269,10 +269,10 @@ final class TaskPlanner {
           .setReason(
               task.path,
               !isPersistent || failure.kind() == Kind.OBSOLETE ? null : describeFailure(failure));
-      tasks.suspend(
+      tasks.suspendTask(
           task,
           Backoff.getDelay(task.failureCount - 1),
-          !tasks.getBlocked().contains(task.path) || failure.kind() == Kind.UNAVAILABLE);
+          !tasks.getBlocked().containsPath(task.path) || failure.kind() == Kind.UNAVAILABLE);
     }
   }
 
@@ -286,13 +286,13 @@ final class TaskPlanner {
     if (main == null
         || !resolution.shownDots().containsAll(main.base())
         || (kept.copy() == null ? !main.base().equals(kept.base()) : main.isDirectory())) {
-      resolution.fail(task.path + " changed; list the conflict again");
+      resolution.failResolution(task.path + " changed; list the conflict again");
     } else if (kept.copy() == null) {
       index.setLocal(task.path, main.markUnpublished(resolution.shownDots()));
-      localChanges.rescan(task.path, context.localWork().openTicket());
+      localChanges.rescanPath(task.path, context.localWork().openToken());
       resolution.result().complete(null);
     } else if (localChanges.isModified(task.path) || main.isUnpublished()) {
-      resolution.fail(
+      resolution.failResolution(
           task.path
               + " has a change that is not published yet; keep that file, or wait until it is published");
     } else {
@@ -305,20 +305,20 @@ final class TaskPlanner {
           resolution);
       return;
     }
-    tasks.enqueue(task);
+    tasks.enqueueTask(task);
   }
 
   /** The children need only the directory; its own task can stay suspended for other reasons. */
   private void resumeSkippedChildren(Task task) {
     if (task.hasSkippedChildren && index.isLocalDirectory(task.path)) {
       task.hasSkippedChildren = false;
-      tasks.requestSweep(Objects.requireNonNull(task.ticket).fork());
+      tasks.requestSweep(Objects.requireNonNull(task.token).forkToken());
     }
   }
 
   private void finishTask(Task task) {
     treeOrder.retryParentRemoval(task);
     runner.discardStagedFile(task);
-    tasks.remove(task);
+    tasks.removeTask(task);
   }
 }

@@ -21,7 +21,7 @@ import no.flette.device.index.IndexCursor;
 import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Slices;
-import no.flette.device.work.Ticket;
+import no.flette.device.work.WorkToken;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
@@ -57,8 +57,8 @@ final class TaskTable {
   private boolean isBulkPlanningScheduled;
   private boolean isPaused;
   private IndexCursor sweepCursor;
-  private @Nullable Ticket sweepTicket;
-  private @Nullable Ticket nextSweepTicket;
+  private @Nullable WorkToken sweepToken;
+  private @Nullable WorkToken nextSweepToken;
 
   TaskTable(FolderContext context, Consumer<Task> planTask) {
     this.context = context;
@@ -68,11 +68,11 @@ final class TaskTable {
     this.bulkJobs = context.budgets().bulkJobs().openAccount();
   }
 
-  @Nullable Task find(String path) {
+  @Nullable Task findTask(String path) {
     return tasksByPath.get(path);
   }
 
-  Stream<Task> stream() {
+  Stream<Task> streamTasks() {
     return tasksByPath.values().stream();
   }
 
@@ -89,13 +89,13 @@ final class TaskTable {
   }
 
   long getBacklogCount() {
-    return sweepTicket == null
+    return sweepToken == null
         ? awaitedTasks.getUsage()
         : Math.max(awaitedTasks.getUsage(), context.index().getCount(Counter.UNSETTLED));
   }
 
   /** Plans {@code path} again, unless it is settled. */
-  void request(String path, Lane lane) {
+  void requestTask(String path, Lane lane) {
     if (!tasksByPath.containsKey(path) && !needsPlanning(context.index().getEntry(path))) {
       return;
     }
@@ -104,35 +104,35 @@ final class TaskTable {
             && pausedTasks.size() + interactiveQueue.size() + interactiveJobCount
                 < MAX_INTERACTIVE_TASK_COUNT;
     if (isInteractive || !awaitedTasks.isExhausted() || tasksByPath.containsKey(path)) {
-      require(
-          path, isInteractive ? Lane.INTERACTIVE : Lane.BULK, context.remoteWork().openTicket());
+      requireTask(
+          path, isInteractive ? Lane.INTERACTIVE : Lane.BULK, context.remoteWork().openToken());
     } else {
       requestSweep();
     }
   }
 
   /** Plans {@code path} again even while paused, unless it is settled. */
-  void expedite(String path, Lane lane) {
+  void expediteTask(String path, Lane lane) {
     if (isPaused
         && (tasksByPath.containsKey(path)
             || (countUnpausedTasks() < MAX_EXPEDITED_TASK_COUNT
                 && needsPlanning(context.index().getEntry(path))))) {
-      markExpedited(require(path, lane, context.remoteWork().openTicket()));
+      markExpedited(requireTask(path, lane, context.remoteWork().openToken()));
     }
   }
 
-  /** Plans {@code path} again whatever the backlog, and takes ownership of {@code ticket}. */
-  Task require(String path, Lane lane, Ticket ticket) {
+  /** Plans {@code path} again whatever the backlog, and takes ownership of {@code token}. */
+  Task requireTask(String path, Lane lane, WorkToken token) {
     Task task = tasksByPath.computeIfAbsent(path, _ -> new Task(path, lane));
-    awaitedTasks.addUsage(task.ticket == null ? 1 : 0);
-    task.ticket = Ticket.merge(task.ticket, ticket);
+    awaitedTasks.addUsage(task.token == null ? 1 : 0);
+    task.token = WorkToken.mergeTokens(task.token, token);
     boolean isPromoted = lane == Lane.INTERACTIVE && task.lane == Lane.BULK;
     task.lane = isPromoted ? lane : task.lane;
     task.renameTarget = null;
     if (task.state == Task.State.RUNNING) {
       task.isRequestedAgain = true;
     } else if (task.state == Task.State.WAITING || isPromoted) {
-      enqueue(task);
+      enqueueTask(task);
     }
     return task;
   }
@@ -146,13 +146,13 @@ final class TaskTable {
   }
 
   void requestSweep() {
-    requestSweep(context.remoteWork().openTicket());
+    requestSweep(context.remoteWork().openToken());
   }
 
-  /** Takes ownership of {@code ticket}, so that those who wait for it also wait for the sweep. */
-  void requestSweep(Ticket ticket) {
-    nextSweepTicket = Ticket.merge(nextSweepTicket, ticket);
-    if (sweepTicket == null) {
+  /** Takes ownership of {@code token}, so that those who wait for it also wait for the sweep. */
+  void requestSweep(WorkToken token) {
+    nextSweepToken = WorkToken.mergeTokens(nextSweepToken, token);
+    if (sweepToken == null) {
       startNextSweep();
     }
   }
@@ -161,16 +161,16 @@ final class TaskTable {
   void retrySuspended(@Nullable String directory) {
     Stream<Task> tasks =
         directory == null
-            ? stream()
+            ? streamTasks()
             : suspendedByDirectory.getOrDefault(directory, Set.of()).stream();
-    tasks.filter(task -> task.timer != null).toList().forEach(this::enqueue);
+    tasks.filter(task -> task.timer != null).toList().forEach(this::enqueueTask);
   }
 
-  void enqueue(Task task) {
+  void enqueueTask(Task task) {
     setState(task, Task.State.QUEUED);
-    if (task.ticket == null) {
+    if (task.token == null) {
       awaitedTasks.addUsage(1);
-      task.ticket = context.remoteWork().openTicket();
+      task.token = context.remoteWork().openToken();
     }
     addToQueue(task);
   }
@@ -192,18 +192,18 @@ final class TaskTable {
    *
    * @param isAwaited whether callers that wait for the folder to be in sync wait for this path
    */
-  void suspend(Task task, Duration delay, boolean isAwaited) {
+  void suspendTask(Task task, Duration delay, boolean isAwaited) {
     setState(task, Task.State.WAITING);
-    task.timer = context.getScheduler().schedule(delay, () -> enqueue(task));
+    task.timer = context.getScheduler().scheduleTask(delay, () -> enqueueTask(task));
     if (!isAwaited) {
       suspendedByDirectory
           .computeIfAbsent(PathKeys.getParent(task.path), _ -> new LinkedHashSet<>())
           .add(task);
-      release(task);
+      releaseTask(task);
     }
   }
 
-  void remove(Task task) {
+  void removeTask(Task task) {
     setState(task, Task.State.WAITING);
     tasksByPath.remove(task.path);
     if (tasksByPath.isEmpty() && bulkQueue.isEmpty()) {
@@ -212,7 +212,7 @@ final class TaskTable {
       bulkQueue = new ArrayDeque<>();
     }
     blocked.setReason(task.path, null);
-    release(task);
+    releaseTask(task);
   }
 
   void setState(Task task, Task.State state) {
@@ -244,8 +244,8 @@ final class TaskTable {
 
   /** Plans {@code task} again if it waits for another task. */
   void wakeTask(Task task) {
-    if (task.state == Task.State.WAITING && task.timer == null && task.ticket != null) {
-      enqueue(task);
+    if (task.state == Task.State.WAITING && task.timer == null && task.token != null) {
+      enqueueTask(task);
     }
   }
 
@@ -275,18 +275,18 @@ final class TaskTable {
     }
   }
 
-  private void release(Task task) {
+  private void releaseTask(Task task) {
     wakeDependents(task);
-    if (task.ticket != null) {
+    if (task.token != null) {
       awaitedTasks.addUsage(-1);
-      task.ticket.close();
-      task.ticket = null;
+      task.token.close();
+      task.token = null;
     }
     schedulePlanning();
   }
 
   private boolean needsPlanning(Entry entry) {
-    return switch (context.filter().classify(entry)) {
+    return switch (context.filter().classifyEntry(entry)) {
       case SYNCED -> !entry.isSettled() && !entry.isLocalOnly();
       case IGNORED -> false;
       case UNSELECTED -> entry.local() != null || !entry.copyPaths().isEmpty();
@@ -309,7 +309,7 @@ final class TaskTable {
   }
 
   private boolean canSweep() {
-    return !isPaused && sweepTicket != null && awaitedTasks.isMostlyUnused();
+    return !isPaused && sweepToken != null && awaitedTasks.isMostlyUnused();
   }
 
   private void planInteractiveTasks() {
@@ -324,8 +324,8 @@ final class TaskTable {
     for (int count = 0; count < 4 * Slices.ELEMENT_COUNT && canPlanBulk(); count++) {
       planIfQueued(bulkQueue.remove());
     }
-    if (sweepTicket != null && canSweep()) {
-      sweepSlice(sweepTicket);
+    if (sweepToken != null && canSweep()) {
+      sweepSlice(sweepToken);
     }
     isBulkPlanningScheduled = false;
     schedulePlanning();
@@ -338,21 +338,21 @@ final class TaskTable {
     }
   }
 
-  private void sweepSlice(Ticket ticket) {
+  private void sweepSlice(WorkToken token) {
     for (Entry entry : sweepCursor.readPage()) {
       if (needsPlanning(entry)) {
-        require(entry.path(), Lane.BULK, ticket.fork());
+        requireTask(entry.path(), Lane.BULK, token.forkToken());
       }
     }
     if (sweepCursor.isExhausted()) {
-      ticket.close();
+      token.close();
       startNextSweep();
     }
   }
 
   private void startNextSweep() {
-    sweepTicket = nextSweepTicket;
-    nextSweepTicket = null;
+    sweepToken = nextSweepToken;
+    nextSweepToken = null;
     sweepCursor = new IndexCursor(context.index(), SWEEP_PAGE_SIZE);
     schedulePlanning();
   }

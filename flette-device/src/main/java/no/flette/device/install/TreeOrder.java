@@ -33,20 +33,21 @@ final class TreeOrder {
   boolean awaitParent(Task task) {
     String parentPath = PathKeys.getParent(task.path);
     for (String path = parentPath; !index.isLocalDirectory(path); path = PathKeys.getParent(path)) {
-      Task ancestor = tasks.find(path);
-      if (context.filter().classify(index.getEntry(path)) != PathFilter.Verdict.SYNCED) {
+      Task ancestor = tasks.findTask(path);
+      if (context.filter().classifyEntry(index.getEntry(path)) != PathFilter.Verdict.SYNCED) {
         return false;
       }
-      if (ancestor != null && ancestor.ticket == null) {
+      if (ancestor != null && ancestor.token == null) {
         // Only the blocked directory is reported and retried, however many files it has.
         ancestor.hasSkippedChildren = true;
         return false;
       }
     }
-    Task parent = tasks.find(parentPath);
+    Task parent = tasks.findTask(parentPath);
     // A parent that waits for a retry keeps its timer; one that waits for a rename must not.
     if (parent == null || parent.timer == null) {
-      parent = tasks.require(parentPath, task.lane, Objects.requireNonNull(task.ticket).fork());
+      parent =
+          tasks.requireTask(parentPath, task.lane, Objects.requireNonNull(task.token).forkToken());
     }
     tasks.awaitTask(task, parent);
     return true;
@@ -57,12 +58,12 @@ final class TreeOrder {
    * Whoever waits for the child then also waits for the directory.
    */
   void retryParentRemoval(Task child) {
-    Task parent = tasks.find(PathKeys.getParent(child.path));
+    Task parent = tasks.findTask(PathKeys.getParent(child.path));
     if (parent != null
         && parent.hasUnsyncedChildren
-        && child.ticket != null
+        && child.token != null
         && index.getEntry(child.path).local() == null) {
-      tasks.require(parent.path, parent.lane, child.ticket.fork());
+      tasks.requireTask(parent.path, parent.lane, child.token.forkToken());
     }
   }
 
@@ -75,14 +76,15 @@ final class TreeOrder {
       if (local != null) {
         hasChildren = true;
       }
-      if (local != null && context.filter().classify(child) != PathFilter.Verdict.IGNORED) {
+      if (local != null && context.filter().classifyEntry(child) != PathFilter.Verdict.IGNORED) {
         String ownerPath = local.copy() == null ? child.path() : local.copy().ownerPath();
-        Task childTask = tasks.find(ownerPath);
+        Task childTask = tasks.findTask(ownerPath);
         childTask =
             childTask != null
                 ? childTask
-                : tasks.require(ownerPath, task.lane, Objects.requireNonNull(task.ticket).fork());
-        pendingChild = childTask.ticket != null ? childTask : pendingChild;
+                : tasks.requireTask(
+                    ownerPath, task.lane, Objects.requireNonNull(task.token).forkToken());
+        pendingChild = childTask.token != null ? childTask : pendingChild;
       }
     }
     if (pendingChild != null) {

@@ -66,7 +66,7 @@ final class CaptureReader {
     workingCopy.verifyRoot();
     for (Request request : requests) {
       try {
-        captures.add(reader.read(request));
+        captures.add(reader.readCapture(request));
       } catch (NoSuchFileException _) {
         captures.add(new Capture.Unsettled(RACE_RETRY_DELAY));
       } catch (IOException e) {
@@ -100,18 +100,18 @@ final class CaptureReader {
       Collections.addAll(paths, path, PathKeys.getParent(path));
     }
     try {
-      fileSystem.sync(paths);
+      fileSystem.syncPaths(paths);
     } catch (IOException e) {
       positions.forEach(position ->
           captures.set(position, new Capture.Unreadable(Errors.describeError(e), true)));
     }
   }
 
-  private Capture read(Request request) throws IOException {
+  private Capture readCapture(Request request) throws IOException {
     String path = request.diskPath();
-    FileStat stat = fileSystem.stat(path);
+    FileStat stat = fileSystem.statPath(path);
     if (stat == null
-        || IgnoreRules.classify(PathKeys.getName(path), stat.type() == FileStat.Type.DIRECTORY)
+        || IgnoreRules.classifyName(PathKeys.getName(path), stat.type() == FileStat.Type.DIRECTORY)
             != IgnoreRules.Tier.SYNCED) {
       return confirmAbsent(path);
     }
@@ -145,7 +145,7 @@ final class CaptureReader {
     for (String directory = PathKeys.getParent(path);
         ancestor == null && !directory.isEmpty();
         directory = PathKeys.getParent(directory)) {
-      ancestor = fileSystem.stat(directory);
+      ancestor = fileSystem.statPath(directory);
     }
     workingCopy.verifyRoot();
     return ancestor != null && ancestor.type() == FileStat.Type.DIRECTORY && ancestor.isMountPoint()
@@ -184,11 +184,13 @@ final class CaptureReader {
     if (!isLarge && stat.size() > remainingBytes) {
       return new Capture.Unsettled(Duration.ZERO);
     }
-    try (FileHandle file = fileSystem.open(request.diskPath(), FileSystem.OpenMode.READ)) {
+    try (FileHandle file = fileSystem.openFile(request.diskPath(), FileSystem.OpenMode.READ)) {
       byte[] bytes = isLarge ? null : new byte[(int) stat.size()];
-      boolean isComplete = bytes == null || file.read(0, bytes, 0, bytes.length) == bytes.length;
-      Hash hash = bytes == null ? ContentHasher.hashFile(file, stat.size()) : Hash.compute(bytes);
-      if (!isComplete || !new Snapshot(stat, hash, isRacy).matches(file.stat())) {
+      boolean isComplete =
+          bytes == null || file.readBytes(0, bytes, 0, bytes.length) == bytes.length;
+      Hash hash =
+          bytes == null ? ContentHasher.hashFile(file, stat.size()) : Hash.computeHash(bytes);
+      if (!isComplete || !new Snapshot(stat, hash, isRacy).matchesStat(file.getStat())) {
         return new Capture.Unsettled(RACE_RETRY_DELAY);
       }
       remainingBytes -= bytes == null ? 0 : bytes.length;

@@ -42,7 +42,7 @@ final class Capturer {
   private static final Duration MIN_WRITER_POLL_INTERVAL = Duration.ofMillis(2);
   private static final Duration MAX_WRITER_POLL_INTERVAL = Duration.ofSeconds(1);
 
-  private record Job(
+  private record CaptureJob(
       Change change,
       @Nullable SpooledFile spooled,
       @Nullable String diskName,
@@ -77,38 +77,38 @@ final class Capturer {
     List<Change> changes =
         queued.stream().filter(change -> change.state == Change.State.QUEUED).distinct().toList();
     boolean isWritable = context.log().findWriteProblem().isEmpty();
-    List<Job> jobs = changes.stream().map(change -> createJob(change, isWritable)).toList();
-    List<CaptureReader.Request> requests = jobs.stream().map(Job::request).toList();
+    List<CaptureJob> jobs = changes.stream().map(change -> createJob(change, isWritable)).toList();
+    List<CaptureReader.Request> requests = jobs.stream().map(CaptureJob::request).toList();
     CompletableFuture<Void> done = new CompletableFuture<>();
     Scheduler scheduler = context.getScheduler();
-    scheduler.observe(
-        scheduler.offload(lane, () -> CaptureReader.readBatch(context.workingCopy(), requests)),
+    scheduler.observeFuture(
+        scheduler.offloadWork(lane, () -> CaptureReader.readBatch(context.workingCopy(), requests)),
         captures ->
-            scheduler.observe(handleCaptures(lane, jobs, captures), _ -> done.complete(null)),
+            scheduler.observeFuture(handleCaptures(lane, jobs, captures), _ -> done.complete(null)),
         error -> {
           listener.onRootMissing(error);
           changes.forEach(change -> {
             change.absentSinceNanos = null;
-            queue.delay(change, Backoff.getDelay(change.failureCount++));
+            queue.delayChange(change, Backoff.getDelay(change.failureCount++));
           });
           done.complete(null);
         });
     return done;
   }
 
-  private Job createJob(Change change, boolean isWritable) {
+  private CaptureJob createJob(Change change, boolean isWritable) {
     table.setState(change, Change.State.ACTIVE);
     LocalFile local = index.getEntry(change.path).local();
     SpooledFile spooled = isWritable ? spool.findOldest(change.path) : null;
     if (spooled != null && (spooled.rescuedBase() != null || !awaitsAdoption(change.path, local))) {
-      return new Job(
+      return new CaptureJob(
           change,
           spooled,
           spooled.diskName(),
           new CaptureReader.Request(spooled.spoolPath(), null, null, false, true, null));
     }
     boolean needsHash = listener.getAdoptionPhase(change.path) == Adoption.Phase.HASHING;
-    return new Job(
+    return new CaptureJob(
         change,
         null,
         change.diskName,
@@ -124,12 +124,12 @@ final class Capturer {
   }
 
   private CompletableFuture<Void> handleCaptures(
-      Lane lane, List<Job> jobs, List<Capture> captures) {
+      Lane lane, List<CaptureJob> jobs, List<Capture> captures) {
     UploadBatch batch = new UploadBatch(context, queue, lane);
     List<CompletableFuture<Void>> futures = new ArrayList<>();
     boolean isWritable = context.log().findWriteProblem().isEmpty();
     for (int position = 0; position < jobs.size(); position++) {
-      Job job = jobs.get(position);
+      CaptureJob job = jobs.get(position);
       Change change = job.change();
       Capture capture = captures.get(position);
       if (!needsPublishing(job, capture)) {
@@ -141,7 +141,7 @@ final class Capturer {
           || (isWritable
               && !awaitsAdoption(change.path, local)
               && spool.findOldest(change.path) == null)) {
-        batch.add(
+        batch.addSource(
             new UploadBatch.Source(
                 change, job.request().diskPath(), job.diskName(), present, job.spooled()));
       } else if (present != null && isSave(change, present, local)) {
@@ -150,19 +150,19 @@ final class Capturer {
         stallOrRequeue(change);
       }
     }
-    futures.add(batch.start());
+    futures.add(batch.startUpload());
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
   }
 
   /** Returns true if the capture is a change to publish; otherwise moves the change on. */
-  private boolean needsPublishing(Job job, Capture capture) {
+  private boolean needsPublishing(CaptureJob job, Capture capture) {
     Change change = job.change();
     LocalFile local = index.getEntry(change.path).local();
     if (!(capture instanceof Capture.Unreadable)) {
-      queue.unblock(change);
+      queue.unblockChange(change);
     }
     if (capture instanceof Capture.Unreadable(String reason, boolean isReadError)) {
-      queue.block(change, reason, isReadError);
+      queue.blockChange(change, reason, isReadError);
     } else if (capture instanceof Capture.Unsettled(Duration delay)) {
       awaitSettling(change, delay);
     } else if (capture instanceof Capture.OpenForWriting(FileStat stat)) {
@@ -185,12 +185,12 @@ final class Capturer {
                   MAX_WRITER_POLL_INTERVAL.toNanos())));
     } else if (capture instanceof Capture.Present present && isInWrongClass(change, present)) {
       change.size = present.stat().size();
-      queue.requeue(change);
+      queue.requeueChange(change);
     } else if (job.spooled() != null) {
       return checkSpooled(change, job.spooled(), capture);
     } else if (!Objects.equals(local, job.request().local())
         || !Objects.equals(change.diskName, job.diskName())) {
-      queue.requeue(change);
+      queue.requeueChange(change);
     } else if (capture instanceof Capture.Present present) {
       return checkPresent(change, local, present);
     } else {
@@ -202,7 +202,7 @@ final class Capturer {
   private void awaitSettling(Change change, Duration delay) {
     change.absentSinceNanos = null;
     renamePairs.splitRename(change);
-    queue.delay(change, delay);
+    queue.delayChange(change, delay);
   }
 
   /** A large file must be alone in its batch. The class follows a size that can be stale. */
@@ -222,8 +222,8 @@ final class Capturer {
     }
     LoggerFactory.getLogger(Capturer.class)
         .warn("the spooled copy {} of {} is missing or damaged", spooled.spoolPath(), change.path);
-    spool.remove(spooled);
-    queue.requeue(change);
+    spool.removeFile(spooled);
+    queue.requeueChange(change);
     return false;
   }
 
@@ -236,7 +236,7 @@ final class Capturer {
       return false;
     }
     boolean isDirectory = present.stat().type() == FileStat.Type.DIRECTORY;
-    if (context.filter().classify(change.path, isDirectory) == PathFilter.Verdict.IGNORED) {
+    if (context.filter().classifyPath(change.path, isDirectory) == PathFilter.Verdict.IGNORED) {
       // The rule arrived after the scan. What was never published is forgotten, unless it has
       // children.
       if (local != null && local.isUnpublished() && local.base().isEmpty()) {
@@ -284,16 +284,17 @@ final class Capturer {
         Objects.requireNonNullElseGet(change.absentSinceNanos, context::getMonotonicNanos);
     change.absentSinceNanos = absentSinceNanos;
     if (!context.hasElapsed(absentSinceNanos, DELETE_SETTLE_DELAY)) {
-      queue.delay(
+      queue.delayChange(
           change, DELETE_SETTLE_DELAY.minusNanos(context.getMonotonicNanos() - absentSinceNanos));
     } else if (change.partner == null
         && local.snapshot().isFile()
         && listener.isScanning()
         && !context.hasElapsed(absentSinceNanos, MAX_RENAME_SEARCH_TIME)) {
-      queue.delay(change, RENAME_POLL_INTERVAL);
+      queue.delayChange(change, RENAME_POLL_INTERVAL);
     } else if (parkForChildren(change, local)) {
       return false;
-    } else if (context.filter().classify(index.getEntry(change.path)) != PathFilter.Verdict.SYNCED
+    } else if (context.filter().classifyEntry(index.getEntry(change.path))
+            != PathFilter.Verdict.SYNCED
         || local.base().isEmpty()) {
       index.setLocal(change.path, null);
       finishUnlessSpooled(change);
@@ -318,15 +319,15 @@ final class Capturer {
         return false;
       }
       children.forEach(
-          child -> listener.onRescanNeeded(child.path(), Lane.BULK, change.forkTicket()));
+          child -> listener.onRescanNeeded(child.path(), Lane.BULK, change.forkToken()));
     }
-    queue.park(change);
+    queue.suspendForChildren(change);
     return true;
   }
 
   private void finishUnlessSpooled(Change change) {
     if (spool.findOldest(change.path) == null) {
-      queue.finish(change);
+      queue.finishChange(change);
     } else {
       renamePairs.splitRename(change);
       stallOrRequeue(change);
@@ -336,9 +337,9 @@ final class Capturer {
   private void stallOrRequeue(Change change) {
     if (context.log().findWriteProblem().isEmpty()
         && !awaitsAdoption(change.path, index.getEntry(change.path).local())) {
-      queue.requeue(change);
+      queue.requeueChange(change);
     } else {
-      queue.stall(change);
+      queue.stallChange(change);
     }
   }
 

@@ -2,7 +2,7 @@ package no.flette.device.publish;
 
 import java.util.Objects;
 import no.flette.device.publish.Activity.QueueReason;
-import no.flette.device.work.Ticket;
+import no.flette.device.work.WorkToken;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileStat;
@@ -38,10 +38,10 @@ final class Change {
   long size;
 
   /** Null while the change is blocked, since callers do not wait for blocked paths. */
-  @Nullable Ticket ticket;
+  @Nullable WorkToken token;
 
   /** Set if the path was nominated again after the capture began. */
-  @Nullable Ticket rescanTicket;
+  @Nullable WorkToken rescanToken;
 
   Scheduler.@Nullable Timer timer;
   int failureCount;
@@ -63,7 +63,7 @@ final class Change {
   Capture.@Nullable Present modification;
 
   /** What the file was under another name. */
-  RenameTracker.@Nullable Departure renamedFrom;
+  RenameTracker.@Nullable RenameSource renamedFrom;
 
   boolean isReuseDisabled;
 
@@ -91,7 +91,7 @@ final class Change {
     return Objects.requireNonNull(draft);
   }
 
-  Ticket forkTicket() {
-    return Objects.requireNonNull(ticket).fork();
+  WorkToken forkToken() {
+    return Objects.requireNonNull(token).forkToken();
   }
 }

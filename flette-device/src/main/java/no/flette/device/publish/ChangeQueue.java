@@ -17,8 +17,8 @@ import no.flette.device.work.Backoff;
 import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
-import no.flette.device.work.Ticket;
 import no.flette.device.work.TransferLimits;
+import no.flette.device.work.WorkToken;
 import no.flette.platform.Errors;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
@@ -40,8 +40,8 @@ public final class ChangeQueue {
     /** Reports that the index changed at {@code path}, or that its change ended. */
     void onPathReleased(String path, Lane lane);
 
-    /** Requests another scan of {@code path}, and passes ownership of {@code ticket}. */
-    void onRescanNeeded(String path, Lane lane, Ticket ticket);
+    /** Requests another scan of {@code path}, and passes ownership of {@code token}. */
+    void onRescanNeeded(String path, Lane lane, WorkToken token);
 
     void onRootMissing(IOException error);
 
@@ -81,50 +81,51 @@ public final class ChangeQueue {
   }
 
   /** Resumes the commits and spooled files of earlier runs. */
-  public void start() {
+  public void loadChanges() {
     sealer.resendCommits();
-    spool.listPaths().forEach(this::add);
+    spool.listPaths().forEach(this::addChange);
   }
 
-  /** Nominates a path for a reason other than a scan. */
-  public void add(String path) {
-    add(path, context.localWork().openTicket());
+  /** Queues a capture of a path for a reason other than a scan. */
+  public void addChange(String path) {
+    addChange(path, context.localWork().openToken());
   }
 
-  private void add(String path, Ticket ticket) {
+  private void addChange(String path, WorkToken token) {
     Entry entry = context.index().getEntry(path);
     LocalFile local = entry.local();
-    add(
+    addChange(
         entry,
         local == null ? null : local.snapshot().stat(),
         local == null ? null : local.diskName(),
         Lane.INTERACTIVE,
-        ticket);
+        token);
   }
 
-  /** Nominates a path that an install may hold, and takes ownership of {@code ticket}. */
-  void addWhenUnlocked(String path, Ticket ticket) {
+  /** Queues a capture of a path that an install may hold, and takes ownership of {@code token}. */
+  void addWhenUnlocked(String path, WorkToken token) {
     if (context.swapLocks().isLocked(path)) {
-      context.swapLocks().awaitUnlock(path, () -> addWhenUnlocked(path, ticket));
+      context.swapLocks().awaitUnlock(path, () -> addWhenUnlocked(path, token));
     } else {
-      add(path, ticket);
+      addChange(path, token);
     }
   }
 
   /**
-   * Nominates a path, which must not be swap-locked, and takes ownership of {@code ticket}.
+   * Queues a capture of a path, which must not be swap-locked, and takes ownership of {@code
+   * token}.
    *
    * @param stat what the scan saw; null if the path was absent
    */
-  public void add(
-      Entry entry, @Nullable FileStat stat, @Nullable String diskName, Lane lane, Ticket ticket) {
+  public void addChange(
+      Entry entry, @Nullable FileStat stat, @Nullable String diskName, Lane lane, WorkToken token) {
     Change change = table.findChange(entry.path());
     boolean isNew = change == null;
     if (change == null) {
       change = new Change(entry.path(), lane, context.getMonotonicNanos());
       table.addChange(change);
-      SaveTrace.DETECTED.record(context, change.path);
-      renames.noteDeparture(change.path, entry.local(), stat);
+      SaveTrace.DETECTED.recordStage(context, change.path);
+      renames.recordRenameSource(change.path, entry.local(), stat);
     }
     if (stat != null) {
       change.size = stat.size();
@@ -140,19 +141,19 @@ public final class ChangeQueue {
             || (change.state == Change.State.AWAITING_PARTNER
                 && change.getDraft().item() == null
                 && stat == null))) {
-      change.rescanTicket = Ticket.merge(change.rescanTicket, ticket);
+      change.rescanToken = WorkToken.mergeTokens(change.rescanToken, token);
       return;
     }
-    change.ticket = Ticket.merge(change.ticket, ticket);
+    change.token = WorkToken.mergeTokens(change.token, token);
     if (stat != null && stat.type() == FileStat.Type.FILE) {
       renamePairs.findRenameSource(change, stat);
     }
     if (isNew && stat == null && lane == Lane.BULK && entry.local() != null) {
       // The scan is the first of the two observations that a delete needs.
       change.absentSinceNanos = change.createdNanos;
-      delay(change, Capturer.DELETE_SETTLE_DELAY);
+      delayChange(change, Capturer.DELETE_SETTLE_DELAY);
     } else if (change.state != Change.State.QUEUED || isPromoted) {
-      requeue(change);
+      requeueChange(change);
     }
   }
 
@@ -161,11 +162,11 @@ public final class ChangeQueue {
     Change change = table.findChange(path);
     if (change != null && change.state == Change.State.QUEUED && change.lane == Lane.BULK) {
       change.lane = Lane.INTERACTIVE;
-      requeue(change);
+      requeueChange(change);
     }
   }
 
-  public boolean contains(String path) {
+  public boolean containsPath(String path) {
     return table.findChange(path) != null;
   }
 
@@ -182,12 +183,12 @@ public final class ChangeQueue {
   }
 
   /**
-   * Completes when the changes that hold a ticket now are acknowledged. The commits are awaited
+   * Completes when the changes that hold a token now are acknowledged. The commits are awaited
    * separately, because a scan that began later may be the one that found and sealed a change.
    */
   public CompletableFuture<Void> awaitAcknowledged() {
     return Futures.composeCancellable(
-        context.localWork().awaitOpenTickets(), _ -> sealer.awaitCommits());
+        context.localWork().awaitOpenTokens(), _ -> sealer.awaitCommits());
   }
 
   /** Completes when every segment sealed so far is acknowledged. */
@@ -219,7 +220,7 @@ public final class ChangeQueue {
     List<QueuedPath> queued = new ArrayList<>(sealer.getRecentSaves().listUnacknowledged());
     table
         .streamChanges()
-        .filter(change -> !blocked.contains(change.path))
+        .filter(change -> !blocked.containsPath(change.path))
         .limit(RecentSaves.MAX_PATH_COUNT - queued.size())
         .forEach(change -> queued.add(new QueuedPath(change.path, change.getQueueReason())));
     return new Activity(queued, sealer.getRecentSaves().listSaved());
@@ -237,7 +238,7 @@ public final class ChangeQueue {
           .filter(change ->
               change.state == Change.State.STALLED
                   || (change.state == Change.State.DELAYED && change.failureCount > 0))
-          .forEach(this::requeue);
+          .forEach(this::requeueChange);
     }
   }
 
@@ -250,99 +251,99 @@ public final class ChangeQueue {
     return renamePairs;
   }
 
-  void requeue(Change change) {
+  void requeueChange(Change change) {
     table.setState(change, Change.State.QUEUED);
     change.draft = null;
-    if (change.rescanTicket != null || change.ticket == null) {
-      change.ticket =
-          Ticket.merge(
-              change.ticket,
-              Objects.requireNonNullElseGet(change.rescanTicket, context.localWork()::openTicket));
-      change.rescanTicket = null;
+    if (change.rescanToken != null || change.token == null) {
+      change.token =
+          WorkToken.mergeTokens(
+              change.token,
+              Objects.requireNonNullElseGet(change.rescanToken, context.localWork()::openToken));
+      change.rescanToken = null;
     }
-    captures.add(change, change.lane, change.size);
+    captures.addTransfer(change, change.lane, change.size);
   }
 
   /** Captures again after {@code delay}, or at once if the path was nominated meanwhile. */
-  void delay(Change change, Duration delay) {
-    suspend(change, Change.State.DELAYED, delay);
+  void delayChange(Change change, Duration delay) {
+    suspendChange(change, Change.State.DELAYED, delay);
   }
 
   /** Waits for the children of a directory. A rename's halves never wait for a parked change. */
-  void park(Change change) {
+  void suspendForChildren(Change change) {
     renamePairs.splitRename(change);
-    suspend(
+    suspendChange(
         change,
         Change.State.PARKED,
         table.hasChildChanges(change.path) ? null : Backoff.getDelay(change.failureCount++));
   }
 
-  void stall(Change change) {
-    suspend(change, Change.State.STALLED, null);
+  void stallChange(Change change) {
+    suspendChange(change, Change.State.STALLED, null);
   }
 
   /** Retries after a failure of the grid. */
-  void retry(Change change, IOException error) {
+  void retryChange(Change change, IOException error) {
     lastFailure = Errors.describeError(error);
     renamePairs.splitRename(change);
-    delay(change, Backoff.getDelay(change.failureCount++));
+    delayChange(change, Backoff.getDelay(change.failureCount++));
   }
 
   /** Retries after a failure to read the path. */
-  void block(Change change, String reason, boolean isReadError) {
+  void blockChange(Change change, String reason, boolean isReadError) {
     renamePairs.splitRename(change);
-    delay(change, Backoff.getDelay(change.failureCount++));
+    delayChange(change, Backoff.getDelay(change.failureCount++));
     if (++change.readFailureCount >= BLOCKED_FAILURE_COUNT
         && change.state == Change.State.DELAYED) {
       blocked.setReason(change.path, reason);
       unreadable.setReason(change.path, isReadError ? reason : null);
-      closeTicket(change);
+      closeToken(change);
     }
   }
 
-  void unblock(Change change) {
+  void unblockChange(Change change) {
     blocked.setReason(change.path, null);
     unreadable.setReason(change.path, null);
   }
 
   /** Ends a change, once the index describes what was captured. */
-  void finish(Change change) {
+  void finishChange(Change change) {
     renamePairs.splitRename(change);
     if (spool.findOldest(change.path) != null) {
       // An orphan was queued after the capture.
-      requeue(change);
+      requeueChange(change);
       return;
     }
     boolean mayHaveBeenFull = table.hasUsedReserve();
     table.removeChange(change);
-    unblock(change);
+    unblockChange(change);
     lastFailure = null;
     Change parent = table.findChange(PathKeys.getParent(change.path));
     if (parent != null
         && parent.state == Change.State.PARKED
         && !table.hasChildChanges(parent.path)) {
-      requeue(parent);
+      requeueChange(parent);
     }
-    if (change.rescanTicket != null) {
-      listener.onRescanNeeded(change.path, change.lane, change.rescanTicket);
+    if (change.rescanToken != null) {
+      listener.onRescanNeeded(change.path, change.lane, change.rescanToken);
     }
     listener.onPathReleased(change.path, change.lane);
-    closeTicket(change);
+    closeToken(change);
     if (mayHaveBeenFull && !isFull()) {
       listener.onCapacityAvailable();
     }
     if (table.getCount() == 0 && !listener.isScanning()) {
-      renames.clear();
+      renames.clearRenames();
     }
   }
 
   /** Schedules the scan that a newly indexed state needs, if it needs one. */
   void rescanIfNeeded(Change change, @Nullable LocalFile previous, Snapshot snapshot) {
     if (snapshot.isDirectory() && (previous == null || !previous.isDirectory())) {
-      listener.onRescanNeeded(change.path, change.lane, change.forkTicket());
+      listener.onRescanNeeded(change.path, change.lane, change.forkToken());
     } else if (snapshot.isRacy()) {
       context.scheduleRacyRescan(
-          snapshot, ticket -> listener.onRescanNeeded(change.path, change.lane, ticket));
+          snapshot, token -> listener.onRescanNeeded(change.path, change.lane, token));
     }
   }
 
@@ -354,18 +355,18 @@ public final class ChangeQueue {
     }
     context
         .getScheduler()
-        .observe(
+        .observeFuture(
             allowed,
             _ ->
                 batch.stream()
                     .filter(change -> change.state == Change.State.QUEUED)
-                    .forEach(this::requeue));
+                    .forEach(this::requeueChange));
     return CompletableFuture.completedFuture(null);
   }
 
-  private void suspend(Change change, Change.State state, @Nullable Duration delay) {
-    if (change.rescanTicket != null) {
-      requeue(change);
+  private void suspendChange(Change change, Change.State state, @Nullable Duration delay) {
+    if (change.rescanToken != null) {
+      requeueChange(change);
       return;
     }
     table.setState(change, state);
@@ -374,14 +375,14 @@ public final class ChangeQueue {
     }
     change.draft = null;
     if (delay != null) {
-      change.timer = context.getScheduler().schedule(delay, () -> requeue(change));
+      change.timer = context.getScheduler().scheduleTask(delay, () -> requeueChange(change));
     }
   }
 
-  private static void closeTicket(Change change) {
-    if (change.ticket != null) {
-      change.ticket.close();
-      change.ticket = null;
+  private static void closeToken(Change change) {
+    if (change.token != null) {
+      change.token.close();
+      change.token = null;
     }
   }
 }

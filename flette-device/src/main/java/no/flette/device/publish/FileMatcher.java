@@ -81,7 +81,7 @@ public final class FileMatcher {
     Dot dot = local == null ? null : shownVersions.get().findDot(entry.path(), local.snapshot());
     if (local != null
         && dot != null
-        && (index.getKnowledge().contains(dot) || entry.state().pending().contains(dot))
+        && (index.getKnowledge().containsDot(dot) || entry.state().pending().containsDot(dot))
         && entry.getLive().stream().noneMatch(version -> version.dot().equals(dot))) {
       recordMatch(
           entry.path(),

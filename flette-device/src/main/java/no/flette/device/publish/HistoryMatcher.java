@@ -52,7 +52,7 @@ public final class HistoryMatcher {
   private void startAttempt(int failureCount) {
     context
         .getScheduler()
-        .observe(
+        .observeFuture(
             context
                 .log()
                 .awaitBarrier()
@@ -64,7 +64,8 @@ public final class HistoryMatcher {
               if (failureCount + 1 < MAX_ATTEMPT_COUNT) {
                 context
                     .getScheduler()
-                    .schedule(Backoff.getDelay(failureCount), () -> startAttempt(failureCount + 1));
+                    .scheduleTask(
+                        Backoff.getDelay(failureCount), () -> startAttempt(failureCount + 1));
               } else {
                 LoggerFactory.getLogger(HistoryMatcher.class)
                     .warn(

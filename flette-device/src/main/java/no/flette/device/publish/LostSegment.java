@@ -10,7 +10,7 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.Ticket;
+import no.flette.device.work.WorkToken;
 import no.flette.platform.fs.FileStat;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +27,7 @@ final class LostSegment {
   private static final Snapshot DELETED_FILE =
       new Snapshot(
           new FileStat(FileStat.Type.FILE, 0, 0, 0, 0, false, false),
-          Hash.compute(new byte[0]),
+          Hash.computeHash(new byte[0]),
           true);
 
   private final FolderContext context;
@@ -64,7 +64,7 @@ final class LostSegment {
   /** Any other local state is newer, and a checkpoint carries the rest of the record's effect. */
   private void republishPath(String path) {
     if (context.swapLocks().isLocked(path)) {
-      Ticket ticket = context.localWork().openTicket();
+      WorkToken token = context.localWork().openToken();
       context
           .swapLocks()
           .awaitUnlock(
@@ -74,18 +74,18 @@ final class LostSegment {
                       .getScheduler()
                       .execute(() -> {
                         republishPath(path);
-                        ticket.close();
+                        token.close();
                       }));
       return;
     }
     Entry entry = index.getEntry(path);
     LocalFile main = entry.getMain();
-    if (main != null && !main.base().minus(dots).equals(main.base())) {
+    if (main != null && !main.base().computeDifference(dots).equals(main.base())) {
       index.setLocal(path, main.markUnpublished(main.base()));
-      queue.add(path);
-    } else if (entry.local() == null && !entry.exists() && !queue.contains(path)) {
+      queue.addChange(path);
+    } else if (entry.local() == null && !entry.isLive() && !queue.containsPath(path)) {
       index.setLocal(path, new LocalFile(null, dots, null, DELETED_FILE, null, true));
-      queue.add(path);
+      queue.addChange(path);
     }
   }
 
@@ -93,11 +93,11 @@ final class LostSegment {
   private void awaitReplacement() {
     context
         .getScheduler()
-        .observe(
-            context.localWork().awaitOpenTickets(),
+        .observeFuture(
+            context.localWork().awaitOpenTokens(),
             _ -> {
               if (paths.stream().anyMatch(this::hasLostVersion)) {
-                context.getScheduler().schedule(POLL_INTERVAL, this::awaitReplacement);
+                context.getScheduler().scheduleTask(POLL_INTERVAL, this::awaitReplacement);
               } else {
                 result.complete(null);
               }
@@ -106,6 +106,6 @@ final class LostSegment {
 
   private boolean hasLostVersion(String path) {
     return index.getEntry(path).getLive().stream()
-        .anyMatch(version -> dots.contains(version.dot()));
+        .anyMatch(version -> dots.containsDot(version.dot()));
   }
 }

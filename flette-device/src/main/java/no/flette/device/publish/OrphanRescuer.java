@@ -53,10 +53,10 @@ public final class OrphanRescuer {
    */
   public CompletableFuture<Void> rescueSaves() {
     Set<String> skippedPaths = Set.copyOf(examinedPaths);
-    return FolderContext.recover(
+    return FolderContext.recoverFromFailure(
         context
             .getScheduler()
-            .offload(Lane.BULK, () -> collectOrphans(skippedPaths))
+            .offloadWork(Lane.BULK, () -> collectOrphans(skippedPaths))
             .thenCompose(
                 orphans -> queueSaves(orphans.saves()).thenRun(() -> finishPass(orphans.paths()))),
         error -> {
@@ -94,7 +94,7 @@ public final class OrphanRescuer {
     if (entry.getLive().stream()
         .noneMatch(version -> save.snapshot().hasContentOf(version.item()))) {
       spool.addRescued(entry.path(), save.orphanPath(), save.snapshot(), DotSet.EMPTY);
-      changes.addWhenUnlocked(entry.path(), context.localWork().openTicket());
+      changes.addWhenUnlocked(entry.path(), context.localWork().openToken());
     }
   }
 
@@ -126,6 +126,7 @@ public final class OrphanRescuer {
   private void schedulePass() {
     context
         .getScheduler()
-        .schedule(POLL_INTERVAL, () -> context.getScheduler().observe(rescueSaves(), _ -> {}));
+        .scheduleTask(
+            POLL_INTERVAL, () -> context.getScheduler().observeFuture(rescueSaves(), _ -> {}));
   }
 }

@@ -16,12 +16,12 @@ final class RenamePairs {
   }
 
   void findRenameSource(Change change, FileStat stat) {
-    RenameTracker.Departure departure = renames.claimDeparture(stat);
-    if (departure == null) {
+    RenameTracker.RenameSource renameSource = renames.claimRenameSource(stat);
+    if (renameSource == null) {
       return;
     }
-    change.renamedFrom = departure;
-    Change source = table.findChange(departure.path());
+    change.renamedFrom = renameSource;
+    Change source = table.findChange(renameSource.path());
     if (source != null
         && !source.path.equals(change.path)
         && source.partner == null
@@ -34,16 +34,16 @@ final class RenamePairs {
   }
 
   /** Passes a change with a draft to the sealer, together with the other half of its rename. */
-  void submit(Change change) {
+  void submitChange(Change change) {
     Change partner = change.partner;
     if (partner == null) {
       table.setState(change, Change.State.ACTIVE);
-      sealer.add(List.of(change));
+      sealer.submitUnit(List.of(change));
     } else if (partner.state == Change.State.AWAITING_PARTNER) {
       table.setState(partner, Change.State.ACTIVE);
       change.partner = null;
       partner.partner = null;
-      sealer.add(List.of(change, partner));
+      sealer.submitUnit(List.of(change, partner));
     } else {
       table.setState(change, Change.State.AWAITING_PARTNER);
     }
@@ -56,7 +56,7 @@ final class RenamePairs {
       change.partner = null;
       partner.partner = null;
       if (partner.state == Change.State.AWAITING_PARTNER) {
-        submit(partner);
+        submitChange(partner);
       }
     }
   }

@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * content. A match is only a hint; the content hash decides.
  */
 final class RenameTracker {
-  private static final int MAX_DEPARTURE_COUNT = 200_000;
+  private static final int MAX_RENAME_SOURCE_COUNT = 200_000;
 
   /** A file that is no longer at {@code path}, where it was last seen as {@code snapshot}. */
-  record Departure(String path, Version version, Snapshot snapshot) {}
+  record RenameSource(String path, Version version, Snapshot snapshot) {}
 
   /** The metadata that a rename preserves. */
   private record FileKey(long inode, long size, long modifiedNanos) {
@@ -25,30 +25,30 @@ final class RenameTracker {
     }
   }
 
-  private SequencedMap<FileKey, Departure> departures = new LinkedHashMap<>();
+  private SequencedMap<FileKey, RenameSource> renameSources = new LinkedHashMap<>();
 
   /** Records that {@code path} now has the metadata {@code stat}, or is absent. */
-  void noteDeparture(String path, @Nullable LocalFile local, @Nullable FileStat stat) {
+  void recordRenameSource(String path, @Nullable LocalFile local, @Nullable FileStat stat) {
     if (local == null || local.version() == null || !local.snapshot().isFile()) {
       return;
     }
     FileStat oldStat = local.snapshot().stat();
     if (stat == null || stat.inode() != oldStat.inode()) {
-      departures.putLast(
-          new FileKey(oldStat), new Departure(path, local.version(), local.snapshot()));
-      if (departures.size() > MAX_DEPARTURE_COUNT) {
-        departures.pollFirstEntry();
+      renameSources.putLast(
+          new FileKey(oldStat), new RenameSource(path, local.version(), local.snapshot()));
+      if (renameSources.size() > MAX_RENAME_SOURCE_COUNT) {
+        renameSources.pollFirstEntry();
       }
     }
   }
 
-  @Nullable Departure claimDeparture(FileStat stat) {
-    return departures.isEmpty() ? null : departures.remove(new FileKey(stat));
+  @Nullable RenameSource claimRenameSource(FileStat stat) {
+    return renameSources.isEmpty() ? null : renameSources.remove(new FileKey(stat));
   }
 
-  void clear() {
-    if (!departures.isEmpty()) {
-      departures = new LinkedHashMap<>();
+  void clearRenames() {
+    if (!renameSources.isEmpty()) {
+      renameSources = new LinkedHashMap<>();
     }
   }
 }

@@ -20,7 +20,7 @@ final class SealQueue {
   /** With the ranges of one more file, this keeps a segment's header below its size limit. */
   static final int MAX_RANGE_COUNT = 1 << 16;
 
-  /** Bounds the content that can travel inside one Prepare request. */
+  /** Bounds the content that can be sent inside one Prepare request. */
   private static final long MAX_INLINE_BYTES = 4 << 20;
 
   private final boolean limitsBytes;
@@ -34,7 +34,7 @@ final class SealQueue {
     limitsBytes = lane == Lane.INTERACTIVE;
   }
 
-  void add(List<Change> unit) {
+  void addUnit(List<Change> unit) {
     ServerSet holders =
         unit.stream()
             .map(change -> change.getDraft().upload())

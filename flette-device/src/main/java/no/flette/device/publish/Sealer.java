@@ -24,7 +24,7 @@ import no.flette.device.index.OutboxCommit;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
-import no.flette.device.work.Ticket;
+import no.flette.device.work.WorkToken;
 import no.flette.device.work.WorkTracker;
 import no.flette.grid.content.Upload;
 import no.flette.grid.log.FolderLog;
@@ -43,8 +43,8 @@ final class Sealer {
 
   /** One record before sealing. A null item is a delete. */
   private record Edit(@Nullable Item item, DotSet base) {
-    Edit combine(Edit other) {
-      return new Edit(item != null ? item : other.item, base.union(other.base));
+    Edit combineEdits(Edit other) {
+      return new Edit(item != null ? item : other.item, base.computeUnion(other.base));
     }
   }
 
@@ -57,7 +57,7 @@ final class Sealer {
   private final LaneSealer bulk = new LaneSealer(Lane.BULK, BULK_LINGER);
   private final WorkTracker commits;
 
-  /** Unlike in {@link #commits}, the ticket of a lost segment closes before its replacement. */
+  /** Unlike in {@link #commits}, the token of a lost segment closes before its replacement. */
   private final WorkTracker transmissions;
 
   private final RecentSaves recentSaves = new RecentSaves();
@@ -78,13 +78,13 @@ final class Sealer {
     for (OutboxCommit commit : index.getJournal().listCommits()) {
       nextCommitSequence = commit.sequence() + 1;
       unacknowledgedCount += commit.paths().size();
-      sendCommit(commit, commits.openTicket(), transmissions.openTicket());
+      sendCommit(commit, commits.openToken(), transmissions.openToken());
     }
   }
 
   /** Completes when every segment sealed so far is acknowledged. */
   CompletableFuture<Void> awaitCommits() {
-    return commits.awaitOpenTickets();
+    return commits.awaitOpenTokens();
   }
 
   RecentSaves getRecentSaves() {
@@ -96,7 +96,7 @@ final class Sealer {
   }
 
   /** Queues changes that must be in the same segment. */
-  void add(List<Change> unit) {
+  void submitUnit(List<Change> unit) {
     (unit.getFirst().lane == Lane.INTERACTIVE ? interactive : bulk).addUnit(unit);
   }
 
@@ -109,13 +109,13 @@ final class Sealer {
       onDone.run();
       return;
     }
-    edits.keySet().forEach(path -> SaveTrace.SEALED.record(context, path));
+    edits.keySet().forEach(path -> SaveTrace.SEALED.recordStage(context, path));
     DotSet knowledge = index.getKnowledge();
     long wallMillis = context.environment().clock().getWallMillis();
     List<LogRecord> records = new ArrayList<>(edits.size());
     edits.forEach((path, edit) ->
         records.add(
-            Causality.seal(
+            Causality.sealRecord(
                 path,
                 edit.item(),
                 edit.base(),
@@ -131,14 +131,14 @@ final class Sealer {
             .toList();
     context
         .getScheduler()
-        .observe(
-            context.log().prepare(lane, knowledge, records, uploads),
+        .observeFuture(
+            context.log().prepareSegment(lane, knowledge, records, uploads),
             prepared -> {
               persistCommit(prepared, changes, edits);
               onDone.run();
             },
             error -> {
-              changes.forEach(change -> queue.retry(change, error));
+              changes.forEach(change -> queue.retryChange(change, error));
               onDone.run();
             });
   }
@@ -158,21 +158,22 @@ final class Sealer {
       addEdit(
           edits,
           local.copy().ownerPath(),
-          new Edit(null, main == null ? local.base() : local.base().minus(main.base())));
+          new Edit(
+              null, main == null ? local.base() : local.base().computeDifference(main.base())));
     }
     addEdit(edits, change.path, new Edit(draft.item(), base));
   }
 
   private static void addEdit(Map<String, Edit> edits, String path, Edit edit) {
     if (edit.item() != null || !edit.base().isEmpty()) {
-      edits.merge(path, edit, Edit::combine);
+      edits.merge(path, edit, Edit::combineEdits);
     }
   }
 
   /** Binds the dots: the commit, the merge and the new bases become durable in one transaction. */
   private void persistCommit(
       FolderLog.PreparedSegment prepared, List<Change> changes, Map<String, Edit> edits) {
-    edits.keySet().forEach(path -> SaveTrace.PREPARED.record(context, path));
+    edits.keySet().forEach(path -> SaveTrace.PREPARED.recordStage(context, path));
     CommittedSegment committed = prepared.segment();
     List<LogRecord> records = committed.segment().records();
     SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
@@ -181,9 +182,9 @@ final class Sealer {
       versionsByPath.put(records.get(position).path(), merge.getVersion(position));
     }
     List<String> mergedPaths = new ArrayList<>();
-    index.merge(committed, mergedPaths::add);
-    Ticket ticket = commits.openTicket();
-    Ticket transmission = transmissions.openTicket();
+    index.mergeSegment(committed, mergedPaths::add);
+    WorkToken token = commits.openToken();
+    WorkToken transmission = transmissions.openToken();
     List<String> spoolPaths =
         changes.stream()
             .map(change -> change.getDraft().spooled())
@@ -205,8 +206,8 @@ final class Sealer {
     context.syncIndex(
         Lane.INTERACTIVE,
         () -> {
-          edits.keySet().forEach(path -> SaveTrace.COMMITTED.record(context, path));
-          sendCommit(commit, ticket, transmission);
+          edits.keySet().forEach(path -> SaveTrace.COMMITTED.recordStage(context, path));
+          sendCommit(commit, token, transmission);
           context.discardFiles(spoolPaths);
         });
   }
@@ -222,11 +223,11 @@ final class Sealer {
         DotSet unsealedBase =
             previous == null || previous.copy() != null
                 ? DotSet.EMPTY
-                : previous.base().minus(sealedBase);
+                : previous.base().computeDifference(sealedBase);
         next =
             new LocalFile(
                 null,
-                unsealedBase.union(DotSet.of(version.dot())),
+                unsealedBase.computeUnion(DotSet.of(version.dot())),
                 version,
                 draft.snapshot(),
                 draft.diskName(),
@@ -239,21 +240,21 @@ final class Sealer {
       }
     }
     if (spooled == null) {
-      queue.finish(change);
+      queue.finishChange(change);
     } else {
-      spool.remove(spooled);
+      spool.removeFile(spooled);
       change.failureCount = 0;
-      queue.requeue(change);
+      queue.requeueChange(change);
     }
   }
 
-  private void sendCommit(OutboxCommit commit, Ticket ticket, Ticket transmission) {
+  private void sendCommit(OutboxCommit commit, WorkToken token, WorkToken transmission) {
     context
         .getScheduler()
-        .observe(
+        .observeFuture(
             context
                 .log()
-                .commit(commit.commit())
+                .publishCommit(commit.commit())
                 .whenComplete((_, _) -> transmission.close())
                 .exceptionallyCompose(error -> replaceLostSegment(commit, error)),
             _ -> {
@@ -261,7 +262,7 @@ final class Sealer {
               unacknowledgedCount -= commit.paths().size();
               recentSaves.markAcknowledged(
                   commit.sequence(), context.environment().clock().getWallMillis());
-              ticket.close();
+              token.close();
             });
   }
 
@@ -270,7 +271,7 @@ final class Sealer {
     return Futures.requireIoException(error) instanceof SegmentLostException lost
         ? new LostSegment(context, queue, lost.getDots(), commit.paths())
             .republishPaths()
-            .thenCompose(_ -> transmissions.awaitOpenTickets())
+            .thenCompose(_ -> transmissions.awaitOpenTokens())
         : CompletableFuture.failedFuture(error);
   }
 
@@ -289,7 +290,7 @@ final class Sealer {
     }
 
     void addUnit(List<Change> unit) {
-      units.add(unit);
+      units.addUnit(unit);
       scheduleSealing();
     }
 
@@ -303,12 +304,12 @@ final class Sealer {
     private void sealNextSegment() {
       Scheduler scheduler = context.getScheduler();
       if (index.isMergingCheckpoint()) {
-        scheduler.observe(index.awaitCheckpointMerge(), _ -> sealNextSegment());
+        scheduler.observeFuture(index.awaitCheckpointMerge(), _ -> sealNextSegment());
         return;
       }
       if (!isLingering && linger.isPositive()) {
         isLingering = true;
-        scheduler.schedule(
+        scheduler.scheduleTask(
             linger,
             () -> {
               isLingering = false;

@@ -48,7 +48,7 @@ public final class Spool {
 
   /** Takes ownership of a displaced edit, which was made on top of {@code base}. */
   public void addRescued(String path, String spoolPath, Snapshot snapshot, DotSet base) {
-    add(new SpooledFile(nextSequence, path, spoolPath, snapshot, null, base));
+    addFile(new SpooledFile(nextSequence, path, spoolPath, snapshot, null, base));
   }
 
   List<String> listPaths() {
@@ -70,7 +70,7 @@ public final class Spool {
   }
 
   /** Removes the oldest copy of its path. The caller deletes the file once that is durable. */
-  void remove(SpooledFile file) {
+  void removeFile(SpooledFile file) {
     Deque<SpooledFile> files = Objects.requireNonNull(filesByPath.get(file.path()));
     files.removeFirst();
     if (files.isEmpty()) {
@@ -92,16 +92,16 @@ public final class Spool {
     String diskPath = context.index().getDiskPath(change.path, diskName);
     String spoolPath =
         context.privateArea().allocatePath(context.privateArea().chooseDirectory(lane));
-    return FolderContext.recover(
+    return FolderContext.recoverFromFailure(
         context
             .getScheduler()
-            .offload(lane, () -> copyFile(diskPath, spoolPath, capture))
+            .offloadWork(lane, () -> copyFile(diskPath, spoolPath, capture))
             .thenAccept(snapshot -> {
               // Only the copying has computed the hash of a large file.
               if (isLastCopy(change.path, snapshot.stat(), snapshot.hash())) {
                 context.discardFiles(List.of(spoolPath));
               } else {
-                add(
+                addFile(
                     new SpooledFile(
                         nextSequence, change.path, spoolPath, snapshot, diskName, null));
               }
@@ -120,7 +120,7 @@ public final class Spool {
     }
     Snapshot last = files.getLast().snapshot();
     return hash == null
-        ? last.matches(stat)
+        ? last.matchesStat(stat)
         : last.hash().equals(hash) && last.hasAttributesOf(stat);
   }
 
@@ -133,7 +133,7 @@ public final class Spool {
     }
     workingCopy.copyFile(diskPath, spoolPath);
     Snapshot copy = workingCopy.takeSnapshot(spoolPath);
-    FileStat current = fileSystem.stat(diskPath);
+    FileStat current = fileSystem.statPath(diskPath);
     Snapshot snapshot =
         copy == null
             ? null
@@ -142,16 +142,16 @@ public final class Spool {
     if (copy == null
         || snapshot == null
         || current == null
-        || !snapshot.matches(current)
+        || !snapshot.matchesStat(current)
         || !snapshot.hasContentOf(copy)) {
       throw new IOException(diskPath + " changed while it was spooled");
     }
-    fileSystem.sync(
+    fileSystem.syncPaths(
         List.of(spoolPath, PathKeys.getParent(spoolPath), diskPath, PathKeys.getParent(diskPath)));
     return snapshot;
   }
 
-  private void add(SpooledFile file) {
+  private void addFile(SpooledFile file) {
     addToMemory(file);
     context.index().getJournal().putSpooled(file);
   }

@@ -10,7 +10,7 @@ import no.flette.device.work.BatchQueue;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Permits;
 import no.flette.device.work.Slices;
-import no.flette.device.work.Ticket;
+import no.flette.device.work.WorkToken;
 import no.flette.device.work.WorkTracker;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -24,7 +24,7 @@ final class StatQueue {
   private static final int CONCURRENT_BATCH_COUNT = 4;
 
   private record Request(
-      String diskPath, Consumer<FileStat> onPresent, Runnable onReadError, Ticket ticket) {}
+      String diskPath, Consumer<FileStat> onPresent, Runnable onReadError, WorkToken token) {}
 
   private final FolderContext context;
   private final Scheduler scheduler;
@@ -49,27 +49,27 @@ final class StatQueue {
 
   /** Runs neither callback if {@code path} is absent. */
   void requestStat(String path, Consumer<FileStat> onPresent, Runnable onReadError) {
-    requests.add(
-        new Request(context.index().getDiskPath(path), onPresent, onReadError, work.openTicket()),
+    requests.addValue(
+        new Request(context.index().getDiskPath(path), onPresent, onReadError, work.openToken()),
         0);
   }
 
   /** Completes when the callbacks of all requests so far have run. */
   CompletableFuture<Void> awaitResults() {
-    return work.awaitOpenTickets();
+    return work.awaitOpenTokens();
   }
 
   /** Avoids the bulk lane, whose workers may be hashing large files. Waits for a missing root. */
   private void processBatch(List<Request> batch, int failureCount, CompletableFuture<Void> done) {
-    scheduler.observe(
-        scheduler.offload(Lane.INTERACTIVE, () -> readBatch(batch)),
+    scheduler.observeFuture(
+        scheduler.offloadWork(Lane.INTERACTIVE, () -> readBatch(batch)),
         callbacks -> {
           callbacks.forEach(Runnable::run);
-          batch.forEach(request -> request.ticket().close());
+          batch.forEach(request -> request.token().close());
           done.complete(null);
         },
         _ ->
-            scheduler.schedule(
+            scheduler.scheduleTask(
                 Backoff.getDelay(failureCount), () -> processBatch(batch, failureCount + 1, done)));
   }
 
@@ -78,7 +78,7 @@ final class StatQueue {
     context.workingCopy().verifyRoot();
     for (Request request : batch) {
       try {
-        FileStat stat = context.getFileSystem().stat(request.diskPath());
+        FileStat stat = context.getFileSystem().statPath(request.diskPath());
         if (stat != null) {
           callbacks.add(() -> request.onPresent().accept(stat));
         }

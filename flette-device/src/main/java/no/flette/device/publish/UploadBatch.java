@@ -70,8 +70,8 @@ final class UploadBatch {
     this.lane = lane;
   }
 
-  void add(Source source) {
-    SaveTrace.CAPTURED.record(context, source.change().path);
+  void addSource(Source source) {
+    SaveTrace.CAPTURED.recordStage(context, source.change().path);
     addPathsToSync(source);
     Capture.Present capture = source.capture();
     if (capture == null
@@ -94,24 +94,25 @@ final class UploadBatch {
     } else {
       // The capture relied on a rename source that the change no longer has.
       source.change().isReuseDisabled = true;
-      queue.requeue(source.change());
+      queue.requeueChange(source.change());
     }
   }
 
   /** Completes when every change is submitted or scheduled for a retry. */
-  CompletableFuture<Void> start() {
+  CompletableFuture<Void> startUpload() {
     if (pathsToSync.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     FolderContent content = context.content();
     CompletableFuture<Void> synced =
-        Workers.run(context.getScheduler(), lane, () -> context.getFileSystem().sync(pathsToSync));
+        Workers.runAction(
+            context.getScheduler(), lane, () -> context.getFileSystem().syncPaths(pathsToSync));
     List<CompletableFuture<Void>> futures = new ArrayList<>();
     futures.add(
-        FolderContext.recover(
+        FolderContext.recoverFromFailure(
             synced.thenRun(
-                () -> withoutContent.forEach(source -> submit(source, Content.EMPTY, null))),
-            error -> retry(withoutContent, error)));
+                () -> withoutContent.forEach(source -> submitSource(source, Content.EMPTY, null))),
+            error -> retrySources(withoutContent, error)));
     if (!smallFiles.isEmpty()) {
       List<FolderContent.SmallFile> files =
           smallFiles.stream()
@@ -129,7 +130,7 @@ final class UploadBatch {
       futures.add(
           submitWhenStored(
               reuses.stream().map(Reuse::source).toList(),
-              content.reuse(lane, reuses.stream().map(Reuse::content).toList(), holders),
+              content.reuseContents(lane, reuses.stream().map(Reuse::content).toList(), holders),
               synced));
     });
     largeFiles.forEach(
@@ -153,28 +154,28 @@ final class UploadBatch {
             stored.thenApply(upload -> upload.withPrecondition(synced)),
             CompletableFuture.completedFuture(null));
     // The batch keeps its permit during the sync, which bounds the number of blocked workers.
-    return CompletableFuture.allOf(submitted, FolderContext.recover(synced, _ -> {}));
+    return CompletableFuture.allOf(submitted, FolderContext.recoverFromFailure(synced, _ -> {}));
   }
 
   private CompletableFuture<Void> submitWhenStored(
       List<Source> sources, CompletableFuture<Upload> stored, CompletableFuture<Void> synced) {
-    return FolderContext.recover(
+    return FolderContext.recoverFromFailure(
         stored.thenAcceptBoth(
             synced,
             (upload, _) -> {
               for (int index = 0; index < sources.size(); index++) {
-                submit(sources.get(index), upload.getContents().get(index), upload);
+                submitSource(sources.get(index), upload.getContents().get(index), upload);
               }
             }),
-        error -> retry(sources, error));
+        error -> retrySources(sources, error));
   }
 
-  private void retry(List<Source> sources, IOException error) {
+  private void retrySources(List<Source> sources, IOException error) {
     for (Source source : sources) {
       if (error instanceof FileSystemException) {
-        queue.block(source.change(), Errors.describeError(error), true);
+        queue.blockChange(source.change(), Errors.describeError(error), true);
       } else {
-        queue.retry(source.change(), error);
+        queue.retryChange(source.change(), error);
       }
     }
   }
@@ -192,10 +193,10 @@ final class UploadBatch {
                 .thenCompose(upload ->
                     context
                         .getScheduler()
-                        .offload(
+                        .offloadWork(
                             lane,
                             () -> {
-                              verifyUnchanged(file.stat(), stat, source.diskPath());
+                              verifyUnchanged(file.getStat(), stat, source.diskPath());
                               return upload;
                             })));
   }
@@ -209,7 +210,7 @@ final class UploadBatch {
       FileStat atPath =
           after.changeNanos() == before.changeNanos()
               ? null
-              : context.getFileSystem().stat(diskPath);
+              : context.getFileSystem().statPath(diskPath);
       if (atPath == null || atPath.inode() != before.inode()) {
         return;
       }
@@ -217,7 +218,7 @@ final class UploadBatch {
     throw new IOException(diskPath + " changed while it was uploaded");
   }
 
-  private void submit(Source source, Content content, @Nullable Upload upload) {
+  private void submitSource(Source source, Content content, @Nullable Upload upload) {
     Change change = source.change();
     Capture.Present capture = source.capture();
     Item item = null;
@@ -240,8 +241,8 @@ final class UploadBatch {
                   stat, Snapshot.getHash(item), capture.isRacy() || source.spooled() != null);
     }
     change.draft = new Draft(item, snapshot, source.diskName(), upload, source.spooled());
-    SaveTrace.STORED.record(context, change.path);
-    queue.getRenamePairs().submit(change);
+    SaveTrace.STORED.recordStage(context, change.path);
+    queue.getRenamePairs().submitChange(change);
   }
 
   /** Keeps the version's bit unless the local one changed, since some file systems have none. */
@@ -272,9 +273,10 @@ final class UploadBatch {
    * ancestor that has itself changed.
    */
   private void addPathsToSync(Source source) {
-    RenameTracker.Departure departure = source.change().renamedFrom;
+    RenameTracker.RenameSource renameSource = source.change().renamedFrom;
     Capture.Present capture = source.capture();
-    if (capture != null && (departure == null || !departure.snapshot().isCurrent(capture.stat()))) {
+    if (capture != null
+        && (renameSource == null || !renameSource.snapshot().isCurrent(capture.stat()))) {
       pathsToSync.add(source.diskPath());
     }
     String path = source.change().path;
@@ -282,6 +284,6 @@ final class UploadBatch {
       path = PathKeys.getParent(path);
     } while (pathsToSync.add(context.index().getDiskPath(path))
         && !path.isEmpty()
-        && queue.contains(path));
+        && queue.containsPath(path));
   }
 }

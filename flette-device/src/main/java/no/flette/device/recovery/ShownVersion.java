@@ -34,7 +34,7 @@ record ShownVersion(String path, @Nullable Dot dot, @Nullable Snapshot snapshot)
   }
 
   static long hashPath(String path) {
-    return Hash.compute(path.getBytes(UTF_8)).word0();
+    return Hash.computeHash(path.getBytes(UTF_8)).word0();
   }
 
   /** Returns the dot of the record at {@code offset}, if the record describes this file. */
@@ -70,7 +70,7 @@ record ShownVersion(String path, @Nullable Dot dot, @Nullable Snapshot snapshot)
   /** The modification time tells a save of the same bytes from an untouched file. */
   private static long computeTag(String path, Dot dot, Snapshot snapshot) {
     byte[] text = (snapshot.stat().type() + "\0" + path).getBytes(UTF_8);
-    return Hash.compute(
+    return Hash.computeHash(
             ByteBuffer.allocate(3 * Long.BYTES + Hash.BYTES + text.length)
                 .putLong(dot.replicaId())
                 .putLong(dot.counter())

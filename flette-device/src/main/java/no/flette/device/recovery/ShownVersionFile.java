@@ -21,13 +21,13 @@ record ShownVersionFile(WorkingCopy workingCopy) {
   private static final long MAX_READ_BYTES = 256 << 20;
 
   long getSize() throws IOException {
-    FileStat stat = getFileSystem().stat(PATH);
+    FileStat stat = getFileSystem().statPath(PATH);
     return stat == null ? 0 : stat.size();
   }
 
   /** Also removes a torn append, and syncs the records that a crashed process left unsynced. */
   ShownVersionTable recoverTable() throws IOException {
-    FileStat stat = getFileSystem().stat(PATH);
+    FileStat stat = getFileSystem().statPath(PATH);
     if (stat == null || stat.size() == 0) {
       return ShownVersionTable.EMPTY;
     }
@@ -38,8 +38,8 @@ record ShownVersionFile(WorkingCopy workingCopy) {
             TimeUnit.NANOSECONDS.toMillis(stat.modifiedNanos()));
     if (table.getByteCount() < stat.size()) {
       workingCopy.verifyRoot();
-      try (FileHandle file = getFileSystem().open(PATH, OpenMode.READ_WRITE)) {
-        file.truncate(table.getByteCount());
+      try (FileHandle file = getFileSystem().openFile(PATH, OpenMode.READ_WRITE)) {
+        file.truncateFile(table.getByteCount());
       }
     }
     syncRecords();
@@ -52,7 +52,7 @@ record ShownVersionFile(WorkingCopy workingCopy) {
   }
 
   void syncRecords() throws IOException {
-    getFileSystem().sync(List.of(PATH, PathKeys.METADATA_DIRECTORY));
+    getFileSystem().syncPaths(List.of(PATH, PathKeys.METADATA_DIRECTORY));
   }
 
   void deleteRecords() throws IOException {
@@ -71,19 +71,19 @@ record ShownVersionFile(WorkingCopy workingCopy) {
 
   /** Returns the new size. */
   long finishReplacement() throws IOException {
-    getFileSystem().sync(List.of(REPLACEMENT_PATH));
+    getFileSystem().syncPaths(List.of(REPLACEMENT_PATH));
     FileOperations.deleteIfExists(getFileSystem(), PATH);
-    getFileSystem().rename(REPLACEMENT_PATH, PATH);
+    getFileSystem().renamePath(REPLACEMENT_PATH, PATH);
     return getSize();
   }
 
   private long appendBlock(String path, List<ShownVersion> records) throws IOException {
     workingCopy.verifyRoot();
-    FileStat stat = getFileSystem().stat(path);
+    FileStat stat = getFileSystem().statPath(path);
     try (FileHandle file =
-        getFileSystem().open(path, stat == null ? OpenMode.CREATE_NEW : OpenMode.READ_WRITE)) {
-      file.write(stat == null ? 0 : stat.size(), ShownVersionTable.encodeBlock(records));
-      return file.stat().size();
+        getFileSystem().openFile(path, stat == null ? OpenMode.CREATE_NEW : OpenMode.READ_WRITE)) {
+      file.writeBytes(stat == null ? 0 : stat.size(), ShownVersionTable.encodeBlock(records));
+      return file.getStat().size();
     }
   }
 

@@ -61,7 +61,7 @@ public final class ShownVersionLog {
   }
 
   /** Starts recording. The result has the earlier records if the index is adopting files. */
-  public CompletableFuture<ShownVersionTable> start() {
+  public CompletableFuture<ShownVersionTable> openLog() {
     index.setLocalObserver(this::recordChange);
     CompletableFuture<ShownVersionTable> table = new CompletableFuture<>();
     long expectedSize = index.getMetadata().getShownLogSize();
@@ -93,15 +93,15 @@ public final class ShownVersionLog {
   }
 
   private void loadTable(CompletableFuture<ShownVersionTable> table, int attempt) {
-    scheduler.observe(
-        scheduler.offload(Lane.INTERACTIVE, file::recoverTable),
+    scheduler.observeFuture(
+        scheduler.offloadWork(Lane.INTERACTIVE, file::recoverTable),
         loaded -> {
           table.complete(loaded);
-          advance();
+          advanceLog();
         },
         error -> {
           if (attempt < MAX_READ_RETRY_COUNT && !(error instanceof FormatException)) {
-            scheduler.schedule(Backoff.getDelay(attempt), () -> loadTable(table, attempt + 1));
+            scheduler.scheduleTask(Backoff.getDelay(attempt), () -> loadTable(table, attempt + 1));
           } else {
             table.complete(ShownVersionTable.EMPTY);
             discardLog(error);
@@ -121,11 +121,11 @@ public final class ShownVersionLog {
   private void scheduleStep() {
     if (!isBusy) {
       isBusy = true;
-      scheduler.schedule(APPEND_DELAY, this::advance);
+      scheduler.scheduleTask(APPEND_DELAY, this::advanceLog);
     }
   }
 
-  private void advance() {
+  private void advanceLog() {
     isBusy = true;
     List<ShownVersion> records = unwritten;
     unwritten = new ArrayList<>();
@@ -171,15 +171,15 @@ public final class ShownVersionLog {
   private void scheduleSync() {
     if (!isSyncScheduled) {
       isSyncScheduled = true;
-      scheduler.schedule(SYNC_DELAY, this::syncLog);
+      scheduler.scheduleTask(SYNC_DELAY, this::syncLog);
     }
   }
 
   /** Runs beside the writes, so that a slow fsync does not delay them. */
   private void syncLog() {
     long syncedStepCount = isBusy ? -1 : stepCount;
-    scheduler.observe(
-        Workers.run(scheduler, Lane.BULK, file::syncRecords),
+    scheduler.observeFuture(
+        Workers.runAction(scheduler, Lane.BULK, file::syncRecords),
         _ -> {
           isSyncScheduled = false;
           if (isBusy || stepCount != syncedStepCount) {
@@ -197,14 +197,14 @@ public final class ShownVersionLog {
 
   private void runStep(Lane lane, Callable<Long> step, LongConsumer onSuccess) {
     stepCount++;
-    scheduler.observe(
-        scheduler.offload(lane, step),
+    scheduler.observeFuture(
+        scheduler.offloadWork(lane, step),
         newSize -> {
           size = newSize;
           failureCount = 0;
           onSuccess.accept(newSize);
           if (needsRewrite && !index.getMetadata().isAdopting()) {
-            advance();
+            advanceLog();
           } else {
             isBusy = false;
             if (!unwritten.isEmpty()) {
@@ -225,10 +225,10 @@ public final class ShownVersionLog {
     unwritten.clear();
     index.getMetadata().setShownLogSize(IndexMetadata.UNKNOWN_SIZE);
     Duration delay = Backoff.getDelay(failureCount++);
-    scheduler.observe(
-        Workers.run(scheduler, Lane.BULK, file::deleteRecords),
-        _ -> scheduler.schedule(delay, this::advance),
-        error -> scheduler.schedule(delay, () -> discardLog(error)));
+    scheduler.observeFuture(
+        Workers.runAction(scheduler, Lane.BULK, file::deleteRecords),
+        _ -> scheduler.scheduleTask(delay, this::advanceLog),
+        error -> scheduler.scheduleTask(delay, () -> discardLog(error)));
   }
 
   private void warnOfRewrite(IOException cause) {

@@ -17,7 +17,7 @@ import no.flette.device.publish.ChangeQueue;
 import no.flette.device.scan.ScanQueue.Request;
 import no.flette.device.scan.ScanQueue.Scope;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.Ticket;
+import no.flette.device.work.WorkToken;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,7 @@ public final class ChangeDetector {
   private final ChangeQueue changes;
   private final Scanner scanner;
   private final LaneClassifier classifier;
-  private final ApplicationSigns signs;
+  private final SideFileState sideFileState;
   private final DirectoryPoller poller;
   private final ScanProblems problems;
 
@@ -45,13 +45,13 @@ public final class ChangeDetector {
     this.changes = changes;
     this.scanner = scanner;
     this.classifier = classifier;
-    this.signs = new ApplicationSigns(context.notices()::setOpenPaths);
+    this.sideFileState = new SideFileState(context.notices()::setOpenPaths);
     this.poller = new DirectoryPoller(context, scanner);
     this.problems = new ScanProblems(context, poller);
   }
 
-  public ApplicationSigns getSigns() {
-    return signs;
+  public SideFileState getSideFileState() {
+    return sideFileState;
   }
 
   public ScanProblems getProblems() {
@@ -63,42 +63,42 @@ public final class ChangeDetector {
   }
 
   /** Passes the steps of a listing's comparison to {@code steps}. */
-  void compare(Request request, Observation observation, Lane lane, Executor steps) {
+  void compareObservation(Request request, Observation observation, Lane lane, Executor steps) {
     String path = request.path();
     switch (observation) {
-      case Observation.Path(FileStat stat) -> comparePath(path, stat, lane, request.ticket());
+      case Observation.Path(FileStat stat) -> comparePath(path, stat, lane, request.token());
       case Observation.Listing listing ->
           new ListingComparison(index, scanner, steps, request, listing).startComparison();
       case Observation.Unreadable(String reason) -> {
         if (request.scope() == Scope.PATH) {
-          scanner.scanDirectory(PathKeys.getParent(path), lane, request.ticket().fork());
+          scanner.scanDirectory(PathKeys.getParent(path), lane, request.token().forkToken());
           if (index.isLocalDirectory(path)) {
             // The directory may be new and unwatched, and its parent's listing does not descend.
-            scanner.scanTree(path, lane, request.ticket().fork());
+            scanner.scanTree(path, lane, request.token().forkToken());
           }
         } else {
           problems.recordListingFailure(path, reason);
         }
       }
     }
-    request.ticket().close();
+    request.token().close();
   }
 
   /** Queues the indexed children of a directory that is gone. Needs no disk access. */
   void compareMissingTree(Request request) {
     problems.forgetDirectory(request.path());
-    signs.updateDirectory(request.path(), List.of());
+    sideFileState.updateDirectory(request.path(), List.of());
     classifier.addTree(request.path(), context.getMonotonicNanos());
     for (Entry child : index.listChildren(request.path())) {
       if (child.local() != null) {
-        compareAbsent(child, scanner.classify(child.path()), request.ticket());
+        compareAbsent(child, scanner.classifyPath(child.path()), request.token());
       }
     }
     compareUnindexedChanges(request, _ -> true);
-    request.ticket().close();
+    request.token().close();
   }
 
-  private void comparePath(String path, @Nullable FileStat stat, Lane lane, Ticket ticket) {
+  private void comparePath(String path, @Nullable FileStat stat, Lane lane, WorkToken token) {
     if (path.isEmpty()) {
       return;
     }
@@ -107,7 +107,7 @@ public final class ChangeDetector {
     }
     String parent = PathKeys.getParent(path);
     if (!index.isLocalDirectory(parent)) {
-      scanner.scanPath(parent, lane, ticket.fork());
+      scanner.scanPath(parent, lane, token.forkToken());
       return;
     }
     Entry entry = index.getEntry(path);
@@ -119,17 +119,17 @@ public final class ChangeDetector {
                 .or(() -> findFilterProblem(entry, stat))
                 .isPresent())) {
       // Only a listing shows all spellings of a name, and only a listing updates what is blocked.
-      scanner.scanDirectory(parent, lane, ticket.fork());
+      scanner.scanDirectory(parent, lane, token.forkToken());
       if (entry.isLocalDirectory()
           && stat != null
           && stat.type() == FileStat.Type.DIRECTORY
           && !stat.isMountPoint()) {
-        scanner.scanTree(path, lane, ticket.fork());
+        scanner.scanTree(path, lane, token.forkToken());
       }
     } else if (stat == null || DirectoryListing.isIgnored(parent, PathKeys.getName(path), stat)) {
-      compareAbsent(entry, lane, ticket);
+      compareAbsent(entry, lane, token);
     } else {
-      comparePresent(entry, new DirectoryListing.Child(stat, null), true, () -> lane, ticket);
+      comparePresent(entry, new DirectoryListing.Child(stat, null), true, () -> lane, token);
     }
   }
 
@@ -149,23 +149,23 @@ public final class ChangeDetector {
   void compareUnindexedChanges(Request request, Predicate<String> isAbsent) {
     for (String path : listPendingChildren(request.path())) {
       if (isAbsent.test(path) && index.getEntry(path).local() == null) {
-        compareAbsent(index.getEntry(path), scanner.classify(path), request.ticket());
+        compareAbsent(index.getEntry(path), scanner.classifyPath(path), request.token());
       }
     }
   }
 
-  void compareAbsent(Entry entry, Lane lane, Ticket ticket) {
+  void compareAbsent(Entry entry, Lane lane, WorkToken token) {
     if (context.swapLocks().isLocked(entry.path())) {
-      scanner.scanPath(entry.path(), lane, ticket.fork());
+      scanner.scanPath(entry.path(), lane, token.forkToken());
       return;
     }
-    if (entry.local() == null && !changes.contains(entry.path())) {
+    if (entry.local() == null && !changes.containsPath(entry.path())) {
       return;
     }
     if (entry.isLocalDirectory()) {
-      scanner.scanMissingTree(entry.path(), ticket.fork());
+      scanner.scanMissingTree(entry.path(), token.forkToken());
     }
-    changes.add(entry, null, null, lane, ticket.fork());
+    changes.addChange(entry, null, null, lane, token.forkToken());
   }
 
   void comparePresent(
@@ -173,26 +173,28 @@ public final class ChangeDetector {
       DirectoryListing.Child child,
       boolean isRecursive,
       Supplier<Lane> getLane,
-      Ticket ticket) {
+      WorkToken token) {
     String path = entry.path();
     LocalFile local = entry.local();
     boolean isDirectory = child.stat().type() == FileStat.Type.DIRECTORY;
     if (context.swapLocks().isLocked(path)) {
-      scanner.scanPath(path, Lane.BULK, ticket.fork());
+      scanner.scanPath(path, Lane.BULK, token.forkToken());
       return;
     }
-    boolean isIgnored = context.filter().classify(path, isDirectory) == PathFilter.Verdict.IGNORED;
+    boolean isIgnored =
+        context.filter().classifyPath(path, isDirectory) == PathFilter.Verdict.IGNORED;
     if ((isIgnored && (local == null || !(local.isDirectory() || local.isUnpublished())))
         || findFilterProblem(entry, child.stat()).isPresent()) {
       return;
     }
-    if (isDirectory && local == null && !changes.contains(path)) {
+    if (isDirectory && local == null && !changes.containsPath(path)) {
       // Indexed at once, so that its children need not wait until it is published.
       index.setLocal(path, LocalFile.ofUnpublished(Snapshot.ofDirectory(), child.diskName()));
       Lane lane = getLane.get();
       classifier.addTree(path, context.getMonotonicNanos());
-      changes.add(index.getEntry(path), child.stat(), child.diskName(), lane, ticket.fork());
-      scanner.scanNewTree(path, lane, ticket.fork());
+      changes.addChange(
+          index.getEntry(path), child.stat(), child.diskName(), lane, token.forkToken());
+      scanner.scanNewTree(path, lane, token.forkToken());
       return;
     }
     boolean isRespelled = local != null && !Objects.equals(local.diskName(), child.diskName());
@@ -201,30 +203,31 @@ public final class ChangeDetector {
         index.setLocal(path, local.withDiskName(child.diskName()));
       }
       if (!isDirectory) {
-        scanner.scanMissingTree(path, ticket.fork());
+        scanner.scanMissingTree(path, token.forkToken());
       } else if (isRecursive || isRespelled) {
-        scanner.scanTree(path, Lane.BULK, ticket.fork());
+        scanner.scanTree(path, Lane.BULK, token.forkToken());
       }
     }
     if (local == null
         || isRespelled
         || local.isUnpublished()
         || !local.snapshot().isCurrent(child.stat())
-        || changes.contains(path)) {
+        || changes.containsPath(path)) {
       Lane lane = getLane.get();
-      if (local == null && !changes.contains(path)) {
+      if (local == null && !changes.containsPath(path)) {
         lane =
             classifier.classifyNewFile(
                 path, child.stat().size(), lane, context.getMonotonicNanos());
       }
-      changes.add(entry, child.stat(), child.diskName(), lane, ticket.fork());
+      changes.addChange(entry, child.stat(), child.diskName(), lane, token.forkToken());
     }
   }
 
   Optional<String> findFilterProblem(Entry entry, FileStat stat) {
     boolean isDirectory = stat.type() == FileStat.Type.DIRECTORY;
     return entry.local() != null
-            || context.filter().classify(entry.path(), isDirectory) == PathFilter.Verdict.IGNORED
+            || context.filter().classifyPath(entry.path(), isDirectory)
+                == PathFilter.Verdict.IGNORED
         ? Optional.empty()
         : context.filter().findPublishProblem(entry.path(), isDirectory);
   }

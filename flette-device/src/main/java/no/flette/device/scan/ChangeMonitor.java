@@ -15,7 +15,7 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.publish.ChangeQueue;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
-import no.flette.device.work.Ticket;
+import no.flette.device.work.WorkToken;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.Workers;
@@ -63,12 +63,12 @@ public final class ChangeMonitor implements Closeable {
     this.onIgnoreFileChange = onIgnoreFileChange;
     this.context = context;
     this.onDirectoryActivity = onDirectoryActivity;
-    FileStat marker = context.getFileSystem().stat(context.workingCopy().markerPath());
+    FileStat marker = context.getFileSystem().statPath(context.workingCopy().markerPath());
     this.hasChangeTime = marker != null && marker.changeNanos() != 0;
     this.watcher =
         context
             .getFileSystem()
-            .watch(context.getScheduler(), events -> events.forEach(this::handleEvent));
+            .createWatcher(context.getScheduler(), events -> events.forEach(this::handleEvent));
     this.scanner = new Scanner(context, changes, watcher);
     scheduleFullScan();
   }
@@ -78,8 +78,8 @@ public final class ChangeMonitor implements Closeable {
   }
 
   /**
-   * Completes when every change made before the call holds a ticket. It creates a file and waits
-   * for that file's event, which the watcher delivers after all earlier events.
+   * Completes when every change made before the call holds a token. It creates a file and waits for
+   * that file's event, which the watcher delivers after all earlier events.
    */
   public CompletableFuture<Void> flushEvents() {
     Scheduler scheduler = context.getScheduler();
@@ -93,15 +93,15 @@ public final class ChangeMonitor implements Closeable {
             completeCookie(cookie);
           }
         };
-    scheduler.schedule(COOKIE_TIMEOUT, scanInstead);
-    scheduler.observe(
-        Workers.run(
+    scheduler.scheduleTask(COOKIE_TIMEOUT, scanInstead);
+    scheduler.observeFuture(
+        Workers.runAction(
             scheduler,
             Lane.INTERACTIVE,
             () -> {
               context.workingCopy().verifyRoot();
               watcher.addDirectory(COOKIE_DIRECTORY);
-              context.getFileSystem().open(cookie, FileSystem.OpenMode.CREATE_NEW).close();
+              context.getFileSystem().openFile(cookie, FileSystem.OpenMode.CREATE_NEW).close();
               context.getFileSystem().deleteFile(cookie);
             }),
         _ -> {},
@@ -132,7 +132,7 @@ public final class ChangeMonitor implements Closeable {
         isWriteTimerRunning = true;
         context
             .getScheduler()
-            .schedule(
+            .scheduleTask(
                 WRITE_DELAY,
                 () -> {
                   isWriteTimerRunning = false;
@@ -154,7 +154,7 @@ public final class ChangeMonitor implements Closeable {
   }
 
   private void scanDiskPath(String diskPath) {
-    String path = PathKeys.normalize(diskPath);
+    String path = PathKeys.normalizePath(diskPath);
     String name = PathKeys.getName(path);
     if (path.equals(PathFilter.IGNORE_FILE_PATH)) {
       onIgnoreFileChange.run();
@@ -163,25 +163,25 @@ public final class ChangeMonitor implements Closeable {
       }
     }
     onDirectoryActivity.accept(PathKeys.getParent(path));
-    if (ApplicationSigns.isSign(name)) {
-      scanner.scanDirectory(PathKeys.getParent(path), Lane.BULK, context.localWork().openTicket());
+    if (SideFileState.isSign(name)) {
+      scanner.scanDirectory(PathKeys.getParent(path), Lane.BULK, context.localWork().openToken());
     }
-    if (IgnoreRules.classify(name, true) != IgnoreRules.Tier.SYNCED
-        && IgnoreRules.classify(name, false) != IgnoreRules.Tier.SYNCED) {
+    if (IgnoreRules.classifyName(name, true) != IgnoreRules.Tier.SYNCED
+        && IgnoreRules.classifyName(name, false) != IgnoreRules.Tier.SYNCED) {
       return;
     }
-    SaveTrace.EVENT.record(context, path);
+    SaveTrace.EVENT.recordStage(context, path);
     // An event during a swap is almost always the echo of that swap.
-    Lane lane = context.swapLocks().isLocked(path) ? Lane.BULK : scanner.classify(path);
-    Ticket ticket = context.localWork().openTicket();
+    Lane lane = context.swapLocks().isLocked(path) ? Lane.BULK : scanner.classifyPath(path);
+    WorkToken token = context.localWork().openToken();
     if (!name.equals(PathKeys.getName(diskPath))) {
-      scanner.scanDirectory(PathKeys.getParent(path), lane, ticket.fork());
+      scanner.scanDirectory(PathKeys.getParent(path), lane, token.forkToken());
     }
     if (!hasChangeTime && !context.swapLocks().isLocked(path)) {
       // Without a change time, only the event shows a write that restored the size and mtime.
       context.index().markRacy(path);
     }
-    scanner.scanPath(path, lane, ticket);
+    scanner.scanPath(path, lane, token);
   }
 
   private void scanWrittenFiles() {
@@ -201,7 +201,7 @@ public final class ChangeMonitor implements Closeable {
   private void scheduleFullScan() {
     context
         .getScheduler()
-        .schedule(
+        .scheduleTask(
             FULL_SCAN_INTERVAL,
             () -> {
               scanner.scanAll();

@@ -47,8 +47,8 @@ record DirectoryListing(
   void addEntries(
       String directory, List<DirectoryEntry> entries, UnaryOperator<String> getIndexedName) {
     for (DirectoryEntry entry : entries) {
-      String name = PathKeys.normalize(entry.name());
-      String path = PathKeys.join(directory, name);
+      String name = PathKeys.normalizePath(entry.name());
+      String path = PathKeys.joinPath(directory, name);
       FileStat stat = entry.stat();
       if (isIgnored(directory, name, stat)) {
         continue;
@@ -58,7 +58,7 @@ record DirectoryListing(
               ? Optional.of("the name is not valid Unicode, or the entry is unreadable")
               : findProblem(path, stat);
       if (stat == null || problem.isPresent()) {
-        blockedReasons.put(PathKeys.join(directory, entry.name()), problem.orElseThrow());
+        blockedReasons.put(PathKeys.joinPath(directory, entry.name()), problem.orElseThrow());
         unknownPaths.add(path);
         continue;
       }
@@ -71,7 +71,7 @@ record DirectoryListing(
           blocked = collidingChild;
         }
         blockedReasons.put(
-            PathKeys.join(directory, Objects.requireNonNullElse(blocked.diskName(), name)),
+            PathKeys.joinPath(directory, Objects.requireNonNullElse(blocked.diskName(), name)),
             "another name in this directory differs only in Unicode normalization; rename one of them");
       }
     }
@@ -79,7 +79,7 @@ record DirectoryListing(
 
   static boolean isIgnored(String directory, String name, @Nullable FileStat stat) {
     return (directory.isEmpty() && name.equals(PathKeys.METADATA_DIRECTORY))
-        || IgnoreRules.classify(name, stat != null && stat.type() == FileStat.Type.DIRECTORY)
+        || IgnoreRules.classifyName(name, stat != null && stat.type() == FileStat.Type.DIRECTORY)
             != IgnoreRules.Tier.SYNCED;
   }
 

@@ -37,7 +37,7 @@ public final class DirectoryPoller {
   /** Scans the directories whose changes the watcher cannot report. */
   public void pollDirectories() {
     polledDirectories.forEach(
-        directory -> scanner.scanDirectory(directory, Lane.BULK, context.localWork().openTicket()));
+        directory -> scanner.scanDirectory(directory, Lane.BULK, context.localWork().openToken()));
   }
 
   void startPolling(String directory) {
@@ -46,7 +46,7 @@ public final class DirectoryPoller {
       isRetryScheduled = true;
       context
           .getScheduler()
-          .schedule(
+          .scheduleTask(
               RETRY_INTERVAL,
               () -> {
                 isRetryScheduled = false;

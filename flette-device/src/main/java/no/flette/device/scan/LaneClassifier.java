@@ -8,7 +8,7 @@ import no.flette.core.PathKeys;
 import no.flette.platform.Lane;
 
 /**
- * Tells an ordinary save from one file of an import, so that the save can overtake the import.
+ * Tells an ordinary save from one file of an import, so that the save has priority over the import.
  *
  * <p>Each directory has a token bucket, and a newly discovered tree shares one. Changes are
  * interactive while their bucket has tokens.
@@ -39,7 +39,7 @@ final class LaneClassifier {
   private final SequencedMap<String, Bucket> bucketsByDirectory = new LinkedHashMap<>();
 
   /** Counts one change at {@code path} and returns its lane. */
-  Lane classify(String path, long nowNanos) {
+  Lane classifyPath(String path, long nowNanos) {
     Bucket bucket = getBucket(PathKeys.getParent(path), nowNanos);
     bucket.tokens =
         Math.min(
@@ -54,11 +54,11 @@ final class LaneClassifier {
   }
 
   /**
-   * Counts the bytes of a new file that {@link #classify} has put in {@code lane}, and returns its
-   * final lane. The count alone would let an import occupy a slow link for a minute.
+   * Counts the bytes of a new file that {@link #classifyPath} has put in {@code lane}, and returns
+   * its final lane. The count alone would let an import occupy a slow link for a minute.
    */
   Lane classifyNewFile(String path, long size, Lane lane, long nowNanos) {
-    // The content of a larger file never travels in the interactive lane.
+    // The content of a larger file never is sent in the interactive lane.
     if (lane == Lane.BULK || size > Content.MAX_CHUNK_BYTES) {
       return lane;
     }

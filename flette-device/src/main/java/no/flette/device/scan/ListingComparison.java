@@ -38,7 +38,7 @@ final class ListingComparison {
     this.detector = scanner.getDetector();
     this.scanner = scanner;
     this.steps = steps;
-    this.request = new Request(request.path(), request.scope(), request.ticket().fork());
+    this.request = new Request(request.path(), request.scope(), request.token().forkToken());
     this.observation = observation;
     // A directory that was polled may have subdirectories that were never reached.
     this.isRecursive =
@@ -53,7 +53,7 @@ final class ListingComparison {
 
   private void compareDigests() {
     detector
-        .getSigns()
+        .getSideFileState()
         .updateDirectory(
             request.path(), observation.hasSigns() ? observation.entries() : List.of());
     if (observation.digest() != index.getDirectoryDigest(request.path())
@@ -84,7 +84,7 @@ final class ListingComparison {
     for (Entry entry : page) {
       hasUnknownEntry |= listing.unknownPaths().contains(entry.path());
       if (entry.local() != null && listing.isAbsent(entry.path())) {
-        detector.compareAbsent(entry, scanner.classify(entry.path()), request.ticket());
+        detector.compareAbsent(entry, scanner.classifyPath(entry.path()), request.token());
       }
     }
     for (Entry entry : page) {
@@ -107,7 +107,7 @@ final class ListingComparison {
     }
     if (listing.children().isEmpty()) {
       recordProblems();
-      request.ticket().close();
+      request.token().close();
     } else {
       scheduleStep(this::compareRemainingChildren);
     }
@@ -118,7 +118,7 @@ final class ListingComparison {
         .findFilterProblem(entry, child.stat())
         .ifPresent(problem -> listing.blockedReasons().put(entry.path(), problem));
     detector.comparePresent(
-        entry, child, isRecursive, () -> scanner.classify(entry.path()), request.ticket());
+        entry, child, isRecursive, () -> scanner.classifyPath(entry.path()), request.token());
   }
 
   private void recordProblems() {
@@ -145,7 +145,7 @@ final class ListingComparison {
         step.run();
       } else {
         detector.getProblems().forgetDirectory(request.path());
-        scanner.scanPath(request.path(), Lane.BULK, request.ticket());
+        scanner.scanPath(request.path(), Lane.BULK, request.token());
       }
     });
   }

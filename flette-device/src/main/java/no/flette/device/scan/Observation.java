@@ -24,7 +24,7 @@ sealed interface Observation {
    * @param digest the {@linkplain DirectoryDigests digest} of the entries that are not ignored by
    *     default
    * @param subdirectories the directories among those entries
-   * @param hasSigns whether an entry matters to {@link ApplicationSigns}
+   * @param hasSigns whether an entry matters to {@link SideFileState}
    * @param watchProblem why the directory is not watched, if so
    */
   record Listing(
@@ -45,8 +45,8 @@ sealed interface Observation {
       boolean hasSigns = false;
       for (DirectoryEntry entry : entries) {
         FileStat stat = Objects.requireNonNullElse(entry.stat(), UNREADABLE_STAT);
-        hasSigns |= ApplicationSigns.isSign(entry.name());
-        if (!DirectoryListing.isIgnored(directory, PathKeys.normalize(entry.name()), stat)) {
+        hasSigns |= SideFileState.isSign(entry.name());
+        if (!DirectoryListing.isIgnored(directory, PathKeys.normalizePath(entry.name()), stat)) {
           digest += DirectoryDigests.hashChild(entry.name(), stat);
           if (stat.type() == FileStat.Type.DIRECTORY) {
             subdirectories.add(entry);
@@ -61,10 +61,10 @@ sealed interface Observation {
   record Unreadable(String reason) implements Observation {}
 
   /** Reads one path or directory. Blocking. */
-  static Observation read(
+  static Observation readPath(
       FileSystem fileSystem, Watcher watcher, String diskPath, ScanQueue.Scope scope) {
     try {
-      FileStat stat = fileSystem.stat(diskPath);
+      FileStat stat = fileSystem.statPath(diskPath);
       if (scope == ScanQueue.Scope.PATH
           || stat == null
           || stat.type() != FileStat.Type.DIRECTORY
@@ -78,7 +78,7 @@ sealed interface Observation {
       } catch (IOException e) {
         watchProblem = Errors.describeError(e);
       }
-      return Listing.summarizeEntries(diskPath, fileSystem.list(diskPath), watchProblem);
+      return Listing.summarizeEntries(diskPath, fileSystem.listDirectory(diskPath), watchProblem);
     } catch (IOException e) {
       return new Unreadable(Errors.describeError(e));
     }

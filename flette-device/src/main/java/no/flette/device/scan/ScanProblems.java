@@ -78,7 +78,7 @@ public final class ScanProblems {
     }
     Set<String> paths = new HashSet<>();
     for (DirectoryEntry entry : entries) {
-      String path = PathKeys.join(directory, entry.name());
+      String path = PathKeys.joinPath(directory, entry.name());
       if (blockedReasons.containsKey(path) && entry.stat() == null && isValidName(entry.name())) {
         if (isReported(path, false)) {
           paths.add(path);
@@ -103,7 +103,7 @@ public final class ScanProblems {
 
   private boolean isReported(String path, boolean isDirectory) {
     return path.isEmpty()
-        || context.filter().classify(path, isDirectory) != PathFilter.Verdict.IGNORED;
+        || context.filter().classifyPath(path, isDirectory) != PathFilter.Verdict.IGNORED;
   }
 
   /**

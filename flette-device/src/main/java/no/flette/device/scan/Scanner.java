@@ -14,7 +14,7 @@ import no.flette.device.scan.ScanQueue.Request;
 import no.flette.device.scan.ScanQueue.Scope;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Slices;
-import no.flette.device.work.Ticket;
+import no.flette.device.work.WorkToken;
 import no.flette.platform.Errors;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -61,21 +61,21 @@ public final class Scanner {
     this.detector = new ChangeDetector(context, changes, this, classifier);
   }
 
-  /** Compares one index path with the disk. Takes ownership of {@code ticket}, as all scans do. */
-  public void scanPath(String path, Lane lane, Ticket ticket) {
+  /** Compares one index path with the disk. Takes ownership of {@code token}, as all scans do. */
+  public void scanPath(String path, Lane lane, WorkToken token) {
     if (context.swapLocks().isLocked(path)) {
-      context.swapLocks().awaitUnlock(path, () -> scanPath(path, lane, ticket));
+      context.swapLocks().awaitUnlock(path, () -> scanPath(path, lane, token));
     } else if (lane == Lane.BULK
-        && bulkPaths.size() >= MAX_BULK_PATH_COUNT
+        && bulkPaths.getRequestCount() >= MAX_BULK_PATH_COUNT
         && !context.index().isLocalDirectory(path)) {
-      add(indexedDirectories, PathKeys.getParent(path), Scope.DIRECTORY, lane, ticket);
+      addRequest(indexedDirectories, PathKeys.getParent(path), Scope.DIRECTORY, lane, token);
     } else {
-      add(bulkPaths, path, Scope.PATH, lane, ticket);
+      addRequest(bulkPaths, path, Scope.PATH, lane, token);
     }
   }
 
   public void scanAll() {
-    scanTree("", Lane.BULK, context.localWork().openTicket());
+    scanTree("", Lane.BULK, context.localWork().openToken());
   }
 
   /** Returns whether directories that may hold the targets of renames are still to be listed. */
@@ -83,13 +83,13 @@ public final class Scanner {
     return bulkBatchCount > 0 || !missingDirectories.isEmpty() || !newDirectories.isEmpty();
   }
 
-  /** Completes when the scan at the start has ended or waits for room in the change queue. */
+  /** Completes when the scan at the start has ended or waits for capacity in the change queue. */
   public CompletableFuture<Void> awaitFirstScan() {
     return firstScanEnded.copy();
   }
 
-  /** Continues the scans that waited for room in the change queue. */
-  public void resume() {
+  /** Continues the scans that waited for capacity in the change queue. */
+  public void resumeScans() {
     if (!isStepScheduled) {
       isStepScheduled = true;
       context.getScheduler().execute(this::startBatches);
@@ -109,33 +109,34 @@ public final class Scanner {
     classifier.addTree(path, context.getMonotonicNanos());
   }
 
-  Lane classify(String path) {
-    return classifier.classify(path, context.getMonotonicNanos());
+  Lane classifyPath(String path) {
+    return classifier.classifyPath(path, context.getMonotonicNanos());
   }
 
-  void scanDirectory(String path, Lane lane, Ticket ticket) {
-    add(indexedDirectories, path, Scope.DIRECTORY, lane, ticket);
+  void scanDirectory(String path, Lane lane, WorkToken token) {
+    addRequest(indexedDirectories, path, Scope.DIRECTORY, lane, token);
   }
 
-  void scanTree(String path, Lane lane, Ticket ticket) {
-    add(indexedDirectories, path, Scope.TREE, lane, ticket);
+  void scanTree(String path, Lane lane, WorkToken token) {
+    addRequest(indexedDirectories, path, Scope.TREE, lane, token);
   }
 
-  void scanNewTree(String path, Lane lane, Ticket ticket) {
-    add(newDirectories, path, Scope.TREE, lane, ticket);
+  void scanNewTree(String path, Lane lane, WorkToken token) {
+    addRequest(newDirectories, path, Scope.TREE, lane, token);
   }
 
-  void scanMissingTree(String path, Ticket ticket) {
-    add(missingDirectories, path, Scope.TREE, Lane.BULK, ticket);
+  void scanMissingTree(String path, WorkToken token) {
+    addRequest(missingDirectories, path, Scope.TREE, Lane.BULK, token);
   }
 
-  private void add(ScanQueue bulkQueue, String path, Scope scope, Lane lane, Ticket ticket) {
+  private void addRequest(
+      ScanQueue bulkQueue, String path, Scope scope, Lane lane, WorkToken token) {
     boolean isInteractive =
         lane == Lane.INTERACTIVE
-            && interactive.size() < MAX_INTERACTIVE_SCAN_COUNT
+            && interactive.getRequestCount() < MAX_INTERACTIVE_SCAN_COUNT
             && (scope == Scope.PATH || missingDirectories.isEmpty());
-    (isInteractive ? interactive : bulkQueue).add(path, scope, ticket);
-    resume();
+    (isInteractive ? interactive : bulkQueue).addRequest(path, scope, token);
+    resumeScans();
   }
 
   private void startBatches() {
@@ -148,7 +149,7 @@ public final class Scanner {
       missingDirectories.drainTo(batch, MAX_BATCH_DIRECTORY_COUNT);
       batch.forEach(detector::compareMissingTree);
       batch.clear();
-      resume();
+      resumeScans();
     }
     if (interactiveBatchCount == 0 && !interactive.isEmpty()) {
       interactive.drainTo(batch, MAX_BATCH_DIRECTORY_COUNT);
@@ -177,18 +178,18 @@ public final class Scanner {
         batch.stream().map(request -> context.index().getDiskPath(request.path())).toList();
     context
         .getScheduler()
-        .observe(
-            context.getScheduler().offload(lane, () -> readBatch(batch, diskPaths)),
+        .observeFuture(
+            context.getScheduler().offloadWork(lane, () -> readBatch(batch, diskPaths)),
             observations -> compareBatch(lane, batch, observations),
             error -> {
               changeBatchCount(lane, -1);
               batch.forEach(request ->
-                  add(
+                  addRequest(
                       indexedDirectories,
                       request.path(),
                       request.scope(),
                       Lane.BULK,
-                      request.ticket()));
+                      request.token()));
               reportRootProblem(error);
             });
   }
@@ -198,7 +199,7 @@ public final class Scanner {
     for (int index = 0; index < batch.size(); index++) {
       Request request = batch.get(index);
       Observation observation = observations.get(index);
-      steps.add(() -> detector.compare(request, observation, lane, steps::addFirst));
+      steps.add(() -> detector.compareObservation(request, observation, lane, steps::addFirst));
     }
     Slices.runLoop(
         context.environment(),
@@ -207,7 +208,7 @@ public final class Scanner {
         Runnable::run,
         () -> {
           changeBatchCount(lane, -1);
-          resume();
+          resumeScans();
         });
   }
 
@@ -217,7 +218,7 @@ public final class Scanner {
     List<Observation> observations = new ArrayList<>(batch.size());
     for (int index = 0; index < batch.size(); index++) {
       observations.add(
-          Observation.read(
+          Observation.readPath(
               context.getFileSystem(), watcher, diskPaths.get(index), batch.get(index).scope()));
     }
     context.workingCopy().verifyRoot();
@@ -243,14 +244,14 @@ public final class Scanner {
 
   private void awaitRoot() {
     Scheduler scheduler = context.getScheduler();
-    scheduler.schedule(
+    scheduler.scheduleTask(
         ROOT_RETRY_DELAY,
         () ->
-            scheduler.observe(
-                Workers.run(scheduler, Lane.INTERACTIVE, context.workingCopy()::verifyRoot),
+            scheduler.observeFuture(
+                Workers.runAction(scheduler, Lane.INTERACTIVE, context.workingCopy()::verifyRoot),
                 _ -> {
                   rootProblem = null;
-                  resume();
+                  resumeScans();
                 },
                 _ -> awaitRoot()));
   }

@@ -36,7 +36,7 @@ public final class BatchQueue<T> {
   }
 
   /** Adds a value whose processing holds {@code bytes} of content in memory. */
-  public void add(T value, long bytes) {
+  public void addValue(T value, long bytes) {
     elements.add(new Element<>(value, bytes));
     requestPermit();
   }
@@ -44,7 +44,7 @@ public final class BatchQueue<T> {
   private void requestPermit() {
     if (!isAwaitingPermit && !elements.isEmpty()) {
       isAwaitingPermit = true;
-      permits.acquire(this::processBatch);
+      permits.acquirePermit(this::processBatch);
     }
   }
 
@@ -63,6 +63,6 @@ public final class BatchQueue<T> {
     }
     isAwaitingPermit = false;
     requestPermit();
-    scheduler.observe(processor.apply(batch), _ -> permits.release());
+    scheduler.observeFuture(processor.apply(batch), _ -> permits.releasePermit());
   }
 }

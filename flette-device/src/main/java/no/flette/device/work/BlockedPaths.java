@@ -28,7 +28,7 @@ public final class BlockedPaths {
     return reasonsByPath.get(path);
   }
 
-  public boolean contains(String path) {
+  public boolean containsPath(String path) {
     return reasonsByPath.containsKey(path);
   }
 

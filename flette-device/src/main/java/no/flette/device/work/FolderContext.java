@@ -64,26 +64,27 @@ public record FolderContext(
 
   /** Runs {@code onDurable} once the index is on disk. A failure of the index stops the device. */
   public void syncIndex(Lane lane, Runnable onDurable) {
-    getScheduler().observe(index.getTransactions().sync(lane), _ -> onDurable.run());
+    getScheduler().observeFuture(index.getTransactions().syncStore(lane), _ -> onDurable.run());
   }
 
   /**
-   * Passes a new local ticket to {@code rescan} once a write would change the timestamps of {@code
+   * Passes a new local token to {@code rescan} once a write would change the timestamps of {@code
    * snapshot}.
    */
-  public void scheduleRacyRescan(Snapshot snapshot, Consumer<Ticket> rescan) {
+  public void scheduleRacyRescan(Snapshot snapshot, Consumer<WorkToken> rescan) {
     getScheduler()
-        .schedule(
+        .scheduleTask(
             WorkingCopy.getTimestampTick(snapshot.stat()).multipliedBy(2),
-            () -> rescan.accept(localWork.openTicket()));
+            () -> rescan.accept(localWork.openToken()));
   }
 
   /** Deletes private files in the background. No durable row may refer to them. */
   public void discardFiles(List<String> privatePaths) {
     if (!privatePaths.isEmpty()) {
       getScheduler()
-          .observe(
-              Workers.run(getScheduler(), Lane.BULK, () -> workingCopy.discardFiles(privatePaths)),
+          .observeFuture(
+              Workers.runAction(
+                  getScheduler(), Lane.BULK, () -> workingCopy.discardFiles(privatePaths)),
               _ -> {});
     }
   }
@@ -101,12 +102,12 @@ public record FolderContext(
       FileSystem.OpenMode mode,
       Function<FileHandle, CompletableFuture<T>> action) {
     return getScheduler()
-        .offload(Lane.BULK, () -> fileSystem.open(path, mode))
+        .offloadWork(Lane.BULK, () -> fileSystem.openFile(path, mode))
         .thenCompose(file -> {
           CompletableFuture<T> result = action.apply(file);
           return result
               .handle((_, _) -> file)
-              .thenCompose(_ -> Workers.run(getScheduler(), Lane.BULK, file::close))
+              .thenCompose(_ -> Workers.runAction(getScheduler(), Lane.BULK, file::close))
               .thenCompose(_ -> result);
         });
   }
@@ -114,7 +115,7 @@ public record FolderContext(
   /**
    * Maps an I/O failure of {@code future} to a call of {@code onFailure}. A defect passes through.
    */
-  public static CompletableFuture<Void> recover(
+  public static CompletableFuture<Void> recoverFromFailure(
       CompletableFuture<Void> future, Consumer<IOException> onFailure) {
     return future
         .handle((_, error) -> Optional.ofNullable(error))

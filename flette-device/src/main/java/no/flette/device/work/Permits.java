@@ -16,7 +16,7 @@ public final class Permits {
   }
 
   /** Runs {@code holder} as a new task once it has a permit. */
-  void acquire(Runnable holder) {
+  void acquirePermit(Runnable holder) {
     if (availableCount > 0) {
       availableCount--;
       scheduler.execute(holder);
@@ -25,7 +25,7 @@ public final class Permits {
     }
   }
 
-  void release() {
+  void releasePermit() {
     if (waiters.isEmpty()) {
       availableCount++;
     } else {

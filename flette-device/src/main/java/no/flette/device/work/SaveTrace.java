@@ -27,7 +27,7 @@ public enum SaveTrace {
   private static final Logger LOGGER = LoggerFactory.getLogger(SaveTrace.class);
 
   /** Records that {@code path} has reached this stage. */
-  public void record(FolderContext context, String path) {
+  public void recordStage(FolderContext context, String path) {
     if (PATH_PREFIX != null && path.startsWith(PATH_PREFIX)) {
       LOGGER.info(
           "stage {} {} {} {}", this, context.getMonotonicNanos(), context.folderName(), path);

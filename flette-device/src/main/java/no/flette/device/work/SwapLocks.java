@@ -14,12 +14,12 @@ public final class SwapLocks {
   private final Map<String, List<Runnable>> waitersByPath = new HashMap<>();
   private final Map<String, Set<String>> pathsByParent = new HashMap<>();
 
-  public void lock(String path) {
+  public void lockPath(String path) {
     waitersByPath.putIfAbsent(path, new ArrayList<>(0));
     pathsByParent.computeIfAbsent(PathKeys.getParent(path), _ -> new LinkedHashSet<>()).add(path);
   }
 
-  public void unlock(String path) {
+  public void unlockPath(String path) {
     List<Runnable> waiters = waitersByPath.remove(path);
     if (waiters != null) {
       pathsByParent.computeIfPresent(

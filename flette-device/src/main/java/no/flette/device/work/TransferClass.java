@@ -26,7 +26,7 @@ public enum TransferClass {
     this.maxBatchFileCount = maxBatchFileCount;
   }
 
-  static TransferClass classify(Lane lane, long size) {
+  static TransferClass classifyTransfer(Lane lane, long size) {
     if (size <= Content.MAX_CHUNK_BYTES) {
       return lane == Lane.INTERACTIVE ? INTERACTIVE_SMALL : BULK_SMALL;
     }

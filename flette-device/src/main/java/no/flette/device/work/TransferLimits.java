@@ -29,7 +29,7 @@ public final class TransferLimits {
 
   /** One folder's queue of transfers. */
   public interface TransferQueue<T> {
-    void add(T transfer, Lane lane, long size);
+    void addTransfer(T transfer, Lane lane, long size);
   }
 
   /**
@@ -51,6 +51,7 @@ public final class TransferLimits {
               batch -> processor.apply(transferClass.workerLane, batch)));
     }
     return (transfer, lane, size) ->
-        Objects.requireNonNull(queues.get(TransferClass.classify(lane, size))).add(transfer, size);
+        Objects.requireNonNull(queues.get(TransferClass.classifyTransfer(lane, size)))
+            .addValue(transfer, size);
   }
 }

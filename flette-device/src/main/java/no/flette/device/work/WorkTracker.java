@@ -17,12 +17,12 @@ public final class WorkTracker {
     this.scheduler = scheduler;
   }
 
-  public Ticket openTicket() {
-    return new Ticket(this, generation);
+  public WorkToken openToken() {
+    return new WorkToken(this, generation);
   }
 
-  /** Completes when the tickets open now, and all their forks, are closed. */
-  public CompletableFuture<Void> awaitOpenTickets() {
+  /** Completes when the tokens open now, and all their forks, are closed. */
+  public CompletableFuture<Void> awaitOpenTokens() {
     CompletableFuture<Void> waiter = new CompletableFuture<>();
     long waiterGeneration = generation++;
     waitersByGeneration.put(waiterGeneration, waiter);
@@ -31,9 +31,9 @@ public final class WorkTracker {
     return waiter;
   }
 
-  void changeCount(long ticketGeneration, int delta) {
-    if (openCountByGeneration.merge(ticketGeneration, delta, Integer::sum) == 0) {
-      openCountByGeneration.remove(ticketGeneration);
+  void changeCount(long tokenGeneration, int delta) {
+    if (openCountByGeneration.merge(tokenGeneration, delta, Integer::sum) == 0) {
+      openCountByGeneration.remove(tokenGeneration);
       completeWaiters();
     }
   }

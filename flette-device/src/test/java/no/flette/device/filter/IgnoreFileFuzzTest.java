@@ -21,11 +21,11 @@ class IgnoreFileFuzzTest {
             .toList(),
         Mutator::mutateBytes,
         bytes -> {
-          IgnoreFile rules = IgnoreFile.parse(bytes);
+          IgnoreFile rules = IgnoreFile.parseRules(bytes);
           for (String path :
               List.of("a", "a/x/b11.dwg", "keep.log", "m\u00e5l/" + "x".repeat(255))) {
-            rules.matches(path, false);
-            rules.matches(path, true);
+            rules.matchesPath(path, false);
+            rules.matchesPath(path, true);
           }
         });
   }

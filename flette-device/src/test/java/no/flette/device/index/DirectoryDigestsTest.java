@@ -53,7 +53,7 @@ class DirectoryDigestsTest {
     index.setLocal("d/\u00e5", LOCAL.withDiskName("a\u030a"));
     assertThat(index.getDirectoryDigest("d"))
         .isEqualTo(hashChild("b", STAT) + hashChild("a\u030a", STAT));
-    index.reset();
+    index.resetIndex();
     assertThat(index.getDirectoryDigest("d")).isZero();
   }
 
@@ -71,7 +71,7 @@ class DirectoryDigestsTest {
   private FolderIndex openIndex() throws IOException {
     return new FolderIndex(
         node.getEnvironment().scheduler(),
-        node.getStores().open("index"),
+        node.getStores().openStore("index"),
         QueueBudgets.createDefault().cachedEntries());
   }
 }

@@ -43,7 +43,7 @@ class FolderIndexTest {
 
   @BeforeEach
   void openIndex() throws IOException {
-    store = node.getStores().open("index");
+    store = node.getStores().openStore("index");
     index =
         new FolderIndex(
             node.getEnvironment().scheduler(), store, QueueBudgets.createDefault().cachedEntries());
@@ -96,7 +96,7 @@ class FolderIndexTest {
         DotSet.ofDots(IntStream.range(0, 1000).mapToObj(replica -> new Dot(replica, 1)).toList());
 
     mergeSegment(createSegment(new Dot(-1, 1), context, IntStream.range(0, 1000)));
-    index.getTransactions().commit();
+    index.getTransactions().commitTransaction();
 
     assertThat(index.getEntry(getPath(999)).state().pending()).isEqualTo(context);
     assertThat(Table.PENDING_SETS.scanAll(store).stream().mapToInt(row -> row.value().length).sum())
@@ -122,10 +122,10 @@ class FolderIndexTest {
     DotSet earlier = DotSet.EMPTY;
     DotSet last = DotSet.EMPTY;
     for (int replica = 0; replica < segmentCount; replica++) {
-      DotSet context = random.nextBoolean() ? earlier : earlier.union(last);
+      DotSet context = random.nextBoolean() ? earlier : earlier.computeUnion(last);
       segments.add(
           createSegment(new Dot(replica, 1), context, random.ints(200, 0, PATH_COUNT).distinct()));
-      earlier = earlier.union(last);
+      earlier = earlier.computeUnion(last);
       last = segments.getLast().segment().getDots();
     }
     return segments;
@@ -148,12 +148,12 @@ class FolderIndexTest {
   }
 
   private void mergeSegment(CommittedSegment committed) {
-    index.merge(committed, _ -> {});
+    index.mergeSegment(committed, _ -> {});
     SegmentMerge merge = new SegmentMerge(committed, modelKnowledge);
     List<LogRecord> records = committed.segment().records();
     for (int position = 0; position < records.size(); position++) {
       String path = records.get(position).path();
-      model.put(path, merge.apply(position, model.getOrDefault(path, PathState.EMPTY)));
+      model.put(path, merge.applyRecord(position, model.getOrDefault(path, PathState.EMPTY)));
     }
     modelKnowledge = merge.getKnowledge();
   }
@@ -161,7 +161,8 @@ class FolderIndexTest {
   private List<CheckpointEntry> listModelEntries() {
     List<CheckpointEntry> entries = new ArrayList<>();
     model.forEach((path, state) -> {
-      PathState current = new PathState(state.live(), state.pending().minus(modelKnowledge));
+      PathState current =
+          new PathState(state.live(), state.pending().computeDifference(modelKnowledge));
       if (!current.equals(PathState.EMPTY)) {
         entries.add(new CheckpointEntry(path, current));
       }

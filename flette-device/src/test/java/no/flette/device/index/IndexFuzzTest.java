@@ -52,7 +52,7 @@ class IndexFuzzTest {
 
   @BeforeEach
   void openStore() throws IOException {
-    store = new SimulatedWorld(1).addNode("device").getStores().open("index");
+    store = new SimulatedWorld(1).addNode("device").getStores().openStore("index");
   }
 
   @Test
@@ -111,15 +111,15 @@ class IndexFuzzTest {
     byte[] key = Table.ENTRIES.getKey("f");
     byte[] payload = RowCodec.encodeEntry(ENTRIES.get(1), new PendingSets(store));
     KeyValueStore checked = new ChecksummedStore(store);
-    checked.put(key, payload);
-    assertThat(checked.get(key)).isEqualTo(payload);
+    checked.putValue(key, payload);
+    assertThat(checked.getValue(key)).isEqualTo(payload);
 
     byte[] value = Table.ENTRIES.scanAll(store).getFirst().value();
     for (int bit = 0; bit < value.length * Byte.SIZE; bit++) {
       byte[] corrupt = value.clone();
       corrupt[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
-      store.put(key, corrupt);
-      assertThatThrownBy(() -> checked.get(key)).hasMessageContaining("index is damaged");
+      store.putValue(key, corrupt);
+      assertThatThrownBy(() -> checked.getValue(key)).hasMessageContaining("index is damaged");
       assertThatThrownBy(() -> Table.ENTRIES.scanAll(checked))
           .hasMessageContaining("index is damaged");
     }

@@ -41,7 +41,12 @@ class PlannerTest {
           2  | 2 | 1  | d9 | NONE     | conflict:1>0
           """)
   void keepsEveryLiveVersionVisible(
-      String live, int main, String copies, String deviceName, Planner.Hold hold, String expected) {
+      String live,
+      int main,
+      String copies,
+      String deviceName,
+      Planner.HoldReason hold,
+      String expected) {
     Map<String, LocalFile> copiesByPath = new LinkedHashMap<>();
     LocalFile.Copy copy = new LocalFile.Copy("f", false);
     for (Version version : parseVersions(copies)) {
@@ -56,7 +61,8 @@ class PlannerTest {
             List.copyOf(copiesByPath.keySet()));
 
     List<Operation> plan =
-        Planner.plan(new Planner.Input(entry, copiesByPath, deviceName, hold, null, _ -> false));
+        Planner.planOperations(
+            new Planner.Input(entry, copiesByPath, deviceName, hold, null, _ -> false));
 
     assertThat(String.join(" ", plan.stream().map(PlannerTest::formatOperation).toList()))
         .isEqualTo(expected);
@@ -74,8 +80,9 @@ class PlannerTest {
             List.of());
 
     assertThat(
-            Planner.plan(
-                new Planner.Input(entry, Map.of(), "d9", Planner.Hold.NONE, null, taken::equals)))
+            Planner.planOperations(
+                new Planner.Input(
+                    entry, Map.of(), "d9", Planner.HoldReason.NONE, null, taken::equals)))
         .extracting(Operation::path)
         .singleElement()
         .asString()

@@ -34,7 +34,7 @@ class SealQueueTest {
     for (int index = 0; index < fileCount; index++) {
       Change change = new Change("f" + index, Lane.BULK, 0);
       change.draft = new Draft(new Item.File(content, 0, false), null, null, null, null);
-      queue.add(List.of(change));
+      queue.addUnit(List.of(change));
     }
   }
 }

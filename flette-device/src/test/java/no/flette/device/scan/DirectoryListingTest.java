@@ -37,7 +37,7 @@ class DirectoryListingTest {
         List.of(new DirectoryEntry(name, type == null ? null : createStat(type))),
         PathKeys::getName);
 
-    String path = PathKeys.join(directory, name);
+    String path = PathKeys.joinPath(directory, name);
     assertThat(listing.children().containsKey(path)).isEqualTo(expected.equals("synced"));
     assertThat(listing.blockedReasons().containsKey(path)).isEqualTo(expected.equals("blocked"));
     assertThat(listing.unknownPaths().contains(path)).isEqualTo(expected.equals("blocked"));

@@ -23,9 +23,9 @@ class LaneClassifierTest {
   void burstMakesOnlyItsDirectoryBulkUntilTheBucketIsFull(
       int burstCount, String path, long delayMillis, Lane expected) {
     for (int index = 0; index < burstCount; index++) {
-      classifier.classify("import/f" + index, 0);
+      classifier.classifyPath("import/f" + index, 0);
     }
-    assertThat(classifier.classify(path, Duration.ofMillis(delayMillis).toNanos()))
+    assertThat(classifier.classifyPath(path, Duration.ofMillis(delayMillis).toNanos()))
         .isEqualTo(expected);
   }
 
@@ -33,7 +33,7 @@ class LaneClassifierTest {
   void newFilesBeyondTheByteLimitAreBulk() {
     assertThat(IntStream.range(0, 4).mapToObj(index -> addNewFile("import/f" + index, 0)))
         .containsExactly(Lane.INTERACTIVE, Lane.INTERACTIVE, Lane.INTERACTIVE, Lane.BULK);
-    assertThat(classifier.classify("import/existing", 0)).isEqualTo(Lane.INTERACTIVE);
+    assertThat(classifier.classifyPath("import/existing", 0)).isEqualTo(Lane.INTERACTIVE);
     assertThat(addNewFile("other/f", 0)).isEqualTo(Lane.INTERACTIVE);
     assertThat(addNewFile("import/later", Duration.ofSeconds(2).toNanos()))
         .isEqualTo(Lane.INTERACTIVE);
@@ -44,13 +44,14 @@ class LaneClassifierTest {
     classifier.addTree("import", 0);
     for (int index = 0; index < 48; index++) {
       classifier.addTree("import/d" + index, 0);
-      assertThat(classifier.classify("import/d" + index + "/f", 0)).isEqualTo(Lane.INTERACTIVE);
+      assertThat(classifier.classifyPath("import/d" + index + "/f", 0)).isEqualTo(Lane.INTERACTIVE);
     }
-    assertThat(classifier.classify("import/d0/next", 0)).isEqualTo(Lane.BULK);
-    assertThat(classifier.classify("save", 0)).isEqualTo(Lane.INTERACTIVE);
+    assertThat(classifier.classifyPath("import/d0/next", 0)).isEqualTo(Lane.BULK);
+    assertThat(classifier.classifyPath("save", 0)).isEqualTo(Lane.INTERACTIVE);
   }
 
   private Lane addNewFile(String path, long nowNanos) {
-    return classifier.classifyNewFile(path, 1 << 20, classifier.classify(path, nowNanos), nowNanos);
+    return classifier.classifyNewFile(
+        path, 1 << 20, classifier.classifyPath(path, nowNanos), nowNanos);
   }
 }

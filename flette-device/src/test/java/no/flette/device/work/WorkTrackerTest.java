@@ -15,7 +15,7 @@ class WorkTrackerTest {
   private final WorkTracker tracker =
       new WorkTracker(world.addNode("device").getEnvironment().scheduler());
 
-  /** Steps: open a ticket, fork the first, close the first or last, merge both, or wait. */
+  /** Steps: open a token, fork the first, close the first or last, merge both, or wait. */
   @ParameterizedTest
   @CsvSource({
     "wait, true",
@@ -31,17 +31,18 @@ class WorkTrackerTest {
     "open wait open wait closeFirst, false",
     "open wait open wait closeLast, false"
   })
-  void lastWaitCoversOlderTicketsAndTheirForks(String steps, boolean isComplete) {
-    List<Ticket> tickets = new ArrayList<>();
+  void lastWaitCoversOlderTokensAndTheirForks(String steps, boolean isComplete) {
+    List<WorkToken> tokens = new ArrayList<>();
     List<CompletableFuture<Void>> waits = new ArrayList<>();
     for (String step : steps.split(" ", -1)) {
       switch (step) {
-        case "open" -> tickets.add(tracker.openTicket());
-        case "fork" -> tickets.add(tickets.getFirst().fork());
-        case "closeFirst" -> tickets.removeFirst().close();
-        case "closeLast" -> tickets.removeLast().close();
-        case "merge" -> tickets.add(Ticket.merge(tickets.removeLast(), tickets.removeFirst()));
-        default -> waits.add(tracker.awaitOpenTickets());
+        case "open" -> tokens.add(tracker.openToken());
+        case "fork" -> tokens.add(tokens.getFirst().forkToken());
+        case "closeFirst" -> tokens.removeFirst().close();
+        case "closeLast" -> tokens.removeLast().close();
+        case "merge" ->
+            tokens.add(WorkToken.mergeTokens(tokens.removeLast(), tokens.removeFirst()));
+        default -> waits.add(tracker.awaitOpenTokens());
       }
     }
     assertThat(world.runUntil(waits.getLast()::isDone, Duration.ofSeconds(1)))

@@ -83,7 +83,8 @@ public final class BaseCheckpoints {
 
   private CompletableFuture<List<Report>> requestReports(GridServer server) {
     Sender sender =
-        request -> server.send(Lane.INTERACTIVE, request.setFolderId(folderId.value()).build());
+        request ->
+            server.sendRequest(Lane.INTERACTIVE, request.setFolderId(folderId.value()).build());
     return CheckpointCatalog.listCheckpoints(sender)
         .thenApply(
             statuses -> statuses.stream().map(status -> parseReport(status, sender)).toList());
@@ -91,7 +92,7 @@ public final class BaseCheckpoints {
 
   private static Report parseReport(CheckpointStatus status, Sender server) {
     try {
-      return new Report(Checkpoints.parse(status.getCheckpoint()), status, server);
+      return new Report(Checkpoints.parseCheckpoint(status.getCheckpoint()), status, server);
     } catch (FormatException e) {
       throw new UncheckedIOException(e);
     }

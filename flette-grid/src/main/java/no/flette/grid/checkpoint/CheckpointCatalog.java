@@ -45,7 +45,7 @@ public final class CheckpointCatalog {
 
   /** Sends a request for the folder to one server. */
   public interface Sender {
-    CompletableFuture<Response> send(Request.Builder request);
+    CompletableFuture<Response> sendRequest(Request.Builder request);
   }
 
   private final Environment environment;
@@ -68,7 +68,7 @@ public final class CheckpointCatalog {
 
   public static CompletableFuture<List<CheckpointStatus>> listCheckpoints(Sender server) {
     return server
-        .send(Request.newBuilder().setListCheckpoints(ListCheckpoints.getDefaultInstance()))
+        .sendRequest(Request.newBuilder().setListCheckpoints(ListCheckpoints.getDefaultInstance()))
         .thenApply(response -> response.getCheckpoints().getEntriesList());
   }
 
@@ -80,7 +80,7 @@ public final class CheckpointCatalog {
   public DotSet getCoveredDots() {
     return newest.values().stream()
         .map(known -> known.checkpoint().vector())
-        .reduce(DotSet.EMPTY, DotSet::union);
+        .reduce(DotSet.EMPTY, DotSet::computeUnion);
   }
 
   /**
@@ -91,7 +91,7 @@ public final class CheckpointCatalog {
       CheckpointStatus status, Sender server) {
     SignedCheckpoint signed;
     try {
-      signed = Checkpoints.parse(status.getCheckpoint());
+      signed = Checkpoints.parseCheckpoint(status.getCheckpoint());
     } catch (FormatException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -110,9 +110,9 @@ public final class CheckpointCatalog {
           fetches.remove(id, fetch);
           fetch.complete(null);
         };
-    scheduler.schedule(HEDGE_DELAY, endFetch);
+    scheduler.scheduleTask(HEDGE_DELAY, endFetch);
     CompletableFuture<Optional<ParsedCheckpoint>> result = new CompletableFuture<>();
-    scheduler.observe(
+    scheduler.observeFuture(
         fetchHeader(signed, server),
         checkpoint -> {
           addCheckpoint(
@@ -136,18 +136,18 @@ public final class CheckpointCatalog {
     GetCheckpointHeader.Builder request =
         GetCheckpointHeader.newBuilder().setCheckpointId(WireTypes.toProto(signed.id()));
     return server
-        .send(Request.newBuilder().setGetCheckpointHeader(request))
+        .sendRequest(Request.newBuilder().setGetCheckpointHeader(request))
         .thenCompose(response -> {
           Membership membership = permissions.getMembership();
           FolderId folderId = permissions.getFolderId();
-          return scheduler.offload(
+          return scheduler.offloadWork(
               Lane.INTERACTIVE,
               () -> {
                 if (!signed.folder().equals(folderId)) {
                   throw new FormatException("the checkpoint belongs to folder " + signed.folder());
                 }
-                Checkpoints.verify(signed, membership);
-                return ParsedCheckpoint.parse(signed, response.getCheckpointHeader());
+                Checkpoints.verifyCheckpoint(signed, membership);
+                return ParsedCheckpoint.parseCheckpoint(signed, response.getCheckpointHeader());
               });
         });
   }
@@ -157,11 +157,11 @@ public final class CheckpointCatalog {
       return;
     }
     for (Known other : listNewest()) {
-      if (other.checkpoint().supersedes(checkpoint)) {
+      if (other.checkpoint().supersedesCheckpoint(checkpoint)) {
         markSuperseded(checkpoint.getId());
         return;
       }
-      if (checkpoint.supersedes(other.checkpoint())) {
+      if (checkpoint.supersedesCheckpoint(other.checkpoint())) {
         markSuperseded(other.checkpoint().getId());
       }
     }

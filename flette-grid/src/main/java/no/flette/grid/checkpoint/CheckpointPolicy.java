@@ -12,7 +12,7 @@ import no.flette.core.Hash;
  * constants.
  */
 public record CheckpointPolicy(Duration retention) {
-  /** Makes every checkpoint due, with the shortest turns. */
+  /** Makes every checkpoint due, with the shortest slots. */
   static final CheckpointPolicy IMMEDIATE = new CheckpointPolicy(Duration.ZERO);
 
   /** A checkpoint is rewritten for one change per this many entries, which bounds its cost. */
@@ -25,8 +25,8 @@ public record CheckpointPolicy(Duration retention) {
   private static final int MAX_UNCOVERED_INTERVAL_COUNT = 512;
 
   private static final int CHECKPOINT_COUNT_PER_RETENTION = 8;
-  private static final Duration MIN_TURN = Duration.ofMillis(250);
-  private static final Duration MAX_TURN = Duration.ofMinutes(1);
+  private static final Duration MIN_SLOT = Duration.ofMillis(250);
+  private static final Duration MAX_SLOT = Duration.ofMinutes(1);
   private static final Duration WRITE_TIME_PER_ENTRY = Duration.ofNanos(200_000);
 
   /** Returns whether merging a checkpoint costs less than reading {@code missing} from the log. */
@@ -54,22 +54,22 @@ public record CheckpointPolicy(Duration retention) {
         : retention.dividedBy(CHECKPOINT_COUNT_PER_RETENTION).minus(age);
   }
 
-  Duration getTurn() {
+  Duration getSlot() {
     long millis = retention.toMillis() / (2 * CHECKPOINT_COUNT_PER_RETENTION);
-    return Duration.ofMillis(Math.clamp(millis, MIN_TURN.toMillis(), MAX_TURN.toMillis()));
+    return Duration.ofMillis(Math.clamp(millis, MIN_SLOT.toMillis(), MAX_SLOT.toMillis()));
   }
 
   /**
    * Returns how long a device waits for those before it. The second online device has about twice
-   * the rank of the first, however many are offline, so each doubling gets one turn.
+   * the rank of the first, however many are offline, so each doubling gets one slot.
    */
-  Duration getTurnDelay(int rank, long entryCount) {
-    Duration turn = getTurn().plus(WRITE_TIME_PER_ENTRY.multipliedBy(entryCount));
-    return Duration.ofMillis((long) (turn.toMillis() * StrictMath.log1p(rank) / StrictMath.log(2)));
+  Duration getSlotDelay(int rank, long entryCount) {
+    Duration slot = getSlot().plus(WRITE_TIME_PER_ENTRY.multipliedBy(entryCount));
+    return Duration.ofMillis((long) (slot.toMillis() * StrictMath.log1p(rank) / StrictMath.log(2)));
   }
 
   private static long computeWeight(String device, String seed) {
     byte[] input = (seed + '\0' + device).getBytes(StandardCharsets.UTF_8);
-    return ByteBuffer.wrap(Hash.compute(input).toBytes()).getLong();
+    return ByteBuffer.wrap(Hash.computeHash(input).toBytes()).getLong();
   }
 }

@@ -61,7 +61,7 @@ public final class CheckpointReader {
         .readConcatenation(
             Lane.BULK, checkpoint.entryPages().get(pageIndex), getCheckpoint().holders())
         .thenCompose(bytes ->
-            scheduler.offload(
+            scheduler.offloadWork(
                 Lane.BULK,
                 () -> {
                   byte[] page = ChunkSalts.removeSalts(bytes.toByteArray());
@@ -103,20 +103,22 @@ public final class CheckpointReader {
         result.complete(null);
         return;
       }
-      scheduler.observe(reads.remove(), page -> acceptPage(page, previousPath), this::fail);
+      scheduler.observeFuture(
+          reads.remove(), page -> acceptPage(page, previousPath), this::failScan);
     }
 
     private void acceptPage(Page page, String previousPath) {
       if (PathKeys.compareInIndexOrder(previousPath, page.entries().getFirst().path()) >= 0) {
-        fail(new FormatException("checkpoint " + checkpoint.getId() + " is not in index order"));
+        failScan(
+            new FormatException("checkpoint " + checkpoint.getId() + " is not in index order"));
         return;
       }
       consumer.accept(page);
       readNext(page.entries().getLast().path());
     }
 
-    private void fail(IOException error) {
-      reads.forEach(read -> scheduler.observe(read, _ -> {}, _ -> {}));
+    private void failScan(IOException error) {
+      reads.forEach(read -> scheduler.observeFuture(read, _ -> {}, _ -> {}));
       result.completeExceptionally(error);
     }
   }

@@ -77,7 +77,7 @@ public final class CheckpointUpload {
   }
 
   /** Completes when 10 servers hold the checkpoint. */
-  public CompletableFuture<ParsedCheckpoint> start() {
+  public CompletableFuture<ParsedCheckpoint> startUpload() {
     readSlice();
     return result;
   }
@@ -86,18 +86,18 @@ public final class CheckpointUpload {
     try {
       view.readSlice().forEach(this::addEntry);
     } catch (IOException e) {
-      fail(e);
+      failUpload(e);
       return;
     }
     if (view.isExhausted()) {
       view.close();
-      scheduler.observe(
+      scheduler.observeFuture(
           uploadPages().thenCompose(_ -> ownCommits).thenCompose(_ -> publishCheckpoint()),
-          this::finish,
-          this::fail);
+          this::finishUpload,
+          this::failUpload);
     } else if (unsentPages.size() >= PAGE_COUNT_PER_PACK
         && lastPageBytes >= TARGET_PAGE_BYTES / 2) {
-      scheduler.observe(uploadPages(), _ -> readSlice(), this::fail);
+      scheduler.observeFuture(uploadPages(), _ -> readSlice(), this::failUpload);
     } else {
       scheduler.executeDeferred(this::readSlice);
     }
@@ -117,7 +117,7 @@ public final class CheckpointUpload {
     List<List<CheckpointEntry>> pages = unsentPages;
     unsentPages = new ArrayList<>();
     return scheduler
-        .offload(Lane.BULK, () -> encodePages(pages))
+        .offloadWork(Lane.BULK, () -> encodePages(pages))
         .thenCompose(encoded -> {
           entryPages.addAll(encoded.entryPages());
           referencePages.addAll(encoded.referencePages());
@@ -139,7 +139,8 @@ public final class CheckpointUpload {
         referenceChunks.add(referencePack.appendSplit(PageCodec.encodeReferences(groups)));
       }
     }
-    return new EncodedPages(entryPack.build(), referencePack.build(), entryChunks, referenceChunks);
+    return new EncodedPages(
+        entryPack.buildPack(), referencePack.buildPack(), entryChunks, referenceChunks);
   }
 
   private CompletableFuture<Void> storePack(Pack pack) {
@@ -156,11 +157,15 @@ public final class CheckpointUpload {
             permissions.getFolderId(),
             deviceName,
             environment.clock().getWallMillis(),
-            Hash.compute(header.toByteArray()),
+            Hash.computeHash(header.toByteArray()),
             entryCount,
             holders);
     return scheduler
-        .offload(Lane.BULK, () -> ParsedCheckpoint.parse(Checkpoints.sign(identity, draft), header))
+        .offloadWork(
+            Lane.BULK,
+            () ->
+                ParsedCheckpoint.parseCheckpoint(
+                    Checkpoints.signCheckpoint(identity, draft), header))
         .thenCompose(checkpoint ->
             transfer
                 .writeQuorum(
@@ -173,7 +178,7 @@ public final class CheckpointUpload {
                 .thenApply(_ -> checkpoint));
   }
 
-  private void finish(ParsedCheckpoint checkpoint) {
+  private void finishUpload(ParsedCheckpoint checkpoint) {
     LoggerFactory.getLogger(CheckpointUpload.class)
         .info(
             "folder {}: wrote a checkpoint of {} entries and {} bytes per share in {} ms",
@@ -184,7 +189,7 @@ public final class CheckpointUpload {
     result.complete(checkpoint);
   }
 
-  private void fail(IOException error) {
+  private void failUpload(IOException error) {
     view.close();
     result.completeExceptionally(error);
   }

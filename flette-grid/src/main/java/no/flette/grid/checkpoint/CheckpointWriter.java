@@ -20,11 +20,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes a checkpoint when one is due and no device earlier in the rendezvous order has written it
- * in its turn. No timer runs while the newest checkpoint covers the knowledge.
+ * in its slot. No timer runs while the newest checkpoint covers the knowledge.
  */
 public final class CheckpointWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointWriter.class);
-  private static final int MAX_BACKOFF_TURN_COUNT = 32;
+  private static final int MAX_BACKOFF_SLOT_COUNT = 32;
 
   /** Starts the upload of the current state. */
   public interface Uploader {
@@ -68,15 +68,15 @@ public final class CheckpointWriter {
   public void notifyChange() {
     if (!isBusy && permissions.findWriteProblem().isEmpty()) {
       isBusy = true;
-      Duration turn = getPolicy().getTurn();
+      Duration slot = getPolicy().getSlot();
       RetryTimer.Delays delays =
-          new RetryTimer.Delays(turn, turn.multipliedBy(MAX_BACKOFF_TURN_COUNT));
-      planTimer = scheduler.schedule(delays.getDelay(failureCount), this::awaitTurn);
+          new RetryTimer.Delays(slot, slot.multipliedBy(MAX_BACKOFF_SLOT_COUNT));
+      planTimer = scheduler.scheduleTask(delays.getDelay(failureCount), this::awaitSlot);
     }
   }
 
   /**
-   * Reports a new checkpoint, which ends the wait for a turn. The device may be the first in the
+   * Reports a new checkpoint, which ends the wait for a slot. The device may be the first in the
    * next order, and devices that started that order at different times would write duplicates.
    */
   public void notifyCheckpoint() {
@@ -103,7 +103,7 @@ public final class CheckpointWriter {
     notifyCheckpoint();
   }
 
-  private void awaitTurn() {
+  private void awaitSlot() {
     planTimer = null;
     if (ageTimer != null) {
       ageTimer.cancel();
@@ -113,32 +113,32 @@ public final class CheckpointWriter {
       isBusy = false;
     } else if (plan.timeUntilDue().isPositive()) {
       isBusy = false;
-      ageTimer = scheduler.schedule(plan.timeUntilDue(), this::notifyChange);
+      ageTimer = scheduler.scheduleTask(plan.timeUntilDue(), this::notifyChange);
     } else {
-      // The barrier reveals a checkpoint of an earlier turn, and makes this one cover every base.
+      // The barrier reveals a checkpoint of an earlier slot, and makes this one cover every base.
       turnTimer =
-          scheduler.schedule(
-              getPolicy().getTurnDelay(computeRank(plan.predecessor()), plan.entryCount()),
+          scheduler.scheduleTask(
+              getPolicy().getSlotDelay(computeRank(plan.predecessor()), plan.entryCount()),
               () -> {
                 turnTimer = null;
-                scheduler.observe(barrier.get(), _ -> takeTurn(plan), this::retryLater);
+                scheduler.observeFuture(barrier.get(), _ -> useSlot(plan), this::retryLater);
               });
     }
   }
 
-  private void takeTurn(Plan expected) {
+  private void useSlot(Plan expected) {
     Plan plan = createPlan();
     if (plan == null || !plan.predecessor().equals(expected.predecessor())) {
-      finishTurn();
+      finishSlot();
       return;
     }
     try {
-      scheduler.observe(
+      scheduler.observeFuture(
           uploader.startUpload(),
           checkpoint -> {
             failureCount = 0;
             catalog.addCheckpoint(checkpoint, Duration.ZERO);
-            finishTurn();
+            finishSlot();
           },
           this::retryLater);
     } catch (IOException e) {
@@ -152,10 +152,10 @@ public final class CheckpointWriter {
         permissions.getFolderId(),
         error.getMessage());
     failureCount++;
-    finishTurn();
+    finishSlot();
   }
 
-  private void finishTurn() {
+  private void finishSlot() {
     isBusy = false;
     notifyChange();
   }
@@ -175,7 +175,7 @@ public final class CheckpointWriter {
           ? null
           : new Plan(permissions.getFolderId().toString(), 0, Duration.ZERO);
     }
-    DotSet uncovered = dots.minus(previous.checkpoint().vector());
+    DotSet uncovered = dots.computeDifference(previous.checkpoint().vector());
     if (uncovered.isEmpty()) {
       return null;
     }
@@ -203,7 +203,7 @@ public final class CheckpointWriter {
 
   private CheckpointPolicy getPolicy() {
     if (!lostDots.isEmpty()) {
-      lostDots = lostDots.minus(catalog.getCoveredDots());
+      lostDots = lostDots.computeDifference(catalog.getCoveredDots());
     }
     return lostDots.isEmpty() ? getRegularPolicy() : CheckpointPolicy.IMMEDIATE;
   }

@@ -158,7 +158,7 @@ final class CommitListing {
             .build();
     attempts.observeResult(
         attempt,
-        source.server.send(Lane.BULK, request),
+        source.server.sendRequest(Lane.BULK, request),
         response -> {
           source.attempt = null;
           try {

@@ -44,7 +44,7 @@ public final class GridClient implements Closeable {
     this.membershipStore = membershipStore;
     this.pool = new ServerPool(environment, network, identity.getFingerprint(), membershipStore);
     this.budget = new TransferBudget(environment, Runtime.getRuntime().maxMemory());
-    pool.start();
+    pool.startLinks();
   }
 
   /** Starts or stops all network traffic. */

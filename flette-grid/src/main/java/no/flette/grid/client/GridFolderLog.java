@@ -77,7 +77,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   }
 
   @Override
-  public void subscribe(FolderLog.Listener listener) {
+  public void subscribeToFeeds(FolderLog.Listener listener) {
     if (reader != null) {
       throw new IllegalStateException(
           "folder " + permissions.getFolderId() + " already has a subscriber");
@@ -120,7 +120,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
         new Reader(
             listener, inbox, feeds, new Barriers(pool, feeds, inbox, catalog), gapRepair, follower);
     follower.resumeMerge();
-    feeds.reconcile();
+    feeds.reconcileFeeds();
   }
 
   @Override
@@ -135,7 +135,8 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             knowledge,
             this::awaitBarrier,
             () ->
-                new CheckpointUpload(environment, identity, permissions, transfer, source).start());
+                new CheckpointUpload(environment, identity, permissions, transfer, source)
+                    .startUpload());
     checkpointWriter.notifyChange();
     Supplier<CompletableFuture<Void>> commitBarrier =
         () -> source.awaitCommits().thenCompose(_ -> awaitBarrier());
@@ -155,10 +156,10 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             permissions,
             commitBarrier,
             dot ->
-                knowledge.get().contains(dot)
+                knowledge.get().containsDot(dot)
                     || writers.values().stream()
                         .anyMatch(writer -> writer.isCurrentReplica(dot.replicaId())))
-        .start();
+        .startAborts();
   }
 
   @Override
@@ -181,15 +182,15 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   }
 
   @Override
-  public CompletableFuture<PreparedSegment> prepare(
+  public CompletableFuture<PreparedSegment> prepareSegment(
       Lane lane, DotSet context, List<LogRecord> records, List<Upload> uploads) {
-    return Objects.requireNonNull(writers.get(lane)).prepare(context, records, uploads);
+    return Objects.requireNonNull(writers.get(lane)).prepareSegment(context, records, uploads);
   }
 
   @Override
-  public CompletableFuture<Void> commit(ByteString commit) {
+  public CompletableFuture<Void> publishCommit(ByteString commit) {
     notifyCheckpointWriter();
-    return publisher.publish(commit);
+    return publisher.publishCommit(commit);
   }
 
   @Override
@@ -212,7 +213,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
     publisher.expediteRetry();
     Reader current = reader;
     if (current != null) {
-      current.feeds().reconcile();
+      current.feeds().reconcileFeeds();
       current.barriers().advanceAll();
       current.gapRepair().expediteRetry();
       current.follower().expediteRetry();

@@ -98,7 +98,7 @@ public final class OpenNotices {
     repeatTimer =
         openPaths.isEmpty()
             ? null
-            : environment.scheduler().schedule(REPEAT_INTERVAL, this::sendNotice);
+            : environment.scheduler().scheduleTask(REPEAT_INTERVAL, this::sendNotice);
     try {
       Notification notification =
           Notification.newBuilder()
@@ -128,9 +128,10 @@ public final class OpenNotices {
     PackBuilder builder = new PackBuilder(environment.random(), permissions.getKeys());
     Notice.Builder notice =
         Notice.newBuilder()
-            .setChunk(WireTypes.toProto(builder.append(ENVELOPE.wrap(documents.build()))));
+            .setChunk(
+                WireTypes.toProto(builder.appendChunk(ENVELOPE.wrapMessage(documents.build()))));
     builder
-        .build()
+        .buildPack()
         .encodeShares(SHARE_INDEXES)
         .forEach(share -> notice.addShares(ByteString.copyFrom(share)));
     return notice.build();
@@ -150,8 +151,8 @@ public final class OpenNotices {
               .map(index -> new ShareSlice(index, notice.getShares(index).toByteArray()))
               .toList();
       OpenDocumentsProto documents =
-          ENVELOPE.unwrap(
-              new ChunkDecoder(permissions.getKeys()).decode(chunk, shares),
+          ENVELOPE.unwrapMessage(
+              new ChunkDecoder(permissions.getKeys()).decodeChunk(chunk, shares),
               OpenDocumentsProto.parser());
       Received previous = receivedByDevice.get(notice.getDevice());
       if (previous == null

@@ -37,7 +37,9 @@ final class SegmentSearch implements SegmentLoader.Listener {
   private static final int MAX_BATCH_COMMIT_COUNT = 128;
   private static final int MAX_BATCH_RECORD_COUNT = 8192;
 
-  /** The limits on what is being fetched or loaded. A refill waits for room for a full batch. */
+  /**
+   * The limits on what is being fetched or loaded. A refill waits for capacity for a full batch.
+   */
   private static final int MAX_OPEN_COMMIT_COUNT = 16 * MAX_BATCH_COMMIT_COUNT;
 
   private static final int MAX_OPEN_RECORD_COUNT = 4 * MAX_BATCH_RECORD_COUNT;
@@ -65,7 +67,7 @@ final class SegmentSearch implements SegmentLoader.Listener {
     this.scheduler = pool.getEnvironment().scheduler();
     this.permissions = permissions;
     this.visitor = visitor;
-    this.listing = new CommitListing(pool, permissions.getFolderId(), tokens, this::advance);
+    this.listing = new CommitListing(pool, permissions.getFolderId(), tokens, this::advanceSearch);
     this.loader = new SegmentLoader(scheduler, transfer, this);
   }
 
@@ -79,7 +81,7 @@ final class SegmentSearch implements SegmentLoader.Listener {
     try {
       List<FindCommits.Token> tokens = CommitFilter.createTokens(path, permissions.getKeys());
       SegmentSearch search = new SegmentSearch(pool, permissions, transfer, tokens, visitor);
-      search.advance();
+      search.advanceSearch();
       return search.result;
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
@@ -106,7 +108,7 @@ final class SegmentSearch implements SegmentLoader.Listener {
         Objects.requireNonNull(loading.remove(announced)), String.valueOf(error.getMessage()));
   }
 
-  private void advance() {
+  private void advanceSearch() {
     if (visitor.isCancelled()) {
       result.completeExceptionally(new InterruptedIOException("the search was cancelled"));
     }
@@ -172,11 +174,11 @@ final class SegmentSearch implements SegmentLoader.Listener {
             .setGetCommits(GetCommits.newBuilder().setDots(WireTypes.toProto(lastDots)))
             .build();
     Membership membership = permissions.getMembership();
-    scheduler.observe(
+    scheduler.observeFuture(
         server
-            .send(Lane.BULK, request)
+            .sendRequest(Lane.BULK, request)
             .thenCompose(response ->
-                scheduler.offload(
+                scheduler.offloadWork(
                     Lane.BULK, () -> verifyCommits(response.getCommits(), membership))),
         commits -> loadSegments(server, matches, commits),
         _ -> loadSegments(server, matches, Map.of()));
@@ -225,6 +227,6 @@ final class SegmentSearch implements SegmentLoader.Listener {
   private void closeMatch(Match match) {
     openCommitCount--;
     openRecordCount -= match.recordCount();
-    advance();
+    advanceSearch();
   }
 }

@@ -53,7 +53,7 @@ final class ChunkCipher {
   /**
    * Writes the framed payload of the chunk at {@code packOffset} to the start of {@code output}.
    */
-  void encrypt(int packOffset, byte[] payload, int offset, int length, byte[] output) {
+  void encryptChunk(int packOffset, byte[] payload, int offset, int length, byte[] output) {
     int paddingLength = FRAGMENT_COUNT * computeShareLength(length) - computeUnpaddedLength(length);
     output[0] = FORMAT_VERSION;
     output[1] = (byte) paddingLength;
@@ -73,7 +73,8 @@ final class ChunkCipher {
   }
 
   /** Returns the payload of the chunk at {@code packOffset}, a prefix of {@code framed}. */
-  byte[] decrypt(int packOffset, byte[] framed, int framedLength) throws CorruptChunkException {
+  byte[] decryptChunk(int packOffset, byte[] framed, int framedLength)
+      throws CorruptChunkException {
     byte[] payload = new byte[readPayloadLength(framed, framedLength)];
     int position = HEADER_BYTES;
     try {

@@ -31,7 +31,7 @@ public final class ChunkDecoder {
    * @throws CorruptChunkException if a share or {@code chunk} is wrong
    * @throws IOException if this device lacks the key of the chunk's epoch
    */
-  public byte[] decode(ChunkRef chunk, List<ShareSlice> shares) throws IOException {
+  public byte[] decodeChunk(ChunkRef chunk, List<ShareSlice> shares) throws IOException {
     PackRange range = chunk.range();
     try {
       checkLengths(chunk, shares);
@@ -39,12 +39,15 @@ public final class ChunkDecoder {
       if (framed.length < framedLength) {
         framed = new byte[framedLength];
       }
-      ReedSolomon.decode(shares, range.length(), framed);
+      ReedSolomon.decodeShares(shares, range.length(), framed);
       byte[] payload =
-          getCipher(range.packId(), chunk.keyEpoch()).decrypt(range.offset(), framed, framedLength);
+          getCipher(range.packId(), chunk.keyEpoch())
+              .decryptChunk(range.offset(), framed, framedLength);
       byte[] plaintext =
-          payload.length == chunk.size() ? payload : Compression.decompress(payload, chunk.size());
-      if (!Hash.compute(plaintext).equals(chunk.hash())) {
+          payload.length == chunk.size()
+              ? payload
+              : Compression.decompressFrame(payload, chunk.size());
+      if (!Hash.computeHash(plaintext).equals(chunk.hash())) {
         throw new CorruptChunkException("plaintext digest mismatch");
       }
       return plaintext;

@@ -36,8 +36,8 @@ public final class CodingWarmUp {
     random.nextBytes(data);
     warmUpChunker(random);
     try {
-      Compression.decompress(
-          Objects.requireNonNull(Compression.compress(new byte[1024], 0, 1024)), 1024);
+      Compression.decompressFrame(
+          Objects.requireNonNull(Compression.compressBytes(new byte[1024], 0, 1024)), 1024);
       for (int i = 0; i < PACK_COUNT; i++) {
         runRoundTrip(random, data);
       }
@@ -61,13 +61,13 @@ public final class CodingWarmUp {
     for (int i = 0; i < chunks.length; i++) {
       // Compiled code is discarded at the first branch that the profile never saw, so lengths vary.
       int length = 1 + random.nextInt(i % 16 == 0 ? data.length : 1024);
-      chunks[i] = builder.append(data, 0, length, Hash.compute(data, 0, length));
+      chunks[i] = builder.appendChunk(data, 0, length, Hash.computeHash(data, 0, length));
     }
-    List<byte[]> shares = builder.build().encodeShares(SERVERS);
+    List<byte[]> shares = builder.buildPack().encodeShares(SERVERS);
     ChunkDecoder decoder = new ChunkDecoder(KEYS);
     for (ChunkRef chunk : chunks) {
       int offset = chunk.range().offset();
-      decoder.decode(
+      decoder.decodeChunk(
           chunk,
           List.of(
               new ShareSlice(0, shares.get(0), offset),

@@ -18,7 +18,7 @@ final class Compression {
   private Compression() {}
 
   /** Returns the compressed bytes, or null if they would not be at least 1/32 shorter. */
-  static byte @Nullable [] compress(byte[] data, int offset, int length) {
+  static byte @Nullable [] compressBytes(byte[] data, int offset, int length) {
     if (length < MIN_INPUT_BYTES || isProbablyIncompressible(data, offset, length)) {
       return null;
     }
@@ -28,7 +28,7 @@ final class Compression {
   }
 
   /** Returns exactly {@code size} bytes, and allocates no more whatever the frame declares. */
-  static byte[] decompress(byte[] frame, int size) throws CorruptChunkException {
+  static byte[] decompressFrame(byte[] frame, int size) throws CorruptChunkException {
     byte[] output = new byte[size];
     long actualSize;
     try {

@@ -27,7 +27,7 @@ public final class ContentChunker {
   @SuppressWarnings("ArrayRecordComponent") // Chunks are compared by hash.
   public record Chunk(byte[] buffer, int offset, int length) {
     public Hash computeHash() {
-      return Hash.compute(buffer, offset, length);
+      return Hash.computeHash(buffer, offset, length);
     }
   }
 
@@ -56,7 +56,7 @@ public final class ContentChunker {
       throws IOException {
     int length = (int) Math.min(BLOCK_BYTES, size - position);
     byte[] buffer = pool.acquireBuffer(length);
-    if (file.read(position, buffer, 0, length) < length) {
+    if (file.readBytes(position, buffer, 0, length) < length) {
       throw new EOFException("the file became shorter than " + size + " bytes while it was read");
     }
     if (size <= MAX_CHUNK_BYTES) {
@@ -99,7 +99,7 @@ public final class ContentChunker {
   private static long[] buildGearTable() {
     long[] table = new long[256];
     for (int value = 0; value < table.length; value++) {
-      table[value] = Hash.compute(new byte[] {(byte) value}).word0();
+      table[value] = Hash.computeHash(new byte[] {(byte) value}).word0();
     }
     return table;
   }

@@ -36,7 +36,7 @@ public final class ContentHasher {
       // Not SHA-256: with any prefix, a small file could contain exactly the digest's input.
       MessageDigest digest = MessageDigest.getInstance("SHA-512/256");
       chunkHashes.forEach(hash -> digest.update(hash.toBytes()));
-      return Hash.read(ByteBuffer.wrap(digest.digest()));
+      return Hash.readHash(ByteBuffer.wrap(digest.digest()));
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("the JDK provides SHA-512/256", e);
     }

@@ -23,12 +23,12 @@ final class GaloisField {
 
   private GaloisField() {}
 
-  static int multiply(int left, int right) {
+  static int multiplyElements(int left, int right) {
     return left == 0 || right == 0 ? 0 : POWERS[LOGARITHMS[left] + LOGARITHMS[right]];
   }
 
   /** Requires a {@code divisor} other than 0. */
-  static int divide(int dividend, int divisor) {
-    return multiply(dividend, POWERS[GROUP_ORDER - LOGARITHMS[divisor]]);
+  static int divideElements(int dividend, int divisor) {
+    return multiplyElements(dividend, POWERS[GROUP_ORDER - LOGARITHMS[divisor]]);
   }
 }

@@ -26,7 +26,7 @@ final class MatrixKernel {
   private MatrixKernel() {}
 
   /** Sets each {@code outputs[j]} to the sum over i of {@code factors[i][j] * inputs[i]}. */
-  static void multiply(int[][] factors, Row[] inputs, Row[] outputs, int length) {
+  static void multiplyMatrix(int[][] factors, Row[] inputs, Row[] outputs, int length) {
     int wordCount = Math.ceilDiv(Math.min(length, BLOCK_BYTES), Long.BYTES);
     byte[] buffer = new byte[wordCount * Long.BYTES];
     LongBuffer bufferWords = ByteBuffer.wrap(buffer).order(ByteOrder.nativeOrder()).asLongBuffer();

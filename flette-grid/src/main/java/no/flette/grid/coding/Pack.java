@@ -32,7 +32,7 @@ public final class Pack {
    * is a prefix of its array.
    */
   public List<byte[]> encodeShares(List<Integer> servers) {
-    return ReedSolomon.encode(planes, range.length(), servers, buffers::acquireBuffer);
+    return ReedSolomon.encodeShares(planes, range.length(), servers, buffers::acquireBuffer);
   }
 
   /**

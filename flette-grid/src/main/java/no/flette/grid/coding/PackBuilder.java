@@ -48,22 +48,22 @@ public final class PackBuilder {
   }
 
   /** Allocates space for {@code chunkCount} more chunks that total {@code totalSize} bytes. */
-  public void reserve(int chunkCount, int totalSize) {
+  public void reserveCapacity(int chunkCount, int totalSize) {
     ensureCapacity(shareLength + computeMaxShareLength(chunkCount, totalSize));
   }
 
   /** Appends one chunk of 1 to {@link Content#MAX_CHUNK_BYTES} bytes. */
-  public ChunkRef append(byte[] data) {
-    return append(data, 0, data.length, Hash.compute(data));
+  public ChunkRef appendChunk(byte[] data) {
+    return appendChunk(data, 0, data.length, Hash.computeHash(data));
   }
 
   /** Appends one chunk whose plaintext digest {@code hash} the caller already has. */
-  public ChunkRef append(byte[] data, int offset, int length, Hash hash) {
+  public ChunkRef appendChunk(byte[] data, int offset, int length, Hash hash) {
     if (length < 1 || length > Content.MAX_CHUNK_BYTES) {
       throw new IllegalArgumentException(
           "chunk length " + length + " is not from 1 to " + Content.MAX_CHUNK_BYTES);
     }
-    byte[] compressed = Compression.compress(data, offset, length);
+    byte[] compressed = Compression.compressBytes(data, offset, length);
     PackRange range =
         compressed == null
             ? appendPayload(data, offset, length)
@@ -76,13 +76,13 @@ public final class PackBuilder {
     List<ChunkRef> chunks = new ArrayList<>();
     for (int offset = 0; offset < data.length; offset += Content.MAX_CHUNK_BYTES) {
       int length = Math.min(Content.MAX_CHUNK_BYTES, data.length - offset);
-      chunks.add(append(data, offset, length, Hash.compute(data, offset, length)));
+      chunks.add(appendChunk(data, offset, length, Hash.computeHash(data, offset, length)));
     }
     return chunks;
   }
 
   /** Returns the pack of the chunks appended so far. */
-  public Pack build() {
+  public Pack buildPack() {
     return new Pack(packId, planes.clone(), shareLength, buffers);
   }
 
@@ -98,7 +98,7 @@ public final class PackBuilder {
       int minLength = buffers.isPooled() ? planes[0].length : 0;
       framed = buffers.acquireBuffer(Math.max(FRAGMENT_COUNT * range.length(), minLength));
     }
-    cipher.encrypt(range.offset(), payload, offset, length, framed);
+    cipher.encryptChunk(range.offset(), payload, offset, length, framed);
     ensureCapacity(range.getEnd());
     for (int i = 0; i < FRAGMENT_COUNT; i++) {
       System.arraycopy(framed, i * range.length(), planes[i], range.offset(), range.length());

@@ -1,7 +1,7 @@
 package no.flette.grid.coding;
 
-import static no.flette.grid.coding.GaloisField.divide;
-import static no.flette.grid.coding.GaloisField.multiply;
+import static no.flette.grid.coding.GaloisField.divideElements;
+import static no.flette.grid.coding.GaloisField.multiplyElements;
 
 import java.util.Arrays;
 import java.util.List;
@@ -23,12 +23,12 @@ public final class ReedSolomon {
   private ReedSolomon() {}
 
   /** Returns the share of the first {@code length} fragment bytes for each of {@code servers}. */
-  public static List<byte[]> encode(byte[][] fragments, int length, List<Integer> servers) {
-    return encode(fragments, length, servers, byte[]::new);
+  public static List<byte[]> encodeShares(byte[][] fragments, int length, List<Integer> servers) {
+    return encodeShares(fragments, length, servers, byte[]::new);
   }
 
   /** Writes each share to the start of an array from {@code allocator}. */
-  static List<byte[]> encode(
+  static List<byte[]> encodeShares(
       byte[][] fragments, int length, List<Integer> servers, IntFunction<byte[]> allocator) {
     byte[][] shares = new byte[servers.size()][];
     Arrays.setAll(shares, _ -> allocator.apply(length));
@@ -38,23 +38,23 @@ public final class ReedSolomon {
       checkServerNumber(server);
       factors[0][j] = 1;
       factors[1][j] = server;
-      factors[2][j] = multiply(server, server);
+      factors[2][j] = multiplyElements(server, server);
     }
-    MatrixKernel.multiply(factors, toRows(fragments), toRows(shares), length);
+    MatrixKernel.multiplyMatrix(factors, toRows(fragments), toRows(shares), length);
     return List.of(shares);
   }
 
   /** Returns the concatenated fragments of 3 {@code shares} of {@code length} bytes each. */
-  public static byte[] decode(List<ShareSlice> shares, int length) {
+  public static byte[] decodeShares(List<ShareSlice> shares, int length) {
     byte[] output = new byte[FRAGMENT_COUNT * length];
-    decode(shares, length, output);
+    decodeShares(shares, length, output);
     return output;
   }
 
   /** Writes the concatenated fragments to the start of {@code output}. */
-  static void decode(List<ShareSlice> shares, int length, byte[] output) {
+  static void decodeShares(List<ShareSlice> shares, int length, byte[] output) {
     Row[] fragments = {new Row(output, 0), new Row(output, length), new Row(output, 2 * length)};
-    MatrixKernel.multiply(computeLagrangeBasis(shares), toRows(shares), fragments, length);
+    MatrixKernel.multiplyMatrix(computeLagrangeBasis(shares), toRows(shares), fragments, length);
   }
 
   /** Computes the share of {@code server} from the same range of 3 {@code shares}. */
@@ -63,10 +63,12 @@ public final class ReedSolomon {
     int[][] basis = computeLagrangeBasis(shares);
     int[][] factors = new int[FRAGMENT_COUNT][1];
     for (int i = 0; i < FRAGMENT_COUNT; i++) {
-      factors[i][0] = basis[i][0] ^ multiply(server, basis[i][1] ^ multiply(server, basis[i][2]));
+      factors[i][0] =
+          basis[i][0]
+              ^ multiplyElements(server, basis[i][1] ^ multiplyElements(server, basis[i][2]));
     }
     byte[] share = new byte[length];
-    MatrixKernel.multiply(factors, toRows(shares), new Row[] {new Row(share, 0)}, length);
+    MatrixKernel.multiplyMatrix(factors, toRows(shares), new Row[] {new Row(share, 0)}, length);
     return share;
   }
 
@@ -95,15 +97,15 @@ public final class ReedSolomon {
       int point = shares.get(i).serverNumber();
       int root0 = shares.get((i + 1) % FRAGMENT_COUNT).serverNumber();
       int root1 = shares.get((i + 2) % FRAGMENT_COUNT).serverNumber();
-      int divisor = multiply(point ^ root0, point ^ root1);
+      int divisor = multiplyElements(point ^ root0, point ^ root1);
       if (divisor == 0) {
         throw new IllegalArgumentException("two shares have server number " + point);
       }
       basis[i] =
           new int[] {
-            divide(multiply(root0, root1), divisor),
-            divide(root0 ^ root1, divisor),
-            divide(1, divisor)
+            divideElements(multiplyElements(root0, root1), divisor),
+            divideElements(root0 ^ root1, divisor),
+            divideElements(1, divisor)
           };
     }
     return basis;

@@ -43,7 +43,8 @@ final class BlockPipeline {
     this.source = source;
   }
 
-  static CompletableFuture<Void> run(Scheduler scheduler, TransferWindow window, Source source) {
+  static CompletableFuture<Void> runPipeline(
+      Scheduler scheduler, TransferWindow window, Source source) {
     BlockPipeline pipeline = new BlockPipeline(scheduler, window, source);
     pipeline.requestNextBlock();
     pipeline.completeIfIdle();
@@ -51,13 +52,13 @@ final class BlockPipeline {
   }
 
   /** Applies {@code transfer} to each of {@code blocks}, which have no sequential part. */
-  static <T> CompletableFuture<Void> run(
+  static <T> CompletableFuture<Void> runPipeline(
       Scheduler scheduler,
       TransferWindow window,
       List<T> blocks,
       ToIntFunction<T> getSize,
       Function<T, CompletableFuture<?>> transfer) {
-    return run(
+    return runPipeline(
         scheduler,
         window,
         new Source() {
@@ -84,7 +85,7 @@ final class BlockPipeline {
   private void requestNextBlock() {
     if (failure == null && source.hasNextBlock()) {
       pendingBlockCount++;
-      window.acquire(source.getNextBlockSize(), this::startBlock);
+      window.acquirePermit(source.getNextBlockSize(), this::startBlock);
     }
   }
 
@@ -93,10 +94,10 @@ final class BlockPipeline {
       finishBlock(permit);
       return;
     }
-    scheduler.observe(
+    scheduler.observeFuture(
         source.startNextBlock(),
         block -> {
-          scheduler.observe(
+          scheduler.observeFuture(
               block.completion(), _ -> finishBlock(permit), error -> failBlock(permit, error));
           requestNextBlock();
         },
@@ -111,7 +112,7 @@ final class BlockPipeline {
   }
 
   private void finishBlock(Permit permit) {
-    window.release(permit);
+    window.releasePermit(permit);
     pendingBlockCount--;
     completeIfIdle();
   }

@@ -59,8 +59,8 @@ final class ChunkReader {
         result.completeExceptionally(e);
       }
     }
-    scheduler.observe(
-        BlockPipeline.run(
+    scheduler.observeFuture(
+        BlockPipeline.runPipeline(
             scheduler,
             budget.getDownloadWindow(lane),
             ChunkLayout.groupIntoBlocks(reads, pending -> pending.read().chunk().size()),
@@ -106,7 +106,7 @@ final class ChunkReader {
   /** Applies {@code transfer} to each block of {@code chunks}, within the bulk download window. */
   CompletableFuture<Void> transferBlocks(
       List<ChunkRef> chunks, Function<List<Extent>, CompletableFuture<?>> transfer) {
-    return BlockPipeline.run(
+    return BlockPipeline.runPipeline(
         scheduler,
         budget.getDownloadWindow(Lane.BULK),
         ChunkLayout.groupIntoBlocks(ChunkLayout.listExtents(chunks), Extent::getSize),
@@ -131,10 +131,10 @@ final class ChunkReader {
                 readExtents(extents, holders)
                     .thenAccept(parts -> copyExtents(extents, parts, manifest)))
         .thenCompose(_ ->
-            scheduler.offload(
+            scheduler.offloadWork(
                 Lane.BULK,
                 () -> {
-                  List<ChunkRef> chunks = ManifestCodec.decode(manifest);
+                  List<ChunkRef> chunks = ManifestCodec.decodeManifest(manifest);
                   ChunkLayout.verifyChunks(content, chunks);
                   return chunks;
                 }));

@@ -24,7 +24,7 @@ public interface ChunkStore {
   /** Returns 10 usable servers, as many as possible from {@code preferred}, or throws. */
   ServerSet choosePlacement(ServerSet preferred) throws IOException;
 
-  /** Returns the largest share that may travel to {@code placement} inside a Prepare request. */
+  /** Returns the largest share that may be sent to {@code placement} inside a Prepare request. */
   int getMaxDeferredShareBytes(ServerSet placement);
 
   /**

@@ -59,7 +59,7 @@ final class ExtentWriter implements AutoCloseable {
       if (i + 1 == extents.size() || extents.get(i + 1).position() != end) {
         // Linux serializes buffered writes to one file, and its waiters spin where these sleep.
         synchronized (this) {
-          target.write(end - buffer.position(), buffer.flip());
+          target.writeBytes(end - buffer.position(), buffer.flip());
         }
         buffer.clear();
       }

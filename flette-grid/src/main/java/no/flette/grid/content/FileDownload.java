@@ -37,7 +37,7 @@ final class FileDownload {
     this.writer = new ExtentWriter(target, (int) Math.min(size, BLOCK_BYTES));
   }
 
-  CompletableFuture<Void> run(@Nullable LocalCopy localCopy) {
+  CompletableFuture<Void> runDownload(@Nullable LocalCopy localCopy) {
     CompletableFuture<List<ChunkRef>> chunksFuture = reader.loadChunks(version);
     CompletableFuture<Void> transfer =
         localCopy == null
@@ -50,7 +50,7 @@ final class FileDownload {
                     local -> chunksFuture.thenCompose(chunks -> copyOrDownload(chunks, local)));
     return transfer
         .whenComplete((_, _) -> writer.close())
-        .thenCompose(_ -> runOnWorker(() -> target.truncate(size)));
+        .thenCompose(_ -> runOnWorker(() -> target.truncateFile(size)));
   }
 
   private CompletableFuture<Void> copyOrDownload(List<ChunkRef> chunks, LocalChunks local) {
@@ -58,7 +58,7 @@ final class FileDownload {
         chunks,
         extents ->
             scheduler
-                .offload(Lane.BULK, () -> copyExtents(extents, local))
+                .offloadWork(Lane.BULK, () -> copyExtents(extents, local))
                 .thenCompose(this::downloadExtents));
   }
 
@@ -96,7 +96,7 @@ final class FileDownload {
   }
 
   private CompletableFuture<Void> runOnWorker(FileOperation operation) {
-    return scheduler.offload(
+    return scheduler.offloadWork(
         Lane.BULK,
         () -> {
           operation.run();
@@ -121,8 +121,8 @@ final class FileDownload {
       Long position = positionsByHash.get(chunk.hash());
       try {
         return position != null
-            && file.read(position, buffer, 0, chunk.size()) == chunk.size()
-            && Hash.compute(buffer, 0, chunk.size()).equals(chunk.hash());
+            && file.readBytes(position, buffer, 0, chunk.size()) == chunk.size()
+            && Hash.computeHash(buffer, 0, chunk.size()).equals(chunk.hash());
       } catch (IOException e) {
         return false; // The grid has the chunk too.
       }

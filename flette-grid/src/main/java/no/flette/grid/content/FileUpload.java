@@ -97,9 +97,9 @@ final class FileUpload implements BlockPipeline.Source {
   }
 
   /** Sends the chunks that are not among {@code storedChunks}. Called once. */
-  CompletableFuture<Upload> run(List<ChunkRef> storedChunks) {
+  CompletableFuture<Upload> runUpload(List<ChunkRef> storedChunks) {
     storedChunks.forEach(chunk -> reusableChunks.putIfAbsent(chunk.hash(), chunk));
-    return BlockPipeline.run(environment.scheduler(), window, this)
+    return BlockPipeline.runPipeline(environment.scheduler(), window, this)
         .thenCompose(_ -> describeContent(takeStoredChunks()))
         .thenCompose(content ->
             alignHolders(content)
@@ -121,7 +121,7 @@ final class FileUpload implements BlockPipeline.Source {
     long start = position;
     return environment
         .scheduler()
-        .offload(Lane.BULK, () -> ContentChunker.readBlock(source, size, start, blockPool))
+        .offloadWork(Lane.BULK, () -> ContentChunker.readBlock(source, size, start, blockPool))
         .thenApply(block -> {
           position = block.endPosition();
           return new StartedBlock(storeBlock(() -> encodeBlock(block)));
@@ -140,7 +140,7 @@ final class FileUpload implements BlockPipeline.Source {
         newByteCount += block.chunks().get(i).length();
       }
     }
-    builder.reserve(newChunkCount, newByteCount);
+    builder.reserveCapacity(newChunkCount, newByteCount);
     List<ChunkRef> chunks = new ArrayList<>(hashes.size());
     for (int i = 0; i < hashes.size(); i++) {
       Chunk chunk = block.chunks().get(i);
@@ -148,10 +148,10 @@ final class FileUpload implements BlockPipeline.Source {
       chunks.add(
           reused != null
               ? reused
-              : builder.append(chunk.buffer(), chunk.offset(), chunk.length(), hashes.get(i)));
+              : builder.appendChunk(chunk.buffer(), chunk.offset(), chunk.length(), hashes.get(i)));
     }
     blockPool.releaseBuffer(block.getBuffer());
-    return new EncodedBlock(builder.build(), chunks, newChunkCount < chunks.size());
+    return new EncodedBlock(builder.buildPack(), chunks, newChunkCount < chunks.size());
   }
 
   /** Runs on a worker. */
@@ -159,14 +159,14 @@ final class FileUpload implements BlockPipeline.Source {
     PackBuilder builder = new PackBuilder(environment.random(), keys);
     int end = Math.min(manifest.length, start + BLOCK_BYTES);
     List<ChunkRef> chunks = builder.appendSplit(Arrays.copyOfRange(manifest, start, end));
-    return new EncodedBlock(builder.build(), chunks, false);
+    return new EncodedBlock(builder.buildPack(), chunks, false);
   }
 
   private CompletableFuture<List<ChunkRef>> storeBlock(Callable<EncodedBlock> encode) {
     CompletableFuture<List<ChunkRef>> result =
         environment
             .scheduler()
-            .offload(Lane.BULK, encode)
+            .offloadWork(Lane.BULK, encode)
             .thenCompose(encoded -> {
               hasReusedChunks |= encoded.hasReusedChunks();
               List<ChunkRef> chunks = encoded.chunks();
@@ -204,13 +204,13 @@ final class FileUpload implements BlockPipeline.Source {
     }
     return environment
         .scheduler()
-        .offload(
+        .offloadWork(
             Lane.BULK,
             () ->
                 new Manifest(
-                    ManifestCodec.encode(chunks),
+                    ManifestCodec.encodeManifest(chunks),
                     computeFileHash(chunks),
-                    PackRanges.coalesce(chunks.stream().map(ChunkRef::range).toList())))
+                    PackRanges.coalesceRanges(chunks.stream().map(ChunkRef::range).toList())))
         .thenCompose(this::storeManifest);
   }
 
@@ -225,7 +225,7 @@ final class FileUpload implements BlockPipeline.Source {
     for (int start = 0; start < bytes.length; start += BLOCK_BYTES) {
       starts.add(start);
     }
-    return BlockPipeline.run(
+    return BlockPipeline.runPipeline(
             environment.scheduler(),
             window,
             starts,

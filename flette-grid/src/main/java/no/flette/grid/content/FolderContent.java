@@ -32,7 +32,7 @@ public interface FolderContent {
   record LocalCopy(FileHandle file, Version version) {}
 
   /**
-   * Packs and stores a batch. A small interactive batch is not sent yet: it travels with the
+   * Packs and stores a batch. A small interactive batch is not sent yet: it is sent with the
    * Prepare request of its segment.
    */
   CompletableFuture<Upload> uploadBatch(Lane lane, List<SmallFile> files);
@@ -48,7 +48,7 @@ public interface FolderContent {
    * Makes 10 reachable servers hold already stored {@code contents}, preferring {@code holders},
    * without sending any content. Fails if the grid no longer has all of it.
    */
-  CompletableFuture<Upload> reuse(Lane lane, List<Content> contents, ServerSet holders);
+  CompletableFuture<Upload> reuseContents(Lane lane, List<Content> contents, ServerSet holders);
 
   /**
    * Reads and verifies file versions of at most {@link Content#MAX_CHUNK_BYTES} each, coalescing

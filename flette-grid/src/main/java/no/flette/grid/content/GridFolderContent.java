@@ -57,12 +57,12 @@ public final class GridFolderContent implements FolderContent {
     }
     CompletableFuture<Upload> result = new CompletableFuture<>();
     TransferWindow window = budget.getUploadWindow(lane);
-    window.acquire(
+    window.acquirePermit(
         (int) totalSize,
         permit ->
-            scheduler.observe(
+            scheduler.observeFuture(
                 encodeAndStoreBatch(lane, files, (int) totalSize)
-                    .whenComplete((_, _) -> window.release(permit)),
+                    .whenComplete((_, _) -> window.releasePermit(permit)),
                 result::complete,
                 result::completeExceptionally));
     return result;
@@ -84,7 +84,8 @@ public final class GridFolderContent implements FolderContent {
   }
 
   @Override
-  public CompletableFuture<Upload> reuse(Lane lane, List<Content> contents, ServerSet holders) {
+  public CompletableFuture<Upload> reuseContents(
+      Lane lane, List<Content> contents, ServerSet holders) {
     List<PackRange> ranges =
         contents.stream().flatMap(content -> content.listRanges().stream()).toList();
     try {
@@ -105,7 +106,8 @@ public final class GridFolderContent implements FolderContent {
   public CompletableFuture<Void> downloadFile(
       Version version, FileHandle target, @Nullable LocalCopy localCopy) {
     boolean isReusable = localCopy != null && localCopy.version().item() instanceof Item.File;
-    return new FileDownload(scheduler, reader, version, target).run(isReusable ? localCopy : null);
+    return new FileDownload(scheduler, reader, version, target)
+        .runDownload(isReusable ? localCopy : null);
   }
 
   static void checkFileSize(long size) throws IOException {
@@ -121,7 +123,7 @@ public final class GridFolderContent implements FolderContent {
       checkFileSize(size);
 
       return new FileUpload(environment, store, budget, source, size, preferredHolders)
-          .run(storedChunks);
+          .runUpload(storedChunks);
     } catch (IOException e) {
       return failedFuture(e);
     }
@@ -145,7 +147,7 @@ public final class GridFolderContent implements FolderContent {
   private EncodedBatch encodeBatch(FolderKeys keys, List<SmallFile> files, int totalSize)
       throws IOException {
     PackBuilder builder = new PackBuilder(environment.random(), keys);
-    builder.reserve(files.size(), totalSize);
+    builder.reserveCapacity(files.size(), totalSize);
     Map<Hash, Content> contentsByHash = new HashMap<>();
     List<Content> contents = new ArrayList<>(files.size());
     for (SmallFile file : files) {
@@ -157,10 +159,10 @@ public final class GridFolderContent implements FolderContent {
                   new Content(
                       size,
                       hash,
-                      List.of(builder.append(file.bytes(), 0, size, hash)),
+                      List.of(builder.appendChunk(file.bytes(), 0, size, hash)),
                       List.of())));
     }
-    return new EncodedBatch(builder.build(), contents);
+    return new EncodedBatch(builder.buildPack(), contents);
   }
 
   private CompletableFuture<Upload> storeBatch(

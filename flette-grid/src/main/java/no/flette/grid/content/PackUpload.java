@@ -9,7 +9,7 @@ import no.flette.grid.coding.Pack;
 /**
  * The implementation of {@link Upload}.
  *
- * @param deferredPacks small packs that are not stored yet and travel inside the Prepare request
+ * @param deferredPacks small packs that are not stored yet and are sent inside the Prepare request
  */
 public record PackUpload(
     List<Content> contents,

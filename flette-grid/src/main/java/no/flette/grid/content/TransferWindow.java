@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Limits the plaintext bytes in flight in one lane and direction. Confined to the event loop.
  *
- * <p>Requests are granted in order and each transfer has at most one waiting, so transfers take
- * turns block by block. The maximum bounds memory. The limit stays below it on a slow link, where
- * more blocks in flight would only lengthen the queue in front of the next transfer.
+ * <p>Requests are granted in order and each transfer has at most one waiting, so transfers are
+ * served round-robin block by block. The maximum bounds memory. The limit stays below it on a slow
+ * link, where more blocks in flight would only lengthen the queue in front of the next transfer.
  */
 final class TransferWindow {
   private static final long GROWTH_LATENCY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -40,7 +40,7 @@ final class TransferWindow {
   }
 
   /** Calls {@code onGrant} as a new task once {@code byteCount} more bytes fit. */
-  void acquire(int byteCount, Consumer<Permit> onGrant) {
+  void acquirePermit(int byteCount, Consumer<Permit> onGrant) {
     if (byteCount > minLimitBytes) {
       throw new IllegalArgumentException(
           "byteCount " + byteCount + " exceeds the minimum window of " + minLimitBytes + " bytes");
@@ -49,7 +49,7 @@ final class TransferWindow {
     grantRequests();
   }
 
-  void release(Permit permit) {
+  void releasePermit(Permit permit) {
     inFlightBytes -= permit.byteCount();
     long latencyNanos = environment.clock().getMonotonicNanos() - permit.grantNanos();
     if (inFlightBytes == 0 && requests.isEmpty()) {

@@ -12,7 +12,7 @@ public interface Upload {
 
   /**
    * Returns the servers that store the content. Uploads with equal holders belong in one segment.
-   * An upload without holders travels with its segment, so it fits in any.
+   * An upload without holders is sent with its segment, so it fits in any.
    */
   ServerSet getHolders();
 

@@ -22,11 +22,11 @@ public record BaseVector(List<ChunkRef> chunks, DotSet dots) {
   public static final BaseVector NONE = new BaseVector(List.of(), DotSet.EMPTY);
 
   public static byte[] encodeDots(DotSet dots) {
-    return ENVELOPE.wrap(WireTypes.toProto(dots));
+    return ENVELOPE.wrapMessage(WireTypes.toProto(dots));
   }
 
   public static DotSet decodeDots(byte[] bytes) throws FormatException {
-    return WireTypes.fromProto(ENVELOPE.unwrap(bytes, DotSetProto.parser()));
+    return WireTypes.fromProto(ENVELOPE.unwrapMessage(bytes, DotSetProto.parser()));
   }
 
   public List<PackRange> listRanges() {

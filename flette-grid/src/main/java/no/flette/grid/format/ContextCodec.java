@@ -21,7 +21,7 @@ public final class ContextCodec {
         SegmentProto.newBuilder().addAllBaseVector(WireTypes.toChunkProtos(base.chunks()));
     List<DotSet.Interval> others = new ArrayList<>();
     int previousIndex = 0;
-    for (DotSet.Interval interval : context.minus(base.dots()).listIntervals()) {
+    for (DotSet.Interval interval : context.computeDifference(base.dots()).listIntervals()) {
       int index =
           base.dots().findIntervalIndex(new Dot(interval.replicaId(), interval.first() - 1));
       if (index < 0) {
@@ -52,6 +52,6 @@ public final class ContextCodec {
       advances.add(
           new DotSet.Interval(interval.replicaId(), interval.last() + 1, interval.last() + length));
     }
-    return WireTypes.fromProto(proto.getContext()).union(DotSet.ofIntervals(advances));
+    return WireTypes.fromProto(proto.getContext()).computeUnion(DotSet.ofIntervals(advances));
   }
 }

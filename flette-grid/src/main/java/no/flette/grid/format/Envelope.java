@@ -24,7 +24,7 @@ public record Envelope(String formatName, int formatVersion, int maxBytes) {
   }
 
   /** Returns the framed message. Throws IllegalArgumentException if it exceeds the limit. */
-  public byte[] wrap(MessageLite message) {
+  public byte[] wrapMessage(MessageLite message) {
     int messageBytes = message.getSerializedSize();
     if (messageBytes > getMaxMessageBytes()) {
       throw new IllegalArgumentException(
@@ -36,7 +36,7 @@ public record Envelope(String formatName, int formatVersion, int maxBytes) {
   }
 
   /** Verifies the framing of {@code bytes} and parses the message. */
-  public <T> T unwrap(byte[] bytes, Parser<T> parser) throws FormatException {
+  public <T> T unwrapMessage(byte[] bytes, Parser<T> parser) throws FormatException {
     checkRange(formatName + " size in bytes", bytes.length, FRAMING_BYTES, maxBytes);
     if (ByteBuffer.wrap(bytes).getInt(bytes.length - Integer.BYTES) != computeChecksum(bytes)) {
       throw new FormatException(formatName + " checksum does not match");

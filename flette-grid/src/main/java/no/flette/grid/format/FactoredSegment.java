@@ -10,10 +10,12 @@ import no.flette.core.Segment;
  */
 public record FactoredSegment(DotSet base, Segment additions) {
   public DotSet findMissingContext(DotSet knowledge) {
-    return base.minus(knowledge).union(additions.context().minus(knowledge));
+    return base.computeDifference(knowledge)
+        .computeUnion(additions.context().computeDifference(knowledge));
   }
 
   public Segment toSegment() {
-    return new Segment(additions.firstDot(), base.union(additions.context()), additions.records());
+    return new Segment(
+        additions.firstDot(), base.computeUnion(additions.context()), additions.records());
   }
 }

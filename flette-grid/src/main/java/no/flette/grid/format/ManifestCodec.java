@@ -16,17 +16,17 @@ public final class ManifestCodec {
   private ManifestCodec() {}
 
   /** Encodes at most {@link #MAX_CHUNK_COUNT} chunks. */
-  public static byte[] encode(List<ChunkRef> chunks) {
+  public static byte[] encodeManifest(List<ChunkRef> chunks) {
     if (chunks.size() > MAX_CHUNK_COUNT) {
       throw new IllegalArgumentException(
           "manifest has " + chunks.size() + " chunks; the limit is " + MAX_CHUNK_COUNT);
     }
-    return ENVELOPE.wrap(
+    return ENVELOPE.wrapMessage(
         ManifestProto.newBuilder().addAllChunks(WireTypes.toChunkProtos(chunks)).build());
   }
 
-  public static List<ChunkRef> decode(byte[] bytes) throws FormatException {
-    ManifestProto proto = ENVELOPE.unwrap(bytes, ManifestProto.parser());
+  public static List<ChunkRef> decodeManifest(byte[] bytes) throws FormatException {
+    ManifestProto proto = ENVELOPE.unwrapMessage(bytes, ManifestProto.parser());
     FormatException.checkRange("manifest chunk count", proto.getChunksCount(), 0, MAX_CHUNK_COUNT);
     return WireTypes.fromChunkProtos(proto.getChunksList());
   }

@@ -17,7 +17,7 @@ public final class PackRanges {
   private PackRanges() {}
 
   /** Returns the fewest ranges that cover exactly the same bytes, in {@link #ORDER}. */
-  public static List<PackRange> coalesce(Collection<PackRange> ranges) {
+  public static List<PackRange> coalesceRanges(Collection<PackRange> ranges) {
     List<PackRange> sorted = new ArrayList<>(ranges);
     sorted.sort(ORDER);
     List<PackRange> coalesced = new ArrayList<>();
@@ -34,12 +34,12 @@ public final class PackRanges {
   }
 
   /** Returns the coalesced parts of {@code ranges} that are not in {@code removed}. */
-  public static List<PackRange> subtract(
+  public static List<PackRange> subtractRanges(
       Collection<PackRange> ranges, Collection<PackRange> removed) {
-    List<PackRange> cuts = coalesce(removed);
+    List<PackRange> cuts = coalesceRanges(removed);
     List<PackRange> result = new ArrayList<>();
     int first = 0;
-    for (PackRange range : coalesce(ranges)) {
+    for (PackRange range : coalesceRanges(ranges)) {
       while (first < cuts.size() && isBefore(cuts.get(first), range)) {
         first++;
       }
@@ -61,7 +61,7 @@ public final class PackRanges {
    * Returns {@code ranges}, in order, as batches of at most {@code maxBytes} bytes and {@code
    * maxCount} ranges. Only a range that is longer than {@code maxBytes} is split.
    */
-  public static List<List<PackRange>> partition(
+  public static List<List<PackRange>> partitionRanges(
       Collection<PackRange> ranges, int maxBytes, int maxCount) {
     List<List<PackRange>> batches = new ArrayList<>();
     int freeBytes = 0;

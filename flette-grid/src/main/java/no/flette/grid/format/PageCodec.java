@@ -87,13 +87,13 @@ public final class PageCodec {
     EntryPage built = page.build();
     checkRange(
         "entry page size in bytes", built.getSerializedSize(), 0, ENTRIES.getMaxMessageBytes());
-    return ENTRIES.wrap(built);
+    return ENTRIES.wrapMessage(built);
   }
 
   /** Decodes a page of the checkpoint with {@code vector}. The result is not empty. */
   public static List<CheckpointEntry> decodeEntries(byte[] bytes, DotSet vector)
       throws FormatException {
-    EntryPage page = ENTRIES.unwrap(bytes, EntryPage.parser());
+    EntryPage page = ENTRIES.unwrapMessage(bytes, EntryPage.parser());
     checkRange("page entry count", page.getEntriesCount(), 1, Integer.MAX_VALUE);
     List<DotSet> pendingSets = new ArrayList<>(List.of(DotSet.EMPTY));
     for (DotSetProto pending : page.getPendingSetsList()) {
@@ -130,7 +130,8 @@ public final class PageCodec {
       }
     }
     return groups.entrySet().stream()
-        .map(group -> new ReferenceGroup(group.getKey(), PackRanges.coalesce(group.getValue())))
+        .map(group ->
+            new ReferenceGroup(group.getKey(), PackRanges.coalesceRanges(group.getValue())))
         .toList();
   }
 
@@ -143,13 +144,13 @@ public final class PageCodec {
               .setHolders(WireTypes.toProto(group.holders()))
               .addAllRanges(WireTypes.toRangeProtos(group.ranges())));
     }
-    return REFERENCES.wrap(page.build());
+    return REFERENCES.wrapMessage(page.build());
   }
 
   public static List<ReferenceGroup> decodeReferences(byte[] bytes) throws FormatException {
     List<ReferenceGroup> groups = new ArrayList<>();
     for (ReferencePage.Group group :
-        REFERENCES.unwrap(bytes, ReferencePage.parser()).getGroupsList()) {
+        REFERENCES.unwrapMessage(bytes, ReferencePage.parser()).getGroupsList()) {
       groups.add(
           new ReferenceGroup(
               WireTypes.toServerSet(group.getHolders()),
@@ -163,7 +164,7 @@ public final class PageCodec {
     List<Version> live = new ArrayList<>(entry.getLiveCount());
     for (VersionProto proto : entry.getLiveList()) {
       Version version = VersionCodec.fromProto(proto);
-      if (!vector.contains(version.dot())) {
+      if (!vector.containsDot(version.dot())) {
         throw new FormatException("version " + version.dot() + " is not in the vector");
       }
       if (!live.isEmpty() && live.getLast().dot().compareTo(version.dot()) >= 0) {

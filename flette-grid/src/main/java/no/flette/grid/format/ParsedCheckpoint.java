@@ -34,10 +34,10 @@ public record ParsedCheckpoint(
   }
 
   /** Checks that {@code header} is the one that {@code checkpoint} names, and parses it. */
-  public static ParsedCheckpoint parse(SignedCheckpoint checkpoint, ByteString header)
+  public static ParsedCheckpoint parseCheckpoint(SignedCheckpoint checkpoint, ByteString header)
       throws FormatException {
     checkRange("checkpoint header size in bytes", header.size(), 1, MAX_HEADER_BYTES);
-    if (!Hash.compute(header.toByteArray()).equals(checkpoint.headerHash())) {
+    if (!Hash.computeHash(header.toByteArray()).equals(checkpoint.headerHash())) {
       throw new FormatException("the header does not belong to checkpoint " + checkpoint.id());
     }
     CheckpointHeader proto;
@@ -59,7 +59,7 @@ public record ParsedCheckpoint(
 
   /** Returns the coalesced ranges of all pages, of which every server holds a share. */
   public List<PackRange> listPageRanges() {
-    return PackRanges.coalesce(
+    return PackRanges.coalesceRanges(
         Stream.concat(referencePages.stream(), entryPages.stream())
             .flatMap(List::stream)
             .map(ChunkRef::range)
@@ -67,7 +67,7 @@ public record ParsedCheckpoint(
   }
 
   /** A strict partial order, so two checkpoints are never dropped in favor of each other. */
-  public boolean supersedes(ParsedCheckpoint other) {
+  public boolean supersedesCheckpoint(ParsedCheckpoint other) {
     return vector.equals(other.vector)
         ? Arrays.compareUnsigned(getId().toBytes(), other.getId().toBytes()) > 0
         : vector.containsAll(other.vector);

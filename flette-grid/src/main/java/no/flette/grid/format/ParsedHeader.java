@@ -19,7 +19,7 @@ public record ParsedHeader(
   public static final int FORMAT_VERSION = 1;
   public static final int MAX_BYTES = 8 << 20;
 
-  public static ParsedHeader parse(ByteString bytes) throws FormatException {
+  public static ParsedHeader parseHeader(ByteString bytes) throws FormatException {
     checkRange("segment header size in bytes", bytes.size(), 1, MAX_BYTES);
     SegmentHeader header;
     try {
@@ -32,7 +32,7 @@ public record ParsedHeader(
     checkRange("reference count", header.getReferencesCount(), 1, Integer.MAX_VALUE);
     return new ParsedHeader(
         bytes,
-        Hash.compute(bytes.toByteArray()),
+        Hash.computeHash(bytes.toByteArray()),
         WireTypes.toDot(header.getReplicaId(), header.getFirstCounter()),
         header.getRecordCount(),
         WireTypes.fromRangeProtos(header.getReferencesList()));
@@ -54,7 +54,7 @@ public record ParsedHeader(
                   commit.firstDot(), commit.recordCount(), segmentId, recordCount, firstDot));
     }
     List<PackRange> body = commit.body().stream().map(ChunkRef::range).toList();
-    if (!PackRanges.subtract(body, references).isEmpty()) {
+    if (!PackRanges.subtractRanges(body, references).isEmpty()) {
       throw new FormatException(
           "the segment header does not reference the body of commit " + commit.firstDot());
     }

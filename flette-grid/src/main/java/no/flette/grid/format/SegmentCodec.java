@@ -29,17 +29,17 @@ public final class SegmentCodec {
   public record Parsed(SegmentProto proto, List<ChunkRef> baseChunks) {}
 
   /** Encodes {@code segment} with its whole context. */
-  public static byte[] encode(Segment segment) {
-    return encode(segment, BaseVector.NONE);
+  public static byte[] encodeSegment(Segment segment) {
+    return encodeSegment(segment, BaseVector.NONE);
   }
 
   /**
    * Returns the encoding of {@code segment}, verified by decoding it: a committed segment is
    * immutable, so one that readers reject would be a permanent gap in the log.
    *
-   * @throws IllegalArgumentException if {@link #decode} would not return an equal segment
+   * @throws IllegalArgumentException if {@link #decodeSegment} would not return an equal segment
    */
-  public static byte[] encode(Segment segment, BaseVector base) {
+  public static byte[] encodeSegment(Segment segment, BaseVector base) {
     SegmentProto.Builder proto =
         ContextCodec.encodeContext(segment.context(), base).toBuilder()
             .setReplicaId(segment.firstDot().replicaId())
@@ -49,9 +49,9 @@ public final class SegmentCodec {
       proto.addRecords(encodeRecord(record, previousMillis));
       previousMillis = record.timeMillis();
     }
-    byte[] bytes = ENVELOPE.wrap(proto.build());
+    byte[] bytes = ENVELOPE.wrapMessage(proto.build());
     try {
-      if (!decode(parse(bytes), base.dots()).toSegment().equals(segment)) {
+      if (!decodeSegment(parseSegment(bytes), base.dots()).toSegment().equals(segment)) {
         throw new FormatException("a path or symlink target is not valid Unicode");
       }
     } catch (FormatException e) {
@@ -61,15 +61,15 @@ public final class SegmentCodec {
     return bytes;
   }
 
-  public static Parsed parse(byte[] bytes) throws FormatException {
-    SegmentProto proto = ENVELOPE.unwrap(bytes, SegmentProto.parser());
+  public static Parsed parseSegment(byte[] bytes) throws FormatException {
+    SegmentProto proto = ENVELOPE.unwrapMessage(bytes, SegmentProto.parser());
     checkRange(
         "base vector chunk count", proto.getBaseVectorCount(), 0, BaseVector.MAX_CHUNK_COUNT);
     return new Parsed(proto, WireTypes.fromChunkProtos(proto.getBaseVectorList()));
   }
 
   /** Decodes a segment whose base vector has the dots {@code base}. */
-  public static FactoredSegment decode(Parsed parsed, DotSet base) throws FormatException {
+  public static FactoredSegment decodeSegment(Parsed parsed, DotSet base) throws FormatException {
     SegmentProto proto = parsed.proto();
     int recordCount = proto.getRecordsCount();
     checkRange("segment record count", recordCount, 1, Segment.MAX_RECORD_COUNT);

@@ -136,7 +136,7 @@ public final class WireTypes {
 
   public static Hash toHash(ByteString bytes) throws FormatException {
     checkRange("hash length", bytes.size(), Hash.BYTES, Hash.BYTES);
-    return Hash.read(bytes.asReadOnlyByteBuffer());
+    return Hash.readHash(bytes.asReadOnlyByteBuffer());
   }
 
   public static PackId toPackId(ByteString bytes) throws FormatException {

@@ -124,7 +124,7 @@ public final class CommitFilter {
   private static int computeFingerprint(ByteString token, long replicaId, long firstCounter) {
     ByteBuffer input = ByteBuffer.allocate(TOKEN_BYTES + 2 * Long.BYTES);
     token.copyTo(input);
-    Hash hash = Hash.compute(input.putLong(replicaId).putLong(firstCounter).array());
+    Hash hash = Hash.computeHash(input.putLong(replicaId).putLong(firstCounter).array());
     return (int) (hash.word0() >>> (Long.SIZE - FINGERPRINT_BYTES * Byte.SIZE));
   }
 

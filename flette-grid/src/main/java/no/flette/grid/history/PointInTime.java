@@ -110,7 +110,7 @@ public final class PointInTime implements LogSearch.Visitor {
     }
     DotSet.Interval interval = dots.listIntervals().getFirst();
     Dot next = undecidedDots.ceiling(new Dot(interval.replicaId(), interval.first()));
-    return next != null && dots.contains(next);
+    return next != null && dots.containsDot(next);
   }
 
   @Override
@@ -168,11 +168,13 @@ public final class PointInTime implements LogSearch.Visitor {
       return;
     }
     if (!entry.state().pending().isEmpty()) {
-      pendingByPath.merge(entry.path(), entry.state().pending(), DotSet::union);
+      pendingByPath.merge(entry.path(), entry.state().pending(), DotSet::computeUnion);
     }
     for (Version version : entry.state().live()) {
       long expectedCount =
-          history.getBases().stream().filter(base -> base.vector().contains(version.dot())).count();
+          history.getBases().stream()
+              .filter(base -> base.vector().containsDot(version.dot()))
+              .count();
       if (listingCountByDot.merge(version.dot(), 1, Integer::sum) == expectedCount) {
         listingCountByDot.remove(version.dot());
         if (timeMillis >= Math.min(version.timeMillis(), baseTimeMillis)) {
@@ -199,7 +201,7 @@ public final class PointInTime implements LogSearch.Visitor {
       DotSet replaced = pendingByPath.getOrDefault(path, DotSet.EMPTY);
       List<Version> versions =
           candidates.stream()
-              .filter(candidate -> !replaced.contains(candidate.dot()))
+              .filter(candidate -> !replaced.containsDot(candidate.dot()))
               .map(PathChange::toVersion)
               .filter(Objects::nonNull)
               .toList();

@@ -49,7 +49,7 @@ public final class RecentChanges implements LogSearch.Visitor {
 
   /** Reads the one change {@code dot}, if it is at or below {@code path}. */
   public static CompletableFuture<Result> findChange(LogSearch search, String path, Dot dot) {
-    return runQuery(search, new Query(path, 1, dots -> dots.contains(dot), () -> false));
+    return runQuery(search, new Query(path, 1, dots -> dots.containsDot(dot), () -> false));
   }
 
   @Override

@@ -29,7 +29,7 @@ final class RetainedHistory {
     this.search = search;
     this.bases =
         listed.stream()
-            .filter(base -> listed.stream().noneMatch(other -> other.supersedes(base)))
+            .filter(base -> listed.stream().noneMatch(other -> other.supersedesCheckpoint(base)))
             .toList();
     this.baseVector = getUnion(bases);
   }
@@ -99,6 +99,8 @@ final class RetainedHistory {
   }
 
   private static DotSet getUnion(List<ParsedCheckpoint> checkpoints) {
-    return checkpoints.stream().map(ParsedCheckpoint::vector).reduce(DotSet.EMPTY, DotSet::union);
+    return checkpoints.stream()
+        .map(ParsedCheckpoint::vector)
+        .reduce(DotSet.EMPTY, DotSet::computeUnion);
   }
 }

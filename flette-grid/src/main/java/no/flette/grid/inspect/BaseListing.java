@@ -55,18 +55,18 @@ final class BaseListing {
   }
 
   boolean isSuperseded(ParsedCheckpoint base) {
-    return bases.values().stream().anyMatch(other -> other.supersedes(base));
+    return bases.values().stream().anyMatch(other -> other.supersedesCheckpoint(base));
   }
 
   /** Returns whether servers may have dropped the segment with {@code dots}. */
-  boolean covers(DotSet dots) {
+  boolean coversDots(DotSet dots) {
     return bases.values().stream().anyMatch(base -> base.vector().containsAll(dots));
   }
 
   private CompletableFuture<Void> readBase(int server, CheckpointStatus status) {
     SignedCheckpoint checkpoint;
     try {
-      checkpoint = Checkpoints.parse(status.getCheckpoint());
+      checkpoint = Checkpoints.parseCheckpoint(status.getCheckpoint());
     } catch (FormatException failure) {
       return CompletableFuture.failedFuture(failure);
     }
@@ -82,7 +82,7 @@ final class BaseListing {
             if (!answers.getFirst().isFailure()) {
               bases.put(
                   checkpoint.id(),
-                  ParsedCheckpoint.parse(
+                  ParsedCheckpoint.parseCheckpoint(
                       checkpoint, answers.getFirst().response().getCheckpointHeader()));
             }
           } catch (FormatException failure) {

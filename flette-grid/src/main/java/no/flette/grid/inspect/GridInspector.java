@@ -57,7 +57,7 @@ public final class GridInspector {
         links -> {
           List<ServerInfo> servers =
               links.listNumbers().stream()
-                  .flatMap(number -> membership.get().findServer(number).stream())
+                  .flatMap(number -> membership.getMembership().findServer(number).stream())
                   .toList();
           return links
               .sendToEach(servers.stream().map(ServerInfo::number).toList(), _ -> request)
@@ -79,7 +79,7 @@ public final class GridInspector {
     return runInspection(
         Integer.MAX_VALUE,
         links -> {
-          Membership current = membership.get();
+          Membership current = membership.getMembership();
           Optional<DeviceInfo> device = current.findDevice(identity.getFingerprint());
           List<FolderId> folderIds =
               current.listFolders().stream()
@@ -89,7 +89,7 @@ public final class GridInspector {
           int skippedCount = current.listFolders().size() - folderIds.size();
           return new Verification(
                   environment.scheduler(), links, folderIds, skippedCount, onProgress)
-              .start();
+              .startVerification();
         });
   }
 

@@ -56,14 +56,14 @@ final class InspectionLinks implements ServerLink.Listener {
   CompletableFuture<Void> connectServers(int maxAttemptCount) {
     this.maxAttemptCount = maxAttemptCount;
     Scheduler.Timer timer =
-        environment.scheduler().schedule(CONNECT_TIMEOUT, () -> connected.complete(null));
+        environment.scheduler().scheduleTask(CONNECT_TIMEOUT, () -> connected.complete(null));
     addLinks();
     return connected.thenRun(timer::cancel);
   }
 
   List<Integer> listNumbers() {
     return links.keySet().stream()
-        .filter(number -> membership.get().findServer(number).isPresent())
+        .filter(number -> membership.getMembership().findServer(number).isPresent())
         .toList();
   }
 
@@ -108,13 +108,13 @@ final class InspectionLinks implements ServerLink.Listener {
 
   private boolean isSettled(Map.Entry<Integer, ServerLink> link) {
     return link.getValue().isUp()
-        || membership.get().findServer(link.getKey()).isEmpty()
+        || membership.getMembership().findServer(link.getKey()).isEmpty()
         || failureCountsByServer.getOrDefault(link.getKey(), 0) >= maxAttemptCount;
   }
 
   /** A handshake can add servers to the membership. */
   private void addLinks() {
-    for (ServerInfo server : membership.get().listServers()) {
+    for (ServerInfo server : membership.getMembership().listServers()) {
       if (!links.containsKey(server.number())) {
         ServerLink link =
             new ServerLink(environment, network, self, membership, server.number(), this);

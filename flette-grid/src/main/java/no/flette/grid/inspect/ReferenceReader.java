@@ -58,7 +58,7 @@ public final class ReferenceReader {
                   .thenApply(prefix::concat));
     }
     return result.thenCompose(bytes ->
-        scheduler.offload(Lane.BULK, () -> PageCodec.decodeReferences(bytes.toByteArray())));
+        scheduler.offloadWork(Lane.BULK, () -> PageCodec.decodeReferences(bytes.toByteArray())));
   }
 
   private CompletableFuture<ByteString> readChunk(ChunkRef chunk, List<Integer> sources) {
@@ -75,8 +75,8 @@ public final class ReferenceReader {
                     .thenApply(Response::getShares))
             .toList();
     return Futures.collectResults(reads)
-        .thenCompose(
-            answers -> scheduler.offload(Lane.BULK, () -> decodeChunk(chunk, sources, answers)));
+        .thenCompose(answers ->
+            scheduler.offloadWork(Lane.BULK, () -> decodeChunk(chunk, sources, answers)));
   }
 
   private static ByteString decodeChunk(ChunkRef chunk, List<Integer> sources, List<Shares> answers)
@@ -92,6 +92,6 @@ public final class ReferenceReader {
     }
     return UnsafeByteOperations.unsafeWrap(
         new ChunkDecoder(PageCodec.PUBLIC_KEYS)
-            .decode(chunk, slices.subList(0, ReedSolomon.FRAGMENT_COUNT)));
+            .decodeChunk(chunk, slices.subList(0, ReedSolomon.FRAGMENT_COUNT)));
   }
 }

@@ -110,8 +110,8 @@ final class SegmentListing {
   }
 
   private void addEntry(int server, Segments.Entry entry) throws FormatException {
-    SignedCommit commit = Commits.parse(entry.getCommit());
-    ParsedHeader header = ParsedHeader.parse(entry.getHeader());
+    SignedCommit commit = Commits.parseCommit(entry.getCommit());
+    ParsedHeader header = ParsedHeader.parseHeader(entry.getHeader());
     header.checkCommit(commit);
     Dot lastDot =
         new Dot(

@@ -74,13 +74,14 @@ final class SegmentVerifier {
     for (PackRange range : ranges) {
       PackCopies key = new PackCopies(folderId, range.packId(), holders);
       unverified.addAll(
-          PackRanges.subtract(List.of(range), verifiedRanges.getOrDefault(key, List.of())));
+          PackRanges.subtractRanges(List.of(range), verifiedRanges.getOrDefault(key, List.of())));
     }
     Check check =
         new Check(
             folderId,
             holders,
-            PackRanges.partition(unverified, TRANSFER_BYTES, TRANSFER_RANGE_COUNT).iterator());
+            PackRanges.partitionRanges(unverified, TRANSFER_BYTES, TRANSFER_RANGE_COUNT)
+                .iterator());
     check.verifyNextBatch();
     return check.result;
   }
@@ -131,14 +132,14 @@ final class SegmentVerifier {
           Request.newBuilder()
               .setFolderId(folderId.value())
               .setGetShares(GetShares.newBuilder().addAllRanges(WireTypes.toRangeProtos(ranges)));
-      scheduler.observe(
+      scheduler.observeFuture(
           links
               .sendToEach(holders.numbers(), _ -> request)
               .thenCompose(answers -> {
                 List<Shares> shares =
                     answers.stream().map(answer -> answer.response().getShares()).toList();
                 shareBytes += sumDataBytes(shares);
-                return scheduler.offload(
+                return scheduler.offloadWork(
                     Lane.BULK, () -> compareShares(holders.numbers(), shares, ranges));
               }),
           batchFindings -> finishBatch(ranges, batchFindings));
@@ -157,7 +158,7 @@ final class SegmentVerifier {
       PackCopies key = new PackCopies(folderId, range.packId(), holders);
       List<PackRange> ranges = new ArrayList<>(verifiedRanges.getOrDefault(key, List.of()));
       ranges.add(range);
-      verifiedRanges.putLast(key, PackRanges.coalesce(ranges));
+      verifiedRanges.putLast(key, PackRanges.coalesceRanges(ranges));
       if (verifiedRanges.size() > MAX_REMEMBERED_PACK_COUNT) {
         verifiedRanges.pollFirstEntry();
       }

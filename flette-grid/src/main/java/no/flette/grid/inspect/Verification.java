@@ -58,7 +58,7 @@ final class Verification {
     this.remainingFolders = folderIds.listIterator();
   }
 
-  CompletableFuture<VerifyReport> start() {
+  CompletableFuture<VerifyReport> startVerification() {
     verifyNextFolder();
     return result;
   }
@@ -67,7 +67,7 @@ final class Verification {
     if (remainingFolders.hasNext()) {
       FolderId folderId = remainingFolders.next();
       BaseListing bases = new BaseListing(links, folderId);
-      scheduler.observe(
+      scheduler.observeFuture(
           bases
               .refreshBases()
               .thenCompose(
@@ -173,7 +173,7 @@ final class Verification {
   private <T> void runRemaining(
       Iterator<T> inputs, Function<T, CompletableFuture<Void>> step, CompletableFuture<Void> done) {
     if (inputs.hasNext()) {
-      scheduler.observe(
+      scheduler.observeFuture(
           step.apply(inputs.next()),
           _ -> runRemaining(inputs, step, done),
           done::completeExceptionally);
@@ -189,16 +189,16 @@ final class Verification {
             folderIds.size(),
             segmentCount,
             verifier.getShareBytes()));
-    scheduler.observe(
+    scheduler.observeFuture(
         listing.readSegments(PARALLEL_SEGMENT_COUNT),
         segments -> {
           if (segments.isEmpty()) {
             verifyNextFolder();
           } else {
-            scheduler.observe(
+            scheduler.observeFuture(
                 CompletableFuture.allOf(
                     segments.stream()
-                        .filter(segment -> !bases.covers(segment.commit().getDots()))
+                        .filter(segment -> !bases.coversDots(segment.commit().getDots()))
                         .map(segment -> verifySegment(bases, segment))
                         .toArray(CompletableFuture<?>[]::new)),
                 _ -> verifyNextSegments(bases, listing),
@@ -218,7 +218,7 @@ final class Verification {
                 .thenCompose(findings ->
                     addResult(
                         bases,
-                        () -> bases.covers(commit.getDots()),
+                        () -> bases.coversDots(commit.getDots()),
                         createProblem(
                             commit.folder(),
                             commit.device(),

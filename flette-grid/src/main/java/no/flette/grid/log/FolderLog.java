@@ -28,7 +28,8 @@ public interface FolderLog {
      * Merges a verified segment that the knowledge does not cover, one per loop task. Segments come
      * in causal order when their predecessors are readable, and out of order otherwise.
      *
-     * @param isLive whether a server announced it as its writer sent it. It overtakes the backlog.
+     * @param isLive whether a server announced it as its writer sent it. It has priority over the
+     *     backlog.
      */
     void onSegment(CommittedSegment segment, boolean isLive);
 
@@ -62,11 +63,12 @@ public interface FolderLog {
   record PreparedSegment(CommittedSegment segment, ByteString commit) {}
 
   /** Starts following the feeds. Called once. */
-  void subscribe(Listener listener);
+  void subscribeToFeeds(Listener listener);
 
   /**
-   * Starts taking turns at writing checkpoints, and aborting the segments that earlier runs left
-   * prepared. Called once, after {@link #subscribe} and after the stored commits were resent.
+   * Starts writing checkpoints in this device's time slots, and aborting the segments that earlier
+   * runs left prepared. Called once, after {@link #subscribeToFeeds} and after the stored commits
+   * were resent.
    */
   void startMaintenance(CheckpointSource source);
 
@@ -94,7 +96,7 @@ public interface FolderLog {
    * @param uploads the source of all content in {@code records}; an upload may span several
    *     segments
    */
-  CompletableFuture<PreparedSegment> prepare(
+  CompletableFuture<PreparedSegment> prepareSegment(
       Lane lane, DotSet context, List<LogRecord> records, List<Upload> uploads);
 
   /**
@@ -102,7 +104,7 @@ public interface FolderLog {
    * commit and everything it references. Retries and substitutes until then, across outages. Fails
    * with a {@link SegmentLostException} if the servers no longer have the segment.
    */
-  CompletableFuture<Void> commit(ByteString commit);
+  CompletableFuture<Void> publishCommit(ByteString commit);
 
   /**
    * Completes when every segment acknowledged anywhere before this call has been merged. Waits as

@@ -110,7 +110,7 @@ public final class AttemptGroup {
       Consumer<IOException> onFailure) {
     environment
         .scheduler()
-        .observe(
+        .observeFuture(
             result,
             value -> {
               finishAttempt(attempt, /* isSuccess= */ true);
@@ -161,7 +161,7 @@ public final class AttemptGroup {
     timer =
         environment
             .scheduler()
-            .schedule(
+            .scheduleTask(
                 Duration.ofNanos(delayNanos),
                 () -> {
                   timer = null;

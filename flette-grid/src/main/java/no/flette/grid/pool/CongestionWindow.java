@@ -149,7 +149,7 @@ public final class CongestionWindow {
         Math.min(
             upload.byteCount - upload.sentBytes,
             Integer.highestOneBit(windowBytes / SLICE_COUNT_PER_WINDOW));
-    scheduler.observe(
+    scheduler.observeFuture(
         upload.sender.sendSlice(upload.sentBytes, length),
         _ -> {
           upload.storedBytes += length;
@@ -162,14 +162,14 @@ public final class CongestionWindow {
     inTransitBytes += length;
     // Slices that start together would share a fair link, end together, and leave it idle.
     isPacing = true;
-    scheduler.schedule(
+    scheduler.scheduleTask(
         Duration.ofNanos(destination.getMinRoundTripNanos() * length / windowBytes),
         () -> {
           isPacing = false;
           fillWindow();
         });
     Slice slice = new Slice(destination, length);
-    scheduler.observe(
+    scheduler.observeFuture(
         destination.sendPing(lane),
         _ -> {
           slice.adjustWindow();
@@ -190,7 +190,7 @@ public final class CongestionWindow {
       this.destination = destination;
       this.length = length;
       this.timer =
-          scheduler.schedule(
+          scheduler.scheduleTask(
               Duration.ofNanos(TIMEOUT_FACTOR * computeTargetNanos()), this::handleTimeout);
     }
 

@@ -94,11 +94,11 @@ public final class GridServer implements CongestionWindow.Destination {
     return countPendingRequests(Lane.BULK) == 0 ? Lane.BULK : Lane.INTERACTIVE;
   }
 
-  public CompletableFuture<Response> send(Lane lane, Request request) {
+  public CompletableFuture<Response> sendRequest(Lane lane, Request request) {
     CompletableFuture<Response> result = new CompletableFuture<>();
     environment
         .scheduler()
-        .observe(
+        .observeFuture(
             getLink(lane).sendRequest(request),
             result::complete,
             error -> {
@@ -112,7 +112,7 @@ public final class GridServer implements CongestionWindow.Destination {
 
   @Override
   public CompletableFuture<Response> sendPing(Lane lane) {
-    return send(lane, PING);
+    return sendRequest(lane, PING);
   }
 
   /** Returns 0 while a connection is down. */
@@ -127,7 +127,7 @@ public final class GridServer implements CongestionWindow.Destination {
   public void sendCleanup(Request request) {
     environment
         .scheduler()
-        .observe(
+        .observeFuture(
             interactiveLink.sendRequest(request),
             _ -> {},
             error -> {

@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class QuorumWrite {
   /** The write to one server. */
   public interface Action {
-    CompletableFuture<Void> write(Attempt attempt);
+    CompletableFuture<Void> writeToServer(Attempt attempt);
 
     /** Called once for each tried server that is not a holder, after its attempt has ended. */
-    default void release(GridServer server, boolean hasQuorum) {}
+    default void releaseServer(GridServer server, boolean hasQuorum) {}
   }
 
   private final Supplier<List<GridServer>> candidates;
@@ -39,7 +39,7 @@ public final class QuorumWrite {
       ServerPool pool, Lane lane, Supplier<List<GridServer>> candidates, Action action) {
     this.candidates = candidates;
     this.action = action;
-    this.attempts = new AttemptGroup(pool, lane, AttemptGroup.Direction.UPLOAD, this::advance);
+    this.attempts = new AttemptGroup(pool, lane, AttemptGroup.Direction.UPLOAD, this::advanceWrite);
   }
 
   /**
@@ -47,18 +47,18 @@ public final class QuorumWrite {
    *
    * @param candidates returns the servers that are now reachable, best first
    */
-  public static CompletableFuture<ServerSet> start(
+  public static CompletableFuture<ServerSet> startWrite(
       ServerPool pool, Lane lane, Supplier<List<GridServer>> candidates, Action action) {
     QuorumWrite write = new QuorumWrite(pool, lane, candidates, action);
-    write.advance();
+    write.advanceWrite();
     return write.result;
   }
 
-  private void advance() {
+  private void advanceWrite() {
     // A server that left the membership no longer counts towards durability.
     holders.removeIf(GridServer::isClosed);
     if (holders.size() == HOLDER_COUNT) {
-      finish(/* hasQuorum= */ true);
+      finishWrite(/* hasQuorum= */ true);
       return;
     }
     int neededCount = HOLDER_COUNT - holders.size() - attempts.countTimelyAttempts();
@@ -70,7 +70,7 @@ public final class QuorumWrite {
           .forEach(this::startAttempt);
     }
     if (attempts.isIdle()) {
-      finish(/* hasQuorum= */ false);
+      finishWrite(/* hasQuorum= */ false);
     }
   }
 
@@ -79,7 +79,7 @@ public final class QuorumWrite {
     Attempt attempt = attempts.startAttempt(server);
     attempts.observeResult(
         attempt,
-        action.write(attempt),
+        action.writeToServer(attempt),
         _ -> recordResult(server, holders),
         error -> {
           lastFailure = error;
@@ -90,21 +90,21 @@ public final class QuorumWrite {
   private void recordResult(GridServer server, List<GridServer> outcome) {
     if (attempts.isClosed()) {
       // The write fails only when no attempt is running, so this one was surplus.
-      action.release(server, /* hasQuorum= */ true);
+      action.releaseServer(server, /* hasQuorum= */ true);
     } else {
       outcome.add(server);
-      advance();
+      advanceWrite();
     }
   }
 
-  private void finish(boolean hasQuorum) {
+  private void finishWrite(boolean hasQuorum) {
     attempts.close();
-    failedServers.forEach(server -> action.release(server, hasQuorum));
+    failedServers.forEach(server -> action.releaseServer(server, hasQuorum));
     if (hasQuorum) {
       result.complete(new ServerSet(holders.stream().map(GridServer::getNumber).toList()));
       return;
     }
-    holders.forEach(server -> action.release(server, /* hasQuorum= */ false));
+    holders.forEach(server -> action.releaseServer(server, /* hasQuorum= */ false));
     String cause = lastFailure == null ? "no other server is reachable" : lastFailure.getMessage();
     result.completeExceptionally(
         new IOException(

@@ -82,7 +82,7 @@ public final class ServerPool {
     listeners.add(listener);
   }
 
-  public void start() {
+  public void startLinks() {
     store.addListener(membershipListener);
     applyMembership();
   }
@@ -130,7 +130,7 @@ public final class ServerPool {
 
   /** Returns the numbers of the reachable servers that accept new shares. */
   public List<Integer> listWritableNumbers() {
-    return store.get().listServers().stream()
+    return store.getMembership().listServers().stream()
         .filter(info -> !info.isDraining())
         .map(ServerInfo::number)
         .filter(number -> servers.containsKey(number) && getServer(number).isReachable())
@@ -180,7 +180,7 @@ public final class ServerPool {
       if (server.getHealth().tryStartProbe()) {
         environment
             .scheduler()
-            .observe(
+            .observeFuture(
                 server.sendPing(server.chooseProbeLane()),
                 _ -> {
                   server.getHealth().finishProbe();
@@ -230,13 +230,13 @@ public final class ServerPool {
   private void applyMembership() {
     for (GridServer server : List.copyOf(servers.values())) {
       Optional<Fingerprint> member =
-          store.get().findServer(server.getNumber()).map(ServerInfo::fingerprint);
+          store.getMembership().findServer(server.getNumber()).map(ServerInfo::fingerprint);
       if (!member.equals(Optional.of(server.getFingerprint()))) {
         server.close();
         servers.remove(server.getNumber());
       }
     }
-    for (ServerInfo info : store.get().listServers()) {
+    for (ServerInfo info : store.getMembership().listServers()) {
       servers.computeIfAbsent(info.number(), _ -> createServer(info)).setEnabled(isOnline);
     }
     reportChange();

@@ -30,7 +30,8 @@ public final class AnnouncedSegment {
    * Creates a segment.
    *
    * @param isUrgent whether it is loaded at once and delivered ahead of all others
-   * @param isLive whether it was announced as its writer sent it; it then overtakes the backlog
+   * @param isLive whether it was announced as its writer sent it; it then has priority over the
+   *     backlog
    */
   public AnnouncedSegment(SignedCommit commit, boolean isUrgent, boolean isLive) {
     this.isLive = isLive;

@@ -40,7 +40,7 @@ public final class Barriers {
               : answeredServers.size() >= pool.getServerCount() - (HOLDER_COUNT - 1));
     }
 
-    void advance() {
+    void advanceRound() {
       // The pool has one open GridServer per number, so these have distinct numbers.
       answeredServers.removeIf(GridServer::isClosed);
       if (hasEnoughAnswers()) {
@@ -50,17 +50,17 @@ public final class Barriers {
       }
       for (Feed feed : feeds.listSubscribedFeeds()) {
         if (!answeredServers.contains(feed.getServer()) && askedFeeds.add(feed)) {
-          scheduler.observe(
+          scheduler.observeFuture(
               feed.awaitBarrier(isPartial),
               _ -> {
                 answeredServers.add(feed.getServer());
                 if (rounds.contains(this)) {
-                  advance();
+                  advanceRound();
                 }
               },
               _ -> {
                 askedFeeds.remove(feed);
-                retryTimer.schedule();
+                retryTimer.scheduleRetry();
               });
         }
       }
@@ -93,7 +93,7 @@ public final class Barriers {
     }
     Round round = new Round(isPartial);
     rounds.add(round);
-    retryTimer.reset();
+    retryTimer.resetTimer();
     advanceAll();
     return round.result;
   }
@@ -103,7 +103,7 @@ public final class Barriers {
     rounds.removeIf(round -> round.result.isDone());
     for (Round round : List.copyOf(rounds)) {
       if (rounds.contains(round)) {
-        round.advance();
+        round.advanceRound();
       }
     }
   }

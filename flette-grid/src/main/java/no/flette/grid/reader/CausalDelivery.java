@@ -95,12 +95,12 @@ final class CausalDelivery {
     this.onGap = onGap;
   }
 
-  void add(Item item) {
+  void addItem(Item item) {
     if (enqueueOrIndex(item)) {
       return;
     }
     if (item.priority != Priority.BACKLOG) {
-      scheduler.schedule(item.priority.timeout, () -> expireUrgent(item));
+      scheduler.scheduleTask(item.priority.timeout, () -> expireUrgent(item));
     } else {
       backlogWaitStartNanos.put(item, environment.clock().getMonotonicNanos());
       scheduleStallCheck();
@@ -129,13 +129,17 @@ final class CausalDelivery {
   }
 
   private DotSet removeResolvedDots(DotSet dots, Priority priority) {
-    return dots.minus(knowledge.get()).minus(skippedDots.getOrDefault(priority, DotSet.EMPTY));
+    return dots.computeDifference(knowledge.get())
+        .computeDifference(skippedDots.getOrDefault(priority, DotSet.EMPTY));
   }
 
   /** Ends the wait for {@code gap} at {@code priority} and at every higher priority. */
   private void skipDots(DotSet gap, Priority priority) {
     for (Priority skipping : EnumSet.range(Priority.SAVE, priority)) {
-      skippedDots.merge(skipping, gap, (skipped, _) -> skipped.minus(knowledge.get()).union(gap));
+      skippedDots.merge(
+          skipping,
+          gap,
+          (skipped, _) -> skipped.computeDifference(knowledge.get()).computeUnion(gap));
     }
     wakeItems(gap);
   }
@@ -178,7 +182,8 @@ final class CausalDelivery {
     DotSet gap = item.missingDots;
     if (!gap.isEmpty()) {
       skipDots(gap, item.priority);
-      scheduler.schedule(GAP_REPORT_DELAY, () -> onGap.accept(gap.minus(knowledge.get())));
+      scheduler.scheduleTask(
+          GAP_REPORT_DELAY, () -> onGap.accept(gap.computeDifference(knowledge.get())));
     }
   }
 
@@ -186,7 +191,7 @@ final class CausalDelivery {
     if (!isStallCheckScheduled && !backlogWaitStartNanos.isEmpty()) {
       isStallCheckScheduled = true;
       hasBacklogProgress = false;
-      scheduler.schedule(STALL_CHECK_INTERVAL, this::checkStall);
+      scheduler.scheduleTask(STALL_CHECK_INTERVAL, this::checkStall);
     }
   }
 
@@ -201,11 +206,12 @@ final class CausalDelivery {
     DotSet overdue = DotSet.EMPTY;
     for (Map.Entry<Item, Long> waiting : backlogWaitStartNanos.entrySet()) {
       if (isStalled || nowNanos - waiting.getValue() >= Priority.BACKLOG.timeout.toNanos()) {
-        overdue = overdue.union(waiting.getKey().missingDots);
+        overdue = overdue.computeUnion(waiting.getKey().missingDots);
       }
     }
     // The queued items keep their order, because their dots are still awaited.
-    DotSet absent = removeResolvedDots(overdue.minus(collectBacklogDots()), Priority.BACKLOG);
+    DotSet absent =
+        removeResolvedDots(overdue.computeDifference(collectBacklogDots()), Priority.BACKLOG);
     // If nothing is absent or ready, the awaited dots were merged elsewhere or form a cycle.
     DotSet gap = absent.isEmpty() && readyBacklog.isEmpty() ? overdue : absent;
     if (!gap.isEmpty()) {

@@ -89,7 +89,7 @@ public final class CheckpointFollower {
     if (isMerging || hasFailed || inbox.isCatchingUp()) {
       return;
     }
-    DotSet missing = checkpoint.vector().minus(listener.getKnowledge());
+    DotSet missing = checkpoint.vector().computeDifference(listener.getKnowledge());
     if (isBase
         ? !missing.isEmpty()
         : CheckpointPolicy.isFarBehind(missing, checkpoint.checkpoint().entryCount())) {
@@ -106,14 +106,14 @@ public final class CheckpointFollower {
     onGap.accept(missing);
     if (!isStallCheckScheduled && !hasFailed) {
       isStallCheckScheduled = true;
-      scheduler.schedule(getStallTimeout(), () -> checkStall(missing));
+      scheduler.scheduleTask(getStallTimeout(), () -> checkStall(missing));
     }
   }
 
   /** Retries early, because a new connection or a new key may make the pages readable. */
   public void expediteRetry() {
     if (hasFailed && !isMerging) {
-      retryTimer.expedite();
+      retryTimer.expediteRetry();
     }
   }
 
@@ -129,7 +129,8 @@ public final class CheckpointFollower {
 
   private void checkStall(DotSet awaited) {
     isStallCheckScheduled = false;
-    if (inbox.isCatchingUp() || !awaited.minus(listener.getKnowledge()).equals(awaited)) {
+    if (inbox.isCatchingUp()
+        || !awaited.computeDifference(listener.getKnowledge()).equals(awaited)) {
       requestMissingDots();
     } else {
       mergeUncovered();
@@ -147,7 +148,7 @@ public final class CheckpointFollower {
             .toList();
     if (uncovered.isEmpty()) {
       hasFailed = false;
-      retryTimer.reset();
+      retryTimer.resetTimer();
     } else {
       // Rotates, so that an unreadable checkpoint does not block a concurrent one.
       startMerge(uncovered.get(Math.floorMod(attemptCount++, uncovered.size())));
@@ -169,7 +170,7 @@ public final class CheckpointFollower {
           Optional<ParsedCheckpoint> successor =
               catalog.listNewest().stream()
                   .map(CheckpointCatalog.Known::checkpoint)
-                  .filter(newer -> newer.supersedes(checkpoint))
+                  .filter(newer -> newer.supersedesCheckpoint(checkpoint))
                   .findFirst();
           return successor.isPresent() && supersededFailureCount++ < MAX_SUPERSEDED_FAILURE_COUNT
               ? mergeCheckpoint(successor.get())
@@ -184,11 +185,11 @@ public final class CheckpointFollower {
   private void observeMerge(CompletableFuture<DotSet> mergedVector) {
     isMerging = true;
     setBacklogPaused(!hasFailed);
-    scheduler.observe(
+    scheduler.observeFuture(
         mergedVector,
         vector -> {
           hasFailed = false;
-          retryTimer.reset();
+          retryTimer.resetTimer();
           supersededFailureCount = 0;
           inbox.acceptCheckpoint(vector);
           finishMerge();
@@ -202,7 +203,7 @@ public final class CheckpointFollower {
                     error.getMessage());
           }
           hasFailed = true;
-          retryTimer.schedule();
+          retryTimer.scheduleRetry();
           finishMerge();
         });
   }
@@ -233,6 +234,6 @@ public final class CheckpointFollower {
   }
 
   private DotSet findMissingDots() {
-    return catalog.getCoveredDots().minus(listener.getKnowledge());
+    return catalog.getCoveredDots().computeDifference(listener.getKnowledge());
   }
 }

@@ -37,7 +37,7 @@ final class CommitLookup {
     storedDotsByConnection.replaceAll((_, stored) -> stored.intersect(dots));
     DotSet unconfirmed = dots;
     for (DotSet stored : storedDotsByConnection.values()) {
-      unconfirmed = unconfirmed.minus(stored);
+      unconfirmed = unconfirmed.computeDifference(stored);
     }
     // One server at a time, so that each commit is transferred once.
     CompletableFuture<DotSet> absent = CompletableFuture.completedFuture(unconfirmed);
@@ -63,13 +63,15 @@ final class CommitLookup {
             .setGetCommits(GetCommits.newBuilder().setDots(WireTypes.toProto(page)))
             .build();
     return server
-        .send(Lane.BULK, request)
+        .sendRequest(Lane.BULK, request)
         .thenCompose(response -> {
           DotSet stored = page.intersect(AnnouncedSegment.collectDots(response.getCommits()));
-          storedDotsByConnection.merge(connectionNumber, stored, DotSet::union);
+          storedDotsByConnection.merge(connectionNumber, stored, DotSet::computeUnion);
           // A response has a size limit, so only an empty one ends the page.
           return queryServer(
-              server, absent.minus(stored), unqueried.minus(stored.isEmpty() ? page : stored));
+              server,
+              absent.computeDifference(stored),
+              unqueried.computeDifference(stored.isEmpty() ? page : stored));
         });
   }
 }

@@ -45,7 +45,7 @@ public final class FeedSet {
     private final GridServer server;
     private final RpcChannel channel;
     private final RetryTimer retryTimer =
-        new RetryTimer(scheduler, ServerPool.RETRY_DELAYS, this::open);
+        new RetryTimer(scheduler, ServerPool.RETRY_DELAYS, this::openFeed);
 
     /** Completes when the checkpoints announced so far are in the catalog. */
     private CompletableFuture<Void> announcements = CompletableFuture.completedFuture(null);
@@ -66,13 +66,14 @@ public final class FeedSet {
     }
 
     /** Sends {@code request} on the feed's own connection, never on a later one. */
-    CompletableFuture<Response> send(Request.Builder request) {
+    CompletableFuture<Response> sendRequest(Request.Builder request) {
       return channel.sendRequest(request.setFolderId(folderId).build());
     }
 
     /** Completes when the feed has announced all that the server held at this call. */
     CompletableFuture<Void> awaitBarrier(boolean isPartial) {
-      return send(Request.newBuilder().setBarrier(Barrier.newBuilder().setIsPartial(isPartial)))
+      return sendRequest(
+              Request.newBuilder().setBarrier(Barrier.newBuilder().setIsPartial(isPartial)))
           .thenCompose(_ -> awaitAnnouncements());
     }
 
@@ -83,21 +84,21 @@ public final class FeedSet {
           _ -> announcementCount == awaitedCount ? announcements : awaitAnnouncements());
     }
 
-    private void open() {
+    private void openFeed() {
       if (!channel.isOpen() || !equals(feeds.get(server.getNumber()))) {
         return;
       }
-      scheduler.observe(
-          CheckpointCatalog.listCheckpoints(this::send)
+      scheduler.observeFuture(
+          CheckpointCatalog.listCheckpoints(this::sendRequest)
               .thenCompose(this::loadNewestCheckpoint)
-              .thenCompose(this::subscribe),
+              .thenCompose(this::sendSubscription),
           _ -> {
             isSubscribed = true;
             returnCredit();
             follower.requestMissingDots();
             onSubscribed.run();
           },
-          _ -> retryTimer.schedule());
+          _ -> retryTimer.scheduleRetry());
     }
 
     /** Returns the server's newest checkpoint, and starts its merge if that is worth it. */
@@ -109,7 +110,7 @@ public final class FeedSet {
         return CompletableFuture.completedFuture(Optional.empty());
       }
       return catalog
-          .loadCheckpoint(newest.getLast(), this::send)
+          .loadCheckpoint(newest.getLast(), this::sendRequest)
           .thenApply(checkpoint -> {
             checkpoint.ifPresent(
                 known -> follower.offerCheckpoint(known, newest.getLast().getIsBase()));
@@ -118,17 +119,17 @@ public final class FeedSet {
     }
 
     /** The follower obtains what {@code checkpoint} covers, so the feed need not announce that. */
-    private CompletableFuture<Response> subscribe(Optional<ParsedCheckpoint> checkpoint) {
+    private CompletableFuture<Response> sendSubscription(Optional<ParsedCheckpoint> checkpoint) {
       DotSet covered = checkpoint.map(ParsedCheckpoint::vector).orElse(DotSet.EMPTY);
       isBacklogPaused = inbox.isAwaitingCheckpoint();
       Subscribe.Builder subscribe =
           Subscribe.newBuilder()
-              .setKnown(WireTypes.toProto(inbox.getKnowledge().minus(covered)))
+              .setKnown(WireTypes.toProto(inbox.getKnowledge().computeDifference(covered)))
               .setCredit(CREDIT_BATCH_COUNT)
               .setIsBacklogPaused(isBacklogPaused);
       checkpoint.ifPresent(
           known -> subscribe.setKnownCheckpointId(WireTypes.toProto(known.getId())));
-      return send(Request.newBuilder().setSubscribe(subscribe));
+      return sendRequest(Request.newBuilder().setSubscribe(subscribe));
     }
 
     private void acceptCheckpoint(CheckpointStatus status) {
@@ -140,15 +141,15 @@ public final class FeedSet {
 
     /** Retries, because a checkpoint can arrive before the statement that grants its writer. */
     private void loadCheckpoint(CheckpointStatus status, CompletableFuture<Void> loaded) {
-      scheduler.observe(
-          catalog.loadCheckpoint(status, this::send),
+      scheduler.observeFuture(
+          catalog.loadCheckpoint(status, this::sendRequest),
           _ -> {
             follower.requestMissingDots();
             loaded.complete(null);
           },
           error -> {
             if (channel.isOpen()) {
-              scheduler.schedule(HEADER_RETRY_DELAY, () -> loadCheckpoint(status, loaded));
+              scheduler.scheduleTask(HEADER_RETRY_DELAY, () -> loadCheckpoint(status, loaded));
             } else {
               loaded.completeExceptionally(error);
             }
@@ -218,7 +219,7 @@ public final class FeedSet {
   }
 
   /** Drops the feeds of closed connections and subscribes on new ones. */
-  public void reconcile() {
+  public void reconcileFeeds() {
     if (!permissions.canRead()) {
       feeds.clear();
       return;
@@ -228,7 +229,7 @@ public final class FeedSet {
       if (!feeds.containsKey(server.getNumber())) {
         Feed feed = new Feed(server, server.findChannel(Lane.INTERACTIVE).orElseThrow());
         feeds.put(server.getNumber(), feed);
-        feed.open();
+        feed.openFeed();
       }
     }
   }

@@ -33,28 +33,28 @@ public final class GapRepair {
 
   public void addMissingDots(DotSet dots) {
     if (!missingDots.containsAll(dots)) {
-      missingDots = missingDots.union(dots);
-      retryTimer.expedite();
+      missingDots = missingDots.computeUnion(dots);
+      retryTimer.expediteRetry();
     }
   }
 
   /** Retries early, because a new connection or a new key may make the segments readable. */
   public void expediteRetry() {
     if (!missingDots.isEmpty()) {
-      retryTimer.expedite();
+      retryTimer.expediteRetry();
     }
   }
 
   private void queryFeeds() {
     missingDots = inbox.removeResolvedDots(missingDots);
     if (missingDots.isEmpty()) {
-      retryTimer.reset();
+      retryTimer.resetTimer();
       return;
     }
     if (feeds.listSubscribedFeeds().isEmpty()) {
       return;
     }
-    retryTimer.schedule();
+    retryTimer.scheduleRetry();
     // During a catch-up most missing dots are merely later in the feeds.
     if (!inbox.isCatchingUp()) {
       for (Feed feed : feeds.listSubscribedFeeds()) {
@@ -72,9 +72,9 @@ public final class GapRepair {
       return;
     }
     GetCommits.Builder getCommits = GetCommits.newBuilder().setDots(WireTypes.toProto(query));
-    scheduler.observe(
-        feed.send(Request.newBuilder().setGetCommits(getCommits)),
-        response -> new Page(feed, query).accept(response.getCommits()),
+    scheduler.observeFuture(
+        feed.sendRequest(Request.newBuilder().setGetCommits(getCommits)),
+        response -> new Page(feed, query).acceptBatch(response.getCommits()),
         _ -> busyFeeds.remove(feed));
   }
 
@@ -89,9 +89,9 @@ public final class GapRepair {
       this.remainingDots = query;
     }
 
-    void accept(FeedBatch batch) {
+    void acceptBatch(FeedBatch batch) {
       unsettledCount = batch.getAnnouncementsCount() + 1;
-      DotSet remaining = remainingDots.minus(AnnouncedSegment.collectDots(batch));
+      DotSet remaining = remainingDots.computeDifference(AnnouncedSegment.collectDots(batch));
       remainingDots = remaining.equals(remainingDots) ? DotSet.EMPTY : remaining;
       inbox.acceptBatch(feed.getServer().getNumber(), batch, this::countDown);
       countDown();

@@ -76,14 +76,14 @@ public final class LostCommitRepair {
     needsCheck = true;
     if (!isChecking) {
       isChecking = true;
-      scheduler.schedule(CHECK_DELAY, this::runCheck);
+      scheduler.scheduleTask(CHECK_DELAY, this::runCheck);
     }
   }
 
   /** The barrier is partial, because a full one waits for the segments that failed to load. */
   private void runCheck() {
     needsCheck = false;
-    scheduler.observe(
+    scheduler.observeFuture(
         barriers
             .startBarrier(/* isPartial= */ true)
             .thenCompose(_ -> lookup.findAbsentDots(getUncoveredDots()))
@@ -114,11 +114,12 @@ public final class LostCommitRepair {
   private void confirmLoss() {
     isConfirming = true;
     DotSet dots = getUncoveredDots();
-    scheduler.observe(
+    scheduler.observeFuture(
         commitBarrier.get().thenCompose(_ -> lookup.findAbsentDots(dots)),
         absent -> {
           isConfirming = false;
-          DotSet lost = absent.intersect(inbox.getKnowledge()).minus(catalog.getCoveredDots());
+          DotSet lost =
+              absent.intersect(inbox.getKnowledge()).computeDifference(catalog.getCoveredDots());
           if (!lost.isEmpty()) {
             onLost.accept(lost);
           }
@@ -130,7 +131,10 @@ public final class LostCommitRepair {
   }
 
   private DotSet getUncoveredDots() {
-    return inbox.getKnowledge().union(inbox.getFailedDots()).minus(catalog.getCoveredDots());
+    return inbox
+        .getKnowledge()
+        .computeUnion(inbox.getFailedDots())
+        .computeDifference(catalog.getCoveredDots());
   }
 
   private CompletableFuture<Void> resendCommits(DotSet dots) {
@@ -147,7 +151,7 @@ public final class LostCommitRepair {
   private CompletableFuture<Void> resendCommit(ByteString bytes) {
     SignedCommit commit;
     try {
-      commit = Commits.parse(Signed.parseFrom(bytes));
+      commit = Commits.parseCommit(Signed.parseFrom(bytes));
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -159,7 +163,7 @@ public final class LostCommitRepair {
     return Futures.awaitAll(
         pool.listReachableServers().stream()
             .filter(server -> commit.holders().numbers().contains(server.getNumber()))
-            .map(server -> Futures.ignoreIoFailure(server.send(Lane.BULK, request)))
+            .map(server -> Futures.ignoreIoFailure(server.sendRequest(Lane.BULK, request)))
             .toList());
   }
 }

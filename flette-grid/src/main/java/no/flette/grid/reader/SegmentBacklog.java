@@ -10,8 +10,8 @@ import java.util.Queue;
 import no.flette.core.Dot;
 
 /**
- * The segments that wait to be read. Replicas take turns in the order of arrival, and each
- * replica's segments leave in log order. Servers announce different subsets of a log, so plain
+ * The segments that wait to be read. Replicas are served round-robin in the order of arrival, and
+ * each replica's segments leave in log order. Servers announce different subsets of a log, so plain
  * arrival order would fill the loader's budget with segments whose predecessors are still queued.
  */
 final class SegmentBacklog {
@@ -22,7 +22,7 @@ final class SegmentBacklog {
     return replicaIds.isEmpty();
   }
 
-  void add(AnnouncedSegment segment) {
+  void addSegment(AnnouncedSegment segment) {
     long replicaId = getFirstDot(segment).replicaId();
     replicaIds.add(replicaId);
     segmentsByReplicaId
@@ -31,7 +31,7 @@ final class SegmentBacklog {
         .add(segment);
   }
 
-  AnnouncedSegment remove() {
+  AnnouncedSegment removeSegment() {
     long replicaId = replicaIds.remove();
     Queue<AnnouncedSegment> segments = Objects.requireNonNull(segmentsByReplicaId.get(replicaId));
     if (segments.size() == 1) {

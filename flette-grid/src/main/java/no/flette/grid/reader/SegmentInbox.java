@@ -23,7 +23,7 @@ import no.flette.grid.proto.Commit;
 import no.flette.grid.proto.FeedBatch;
 import no.flette.grid.proto.Signed;
 import no.flette.grid.transfer.AnnouncedShares;
-import no.flette.grid.transfer.Outcome;
+import no.flette.grid.transfer.ItemResult;
 import no.flette.grid.transfer.ShareTransfer;
 import no.flette.grid.trust.Commits;
 import no.flette.grid.trust.FolderPermissions;
@@ -139,7 +139,7 @@ public final class SegmentInbox implements SegmentLoader.Listener {
 
   /** Returns those of {@code dots} that are neither merged nor in a malformed segment. */
   DotSet removeResolvedDots(DotSet dots) {
-    return dots.minus(getKnowledge()).minus(malformedDots);
+    return dots.computeDifference(getKnowledge()).computeDifference(malformedDots);
   }
 
   public long countUnmergedRecords() {
@@ -147,14 +147,14 @@ public final class SegmentInbox implements SegmentLoader.Listener {
     entries
         .values()
         .forEach(entry -> announced.addAll(entry.segment().getCommit().getDots().listIntervals()));
-    return DotSet.ofIntervals(announced).minus(getKnowledge()).listIntervals().stream()
+    return DotSet.ofIntervals(announced).computeDifference(getKnowledge()).listIntervals().stream()
         .mapToLong(interval -> interval.last() - interval.first() + 1)
         .sum();
   }
 
   /** Reports that the listener has merged a checkpoint with {@code vector}. */
   void acceptCheckpoint(DotSet vector) {
-    failedDots = failedDots.minus(vector);
+    failedDots = failedDots.computeDifference(vector);
     delivery.wakeItems(vector);
     onMerged.run();
     completeWaiters();
@@ -166,8 +166,9 @@ public final class SegmentInbox implements SegmentLoader.Listener {
    * @param skipsUnreadable whether one failed attempt to read a segment suffices
    */
   void completeWhenMerged(DotSet dots, boolean skipsUnreadable, CompletableFuture<Void> result) {
-    DotSet required = skipsUnreadable ? dots : dots.union(failedDots);
-    MergeWaiter waiter = new MergeWaiter(result, required.minus(getKnowledge()), skipsUnreadable);
+    DotSet required = skipsUnreadable ? dots : dots.computeUnion(failedDots);
+    MergeWaiter waiter =
+        new MergeWaiter(result, required.computeDifference(getKnowledge()), skipsUnreadable);
     entries.values().forEach(entry -> waiter.unsettled.add(entry.segment()));
     waiters.add(waiter);
     completeWaiters();
@@ -224,12 +225,12 @@ public final class SegmentInbox implements SegmentLoader.Listener {
                 announced.isLive());
             onMerged.run();
           }
-          failedDots = failedDots.minus(dots);
+          failedDots = failedDots.computeDifference(dots);
           settleEntry(announced);
         };
     DotSet missing = segment.findMissingContext(getKnowledge());
     var priority = CausalDelivery.Priority.classifySegment(dots, announced.isUrgent());
-    delivery.add(new CausalDelivery.Item(dots, missing, priority, merge));
+    delivery.addItem(new CausalDelivery.Item(dots, missing, priority, merge));
   }
 
   @Override
@@ -237,7 +238,7 @@ public final class SegmentInbox implements SegmentLoader.Listener {
     SignedCommit commit = announced.getCommit();
     DotSet dots = commit.getDots();
     if (error instanceof FormatException && !malformedDots.containsAll(dots)) {
-      malformedDots = malformedDots.union(dots);
+      malformedDots = malformedDots.computeUnion(dots);
       logProblem(
           "segment " + commit.firstDot() + " of device '" + commit.device() + "' is malformed",
           error);
@@ -248,10 +249,10 @@ public final class SegmentInbox implements SegmentLoader.Listener {
     if (!failedDots.containsAll(dots)) {
       saveCommit(commit);
     }
-    failedDots = failedDots.union(dots);
+    failedDots = failedDots.computeUnion(dots);
     for (MergeWaiter waiter : waiters) {
       if (!waiter.skipsUnreadable && waiter.unsettled.contains(announced)) {
-        waiter.requiredDots = waiter.requiredDots.union(dots);
+        waiter.requiredDots = waiter.requiredDots.computeUnion(dots);
       }
     }
     onGap.accept(dots);
@@ -270,7 +271,7 @@ public final class SegmentInbox implements SegmentLoader.Listener {
       return Optional.empty();
     }
     try {
-      SignedCommit commit = Commits.parse(announcement.getCommit());
+      SignedCommit commit = Commits.parseCommit(announcement.getCommit());
       if (!commit.folder().equals(permissions.getFolderId())) {
         throw new FormatException("the commit belongs to folder " + commit.folder());
       }
@@ -287,7 +288,7 @@ public final class SegmentInbox implements SegmentLoader.Listener {
     }
     Membership membership = permissions.getMembership();
     List<SignedCommit> commits = segments.stream().map(AnnouncedSegment::getCommit).toList();
-    scheduler.observe(
+    scheduler.observeFuture(
         scheduler.runComputation(
             lane,
             commits.size() * VERIFICATION_COST_BYTES,
@@ -295,7 +296,7 @@ public final class SegmentInbox implements SegmentLoader.Listener {
         outcomes -> {
           List<AnnouncedSegment> verified = new ArrayList<>();
           for (int index = 0; index < segments.size(); index++) {
-            if (outcomes.get(index) instanceof Outcome.Failure(IOException error)) {
+            if (outcomes.get(index) instanceof ItemResult.Failure(IOException error)) {
               rejectCommit(segments.get(index), membership, error);
             } else {
               verified.add(segments.get(index));
@@ -305,9 +306,9 @@ public final class SegmentInbox implements SegmentLoader.Listener {
         });
   }
 
-  private static Outcome<SignedCommit> verifyCommit(SignedCommit commit, Membership membership) {
-    return Outcome.capture(() -> {
-      Commits.verify(commit, membership);
+  private static ItemResult<SignedCommit> verifyCommit(SignedCommit commit, Membership membership) {
+    return ItemResult.captureResult(() -> {
+      Commits.verifyCommit(commit, membership);
       return commit;
     });
   }

@@ -79,7 +79,7 @@ public final class SegmentLoader {
     for (AnnouncedSegment segment : segments) {
       int shareCount = segment.listInlineShares().size();
       if (!segment.isUrgent()) {
-        (segment.isLive() ? liveQueue : backlog).add(segment);
+        (segment.isLive() ? liveQueue : backlog).addSegment(segment);
       } else if (shareCount == 0) {
         withoutShares.add(segment);
       } else if (shareCount == FRAGMENT_COUNT) {
@@ -87,7 +87,7 @@ public final class SegmentLoader {
       } else {
         awaitingShares.put(
             segment,
-            scheduler.schedule(
+            scheduler.scheduleTask(
                 INLINE_SHARE_TIMEOUT,
                 () -> {
                   awaitingShares.remove(segment);
@@ -127,7 +127,7 @@ public final class SegmentLoader {
     while (canReadBacklog()) {
       List<AnnouncedSegment> batch = new ArrayList<>();
       while (canReadBacklog() && batch.size() < MAX_BATCH_COUNT) {
-        AnnouncedSegment segment = (liveQueue.isEmpty() ? backlog : liveQueue).remove();
+        AnnouncedSegment segment = (liveQueue.isEmpty() ? backlog : liveQueue).removeSegment();
         charged.add(segment);
         chargedBytes.addUsage(segment.getBodyBytes());
         batch.add(segment);
@@ -147,12 +147,12 @@ public final class SegmentLoader {
     SignedCommit commit = segment.getCommit();
     List<ReceivedShare> shares = segment.listInlineShares();
     ShareDecoding decoding = new ShareDecoding(commit.body().getFirst(), shares, 0);
-    scheduler.observe(
+    scheduler.observeFuture(
         scheduler
             .runComputation(
                 Lane.INTERACTIVE,
                 segment.getBodyBytes(),
-                () -> parseBody(commit, decoding.decode(new ChunkDecoder(keys))))
+                () -> parseBody(commit, decoding.decodeShares(new ChunkDecoder(keys))))
             .thenCompose(body -> completeBody(Lane.INTERACTIVE, commit, body)),
         decoded -> listener.onLoaded(segment, decoded),
         _ -> readBodies(Lane.INTERACTIVE, List.of(segment)));
@@ -167,10 +167,10 @@ public final class SegmentLoader {
     Iterator<CompletableFuture<byte[]>> chunks = transfer.readChunks(lane, reads).iterator();
     for (AnnouncedSegment segment : segments) {
       SignedCommit commit = segment.getCommit();
-      scheduler.observe(
+      scheduler.observeFuture(
           ShareTransfer.concatenateChunks(chunks, commit.body().size())
-              .thenCompose(
-                  bytes -> scheduler.offload(lane, () -> parseBody(commit, bytes.toByteArray())))
+              .thenCompose(bytes ->
+                  scheduler.offloadWork(lane, () -> parseBody(commit, bytes.toByteArray())))
               .thenCompose(body -> completeBody(lane, commit, body)),
           decoded -> listener.onLoaded(segment, decoded),
           error -> listener.onFailure(segment, error));
@@ -179,7 +179,7 @@ public final class SegmentLoader {
 
   /** Also decodes a segment without a base vector, which saves a second step on a worker. */
   private static Body parseBody(SignedCommit commit, byte[] bytes) throws FormatException {
-    SegmentCodec.Parsed parsed = SegmentCodec.parse(ChunkSalts.removeSalts(bytes));
+    SegmentCodec.Parsed parsed = SegmentCodec.parseSegment(ChunkSalts.removeSalts(bytes));
     return new Body(
         parsed, parsed.baseChunks().isEmpty() ? decodeBody(commit, parsed, DotSet.EMPTY) : null);
   }
@@ -192,12 +192,12 @@ public final class SegmentLoader {
             .getBaseVectors()
             .loadVector(lane, body.parsed().baseChunks(), commit.holders())
             .thenCompose(base ->
-                scheduler.offload(lane, () -> decodeBody(commit, body.parsed(), base.dots())));
+                scheduler.offloadWork(lane, () -> decodeBody(commit, body.parsed(), base.dots())));
   }
 
   private static FactoredSegment decodeBody(
       SignedCommit commit, SegmentCodec.Parsed parsed, DotSet base) throws FormatException {
-    FactoredSegment segment = SegmentCodec.decode(parsed, base);
+    FactoredSegment segment = SegmentCodec.decodeSegment(parsed, base);
     DotSet dots = segment.additions().getDots();
     if (!dots.equals(commit.getDots())) {
       throw new FormatException(

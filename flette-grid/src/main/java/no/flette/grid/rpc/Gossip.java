@@ -24,18 +24,19 @@ final class Gossip {
   private Gossip() {}
 
   /** Runs the client side until neither end has a statement that the other lacks. */
-  static CompletableFuture<Void> synchronize(
+  static CompletableFuture<Void> synchronizeMembership(
       RpcChannel channel, MembershipStore store, Fingerprint self) {
-    return sendHello(channel, createHello(store.get()))
+    return sendHello(channel, createHello(store.getMembership()))
         .exceptionallyCompose(error -> {
           IOException cause = Futures.requireIoException(error);
           Optional<Signed> enrollment =
               RemoteException.hasCode(cause, Failure.Code.UNKNOWN_PEER)
-                  ? store.get().findEnrollment(self)
+                  ? store.getMembership().findEnrollment(self)
                   : Optional.empty();
           return enrollment.isEmpty()
               ? CompletableFuture.failedFuture(cause)
-              : sendHello(channel, createHello(store.get()).addStatements(enrollment.get()));
+              : sendHello(
+                  channel, createHello(store.getMembership()).addStatements(enrollment.get()));
         })
         .thenCompose(reply -> continueExchange(channel, store, reply, 1));
   }
@@ -91,16 +92,16 @@ final class Gossip {
                   + PROTOCOL_VERSION));
     }
     return store
-        .merge(received.getStatementsList())
+        .mergeStatements(received.getStatementsList())
         .thenCompose(_ -> {
-          if (hasDigest(store.get(), received.getMembershipDigest())) {
+          if (hasDigest(store.getMembership(), received.getMembershipDigest())) {
             return CompletableFuture.completedFuture(null);
           }
           if (round == MAX_ROUND_COUNT) {
             return CompletableFuture.failedFuture(
                 new IOException("memberships still differ after " + round + " exchanges"));
           }
-          return sendHello(channel, createReply(store.get(), received))
+          return sendHello(channel, createReply(store.getMembership(), received))
               .thenCompose(reply -> continueExchange(channel, store, reply, round + 1));
         });
   }

@@ -87,7 +87,7 @@ final class InboundRequests {
     }
     if (!backlog.isEmpty() && connection.getUnsentBytes() > 0 && !isPollScheduled) {
       isPollScheduled = true;
-      scheduler.schedule(
+      scheduler.scheduleTask(
           DRAIN_POLL_INTERVAL,
           () -> {
             isPollScheduled = false;
@@ -112,7 +112,8 @@ final class InboundRequests {
         response -> {
           activeBytes -= cost;
           barrierCount -= barrierCost;
-          connection.send(Frame.newBuilder().setRequestId(requestId).setResponse(response).build());
+          connection.sendMessage(
+              Frame.newBuilder().setRequestId(requestId).setResponse(response).build());
           drainBacklog();
         };
     CompletableFuture<Response> result =
@@ -120,7 +121,7 @@ final class InboundRequests {
             ? RpcChannel.refuseRequest(
                 Failure.Code.UNAVAILABLE, MAX_BARRIER_COUNT + " barriers are already waiting")
             : handler.onRequest(request);
-    scheduler.observe(
+    scheduler.observeFuture(
         result,
         finishRequest,
         error ->

@@ -51,7 +51,7 @@ public final class MembershipExchange {
   }
 
   private CompletableFuture<Result> tryRemainingServers(Result result) {
-    List<ServerInfo> servers = store.get().listServers();
+    List<ServerInfo> servers = store.getMembership().listServers();
     result.reachedServers().retainAll(servers);
     result.failures().keySet().retainAll(servers);
     CompletableFuture<?>[] attempts =
@@ -67,8 +67,8 @@ public final class MembershipExchange {
 
   private CompletableFuture<Void> tryServer(ServerInfo server, Result result) {
     CompletableFuture<Void> done = new CompletableFuture<>();
-    scheduler.observe(
-        connect(server).thenCompose(this::synchronizeAndClose),
+    scheduler.observeFuture(
+        connectToServer(server).thenCompose(this::synchronizeAndClose),
         _ -> {
           result.reachedServers().add(server);
           done.complete(null);
@@ -80,21 +80,21 @@ public final class MembershipExchange {
     return done;
   }
 
-  private CompletableFuture<RpcChannel> connect(ServerInfo server) {
+  private CompletableFuture<RpcChannel> connectToServer(ServerInfo server) {
     CompletableFuture<RpcChannel> connected = new CompletableFuture<>();
     Scheduler.Timer timer =
-        scheduler.schedule(
+        scheduler.scheduleTask(
             CONNECT_TIMEOUT,
             () ->
                 connected.completeExceptionally(
                     new IOException("no answer within " + CONNECT_TIMEOUT.toSeconds() + " s")));
-    scheduler.observe(
-        network.connect(server.address(), server.fingerprint()),
+    scheduler.observeFuture(
+        network.connectToPeer(server.address(), server.fingerprint()),
         connection -> {
           RpcChannel channel =
               new RpcChannel(
                   environment, connection, new RefusingHandler("a client serves no requests"));
-          channel.start();
+          channel.startChannel();
           if (!connected.complete(channel)) {
             channel.close(new IOException("the connection opened after its timeout"));
           }
@@ -104,7 +104,7 @@ public final class MembershipExchange {
   }
 
   private CompletableFuture<Void> synchronizeAndClose(RpcChannel channel) {
-    return Gossip.synchronize(channel, store, self)
+    return Gossip.synchronizeMembership(channel, store, self)
         .whenComplete((_, _) -> channel.close(new IOException("the exchange has ended")));
   }
 }

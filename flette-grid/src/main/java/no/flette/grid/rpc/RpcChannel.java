@@ -79,9 +79,9 @@ public final class RpcChannel {
   }
 
   /** Starts delivery to the handler. Called once. */
-  public void start() {
-    stallDetector.start();
-    connection.start(
+  public void startChannel() {
+    stallDetector.startTimer();
+    connection.startReceiving(
         new Connection.Listener() {
           @Override
           public void onFrame(byte[] frame) {
@@ -118,9 +118,9 @@ public final class RpcChannel {
     stallDetector.markBusy();
     if (size > LARGE_REQUEST_BYTES) {
       // On a slow link the request can take longer to arrive than the response timeout.
-      connection.send(LARGE_REQUEST_PREFIX);
+      connection.sendMessage(LARGE_REQUEST_PREFIX);
     }
-    connection.send(Frame.newBuilder().setRequestId(requestId).setRequest(request).build());
+    connection.sendMessage(Frame.newBuilder().setRequestId(requestId).setRequest(request).build());
     return result;
   }
 
@@ -129,7 +129,7 @@ public final class RpcChannel {
     if (getUnsentBytes() > MAX_UNSENT_BYTES) {
       close(new IOException("peer has not read " + getUnsentBytes() + " queued bytes"));
     } else if (isOpen()) {
-      connection.send(Frame.newBuilder().setNotification(notification).build());
+      connection.sendMessage(Frame.newBuilder().setNotification(notification).build());
     }
   }
 
@@ -165,7 +165,7 @@ public final class RpcChannel {
       return;
     }
     closeCause = cause;
-    stallDetector.stop();
+    stallDetector.stopTimer();
     inbound.close();
     connection.close();
     scheduler.execute(() -> {
@@ -245,7 +245,7 @@ public final class RpcChannel {
     @Override
     public void sendHeartbeat() {
       if (getUnsentBytes() == 0) {
-        connection.send(HEARTBEAT);
+        connection.sendMessage(HEARTBEAT);
       }
     }
 

@@ -48,7 +48,7 @@ public final class RpcServer implements Closeable {
      * each request against the current membership. The channel closes when the peer is revoked or
      * removed.
      */
-    RpcChannel.Handler accept(Member peer, RpcChannel channel);
+    RpcChannel.Handler acceptChannel(Member peer, RpcChannel channel);
   }
 
   private final Environment environment;
@@ -72,7 +72,7 @@ public final class RpcServer implements Closeable {
     this.scheduler = environment.scheduler();
     this.store = store;
     this.acceptor = acceptor;
-    this.listener = network.listen(address, this::acceptConnection);
+    this.listener = network.listenOnAddress(address, this::acceptConnection);
     store.addListener(membershipListener);
   }
 
@@ -90,7 +90,7 @@ public final class RpcServer implements Closeable {
   private void acceptConnection(Connection connection) {
     Session session = new Session(connection);
     sessions.add(session);
-    if (store.get().findMember(connection.getPeer()).isEmpty()) {
+    if (store.getMembership().findMember(connection.getPeer()).isEmpty()) {
       unknownSessions.add(session);
       connection.setMaxFrameBytes(MAX_UNKNOWN_PEER_FRAME_BYTES);
     }
@@ -100,11 +100,11 @@ public final class RpcServer implements Closeable {
       unknownSessions.remove(oldest);
       oldest.channel.close(new IOException("too many connections from unknown keys"));
     }
-    session.channel.start();
+    session.channel.startChannel();
   }
 
   private void applyMembership() {
-    Membership membership = store.get();
+    Membership membership = store.getMembership();
     Notification update =
         Notification.newBuilder()
             .setMembershipUpdate(
@@ -146,7 +146,7 @@ public final class RpcServer implements Closeable {
       this.connection = connection;
       channel = new RpcChannel(environment, connection, this);
       admissionTimer =
-          scheduler.schedule(
+          scheduler.scheduleTask(
               ADMISSION_TIMEOUT,
               () ->
                   channel.close(
@@ -197,11 +197,11 @@ public final class RpcServer implements Closeable {
             "client uses protocol version %s; the server supports %s"
                 .formatted(hello.getProtocolVersion(), Gossip.PROTOCOL_VERSION));
       }
-      return store.merge(hello.getStatementsList()).thenCompose(_ -> admitPeer(hello));
+      return store.mergeStatements(hello.getStatementsList()).thenCompose(_ -> admitPeer(hello));
     }
 
     private CompletableFuture<Response> admitPeer(Hello hello) {
-      Membership membership = store.get();
+      Membership membership = store.getMembership();
       Optional<Member> member = membership.findMember(channel.getPeer());
       if (member.isEmpty()) {
         return CompletableFuture.failedFuture(createRefusal(membership, channel.getPeer()));
@@ -210,7 +210,7 @@ public final class RpcServer implements Closeable {
         admissionTimer.cancel();
         unknownSessions.remove(this);
         connection.setMaxFrameBytes(Network.MAX_FRAME_BYTES);
-        handler = acceptor.accept(member.get(), channel);
+        handler = acceptor.acceptChannel(member.get(), channel);
       }
       return CompletableFuture.completedFuture(
           Response.newBuilder().setHello(Gossip.createReply(membership, hello)).build());

@@ -85,14 +85,14 @@ public final class ServerLink {
     } else {
       store.removeListener(membershipListener);
       cancelRetry();
-      disconnect(new IOException("the link is disabled"));
+      disconnectFromServer(new IOException("the link is disabled"));
     }
   }
 
   /** Ends the current connection or attempt. An enabled link then connects again. */
-  public void disconnect(IOException cause) {
+  public void disconnectFromServer(IOException cause) {
     if (attempt != null) {
-      attempt.abort(cause);
+      attempt.abortAttempt(cause);
     }
   }
 
@@ -126,8 +126,12 @@ public final class ServerLink {
   private void applyMembership() {
     if (attempt == null) {
       reconnectNow();
-    } else if (store.get().findServer(serverNumber).filter(attempt::hasEndpoint).isEmpty()) {
-      attempt.abort(
+    } else if (store
+        .getMembership()
+        .findServer(serverNumber)
+        .filter(attempt::hasEndpoint)
+        .isEmpty()) {
+      attempt.abortAttempt(
           new IOException("server " + serverNumber + " was removed or has a new address"));
     } else {
       attempt.synchronizeMembership();
@@ -136,7 +140,7 @@ public final class ServerLink {
 
   private void reconnectNow() {
     resetBackoff();
-    connect();
+    connectToServer();
   }
 
   private void resetBackoff() {
@@ -144,12 +148,12 @@ public final class ServerLink {
     refusalCount = 0;
   }
 
-  private void connect() {
+  private void connectToServer() {
     cancelRetry();
     if (!isEnabled || attempt != null) {
       return;
     }
-    Optional<ServerInfo> server = store.get().findServer(serverNumber);
+    Optional<ServerInfo> server = store.getMembership().findServer(serverNumber);
     if (server.isEmpty()) {
       lastFailure = new IOException("no server has number " + serverNumber);
       return;
@@ -158,8 +162,8 @@ public final class ServerLink {
     attempt = next;
     environment
         .scheduler()
-        .observe(
-            network.connect(server.get().address(), server.get().fingerprint()),
+        .observeFuture(
+            network.connectToPeer(server.get().address(), server.get().fingerprint()),
             next::openChannel,
             next::onClose);
   }
@@ -171,7 +175,8 @@ public final class ServerLink {
             : FAILURE_DELAYS.getDelay(failureCount++).toMillis();
     long delayMillis = environment.random().nextLong(backoffMillis / 2, backoffMillis + 1);
 
-    retryTimer = environment.scheduler().schedule(Duration.ofMillis(delayMillis), this::connect);
+    retryTimer =
+        environment.scheduler().scheduleTask(Duration.ofMillis(delayMillis), this::connectToServer);
   }
 
   private void cancelRetry() {
@@ -202,7 +207,7 @@ public final class ServerLink {
 
     void openChannel(Connection connection) {
       channel = new RpcChannel(environment, connection, this);
-      channel.start();
+      channel.startChannel();
       if (isEnded) {
         channel.close(lastFailure);
       } else {
@@ -210,7 +215,7 @@ public final class ServerLink {
       }
     }
 
-    void abort(IOException cause) {
+    void abortAttempt(IOException cause) {
       if (channel == null) {
         onClose(cause);
       } else {
@@ -224,10 +229,10 @@ public final class ServerLink {
         isSynchronizing = true;
         environment
             .scheduler()
-            .observe(
-                Gossip.synchronize(channel, store, self),
+            .observeFuture(
+                Gossip.synchronizeMembership(channel, store, self),
                 _ -> finishSynchronization(),
-                this::abort);
+                this::abortAttempt);
       }
     }
 
@@ -255,7 +260,7 @@ public final class ServerLink {
     public void onNotification(Notification notification) {
       if (notification.hasMembershipUpdate()) {
         if (!Gossip.hasDigest(
-            store.get(), notification.getMembershipUpdate().getMembershipDigest())) {
+            store.getMembership(), notification.getMembershipUpdate().getMembershipDigest())) {
           synchronizeMembership();
         }
       } else if (isUp) {

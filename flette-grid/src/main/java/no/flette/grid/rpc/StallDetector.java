@@ -49,7 +49,7 @@ final class StallDetector {
     this.target = target;
   }
 
-  void start() {
+  void startTimer() {
     scheduleTick(IDLE_INTERVAL);
   }
 
@@ -62,7 +62,7 @@ final class StallDetector {
     }
   }
 
-  void stop() {
+  void stopTimer() {
     if (timer != null) {
       timer.cancel();
       timer = null;
@@ -72,7 +72,7 @@ final class StallDetector {
   private void scheduleTick(Duration tickInterval) {
     interval = tickInterval;
     Duration delay = interval.equals(IDLE_INTERVAL) ? computeIdleDelay() : interval;
-    timer = environment.scheduler().schedule(delay, this::checkProgress);
+    timer = environment.scheduler().scheduleTask(delay, this::checkProgress);
   }
 
   /**

@@ -77,11 +77,11 @@ public final class BaseVectors {
           transfer
               .readConcatenation(lane, chunks, holders)
               .thenCompose(bytes ->
-                  scheduler.offload(
+                  scheduler.offloadWork(
                       lane,
                       () -> new BaseVector(chunks, BaseVector.decodeDots(bytes.toByteArray()))));
       reads.put(chunks, read);
-      scheduler.observe(
+      scheduler.observeFuture(
           read,
           vector -> {
             reads.remove(chunks);
@@ -110,8 +110,8 @@ public final class BaseVectors {
   void removeLostVectors(List<PackRange> lost) {
     Predicate<BaseVector> isLost =
         vector ->
-            !PackRanges.subtract(vector.listRanges(), lost)
-                .equals(PackRanges.coalesce(vector.listRanges()));
+            !PackRanges.subtractRanges(vector.listRanges(), lost)
+                .equals(PackRanges.coalesceRanges(vector.listRanges()));
     cache.values().removeIf(isLost);
     if (isLost.test(preferred)) {
       setPreferred(BaseVector.NONE);

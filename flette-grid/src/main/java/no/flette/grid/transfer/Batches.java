@@ -12,7 +12,7 @@ final class Batches {
    * Returns consecutive sublists of at most {@code maxCount} items and {@code maxBytes} each. An
    * item larger than {@code maxBytes} is a batch by itself.
    */
-  static <T> List<List<T>> partition(
+  static <T> List<List<T>> partitionItems(
       List<T> items, int maxCount, ToIntFunction<T> getBytes, int maxBytes) {
     List<List<T>> batches = new ArrayList<>();
     int start = 0;

@@ -95,11 +95,12 @@ final class ChunkFetch {
     this.keys = keys;
     this.lane = lane;
     this.openTargets = new ArrayList<>(targets);
-    this.attempts = new AttemptGroup(pool, lane, AttemptGroup.Direction.DOWNLOAD, this::advance);
+    this.attempts =
+        new AttemptGroup(pool, lane, AttemptGroup.Direction.DOWNLOAD, this::advanceFetch);
   }
 
   /** Starts every request and decoding that the current state calls for. */
-  void advance() {
+  void advanceFetch() {
     openTargets.removeIf(target -> target.plaintext.isDone());
     decodeTargets(
         openTargets.stream()
@@ -159,7 +160,7 @@ final class ChunkFetch {
         Request.newBuilder().setFolderId(folderId.value()).setGetShares(getShares).build();
     attempts.observeResult(
         attempt,
-        server.send(lane, request),
+        server.sendRequest(lane, request),
         response -> {
           List<Share> shares = response.getShares().getSharesList();
           for (int index = 0; index < Math.min(spans.size(), shares.size()); index++) {
@@ -209,7 +210,7 @@ final class ChunkFetch {
   private void finishRequest(Attempt attempt, List<Target> targets) {
     targets.forEach(target -> target.attempts.remove(attempt));
     if (!attempts.isClosed()) {
-      advance();
+      advanceFetch();
     }
   }
 
@@ -224,34 +225,34 @@ final class ChunkFetch {
           new ShareDecoding(target.read.chunk(), List.copyOf(target.shares), target.rejectedCount));
     }
     long byteCount = decodings.stream().mapToLong(ShareDecoding::estimateDecodedBytes).sum();
-    scheduler.observe(
+    scheduler.observeFuture(
         scheduler.runComputation(
             lane, byteCount, () -> decodeAll(decodings, new ChunkDecoder(keys))),
         outcomes -> {
           for (int index = 0; index < targets.size(); index++) {
             finishDecoding(targets.get(index), decodings.get(index), outcomes.get(index));
           }
-          advance();
+          advanceFetch();
         });
   }
 
-  private static List<Outcome<byte[]>> decodeAll(
+  private static List<ItemResult<byte[]>> decodeAll(
       List<ShareDecoding> decodings, ChunkDecoder decoder) {
     return decodings.stream()
-        .map(decoding -> Outcome.capture(() -> decoding.decode(decoder)))
+        .map(decoding -> ItemResult.captureResult(() -> decoding.decodeShares(decoder)))
         .toList();
   }
 
   private static void finishDecoding(
-      Target target, ShareDecoding decoding, Outcome<byte[]> outcome) {
+      Target target, ShareDecoding decoding, ItemResult<byte[]> outcome) {
     target.isDecoding = false;
     switch (outcome) {
-      case Outcome.Success(byte[] plaintext) -> target.plaintext.complete(plaintext);
-      case Outcome.Failure(CorruptChunkException mismatch) -> {
+      case ItemResult.Success(byte[] plaintext) -> target.plaintext.complete(plaintext);
+      case ItemResult.Failure(CorruptChunkException mismatch) -> {
         target.rejectedCount = decoding.shares().size();
         target.lastFailure = mismatch;
       }
-      case Outcome.Failure(IOException error) -> target.plaintext.completeExceptionally(error);
+      case ItemResult.Failure(IOException error) -> target.plaintext.completeExceptionally(error);
     }
   }
 

@@ -66,7 +66,7 @@ public record HolderSteps(
   /** Makes the server compute its share of the {@code ranges} that it lacks. */
   CompletableFuture<Void> ensureRanges(List<PackRange> ranges) {
     return runSequentially(
-        Batches.partition(ranges, MAX_REQUEST_RANGE_COUNT, _ -> 0, 0).iterator(),
+        Batches.partitionItems(ranges, MAX_REQUEST_RANGE_COUNT, _ -> 0, 0).iterator(),
         batch -> {
           CheckRanges.Builder check =
               CheckRanges.newBuilder().addAllRanges(WireTypes.toRangeProtos(batch));
@@ -98,11 +98,11 @@ public record HolderSteps(
   public CompletableFuture<Void> putCommit(Signed commit, ByteString header) {
     Request.Builder request =
         Request.newBuilder().setPutCommit(PutCommit.newBuilder().setCommit(commit));
-    return send(lane, request)
+    return sendRequest(lane, request)
         .exceptionallyCompose(error -> {
           IOException failure = Futures.requireIoException(error);
           return RemoteException.hasCode(failure, Failure.Code.NOT_PREPARED)
-              ? prepareSegment(header, List.of()).thenCompose(_ -> send(lane, request))
+              ? prepareSegment(header, List.of()).thenCompose(_ -> sendRequest(lane, request))
               : CompletableFuture.failedFuture(failure);
         })
         .thenAccept(_ -> {});
@@ -119,7 +119,7 @@ public record HolderSteps(
   }
 
   private static List<List<Share>> partitionShares(List<Share> shares) {
-    return Batches.partition(
+    return Batches.partitionItems(
         shares, MAX_REQUEST_RANGE_COUNT, share -> share.getData().size(), MAX_REQUEST_BYTES);
   }
 
@@ -127,7 +127,7 @@ public record HolderSteps(
     return runSequentially(
         batches.iterator(),
         batch ->
-            send(
+            sendRequest(
                 lane,
                 Request.newBuilder().setPutShares(PutShares.newBuilder().addAllShares(batch))));
   }
@@ -144,7 +144,7 @@ public record HolderSteps(
     long totalBytes = PackRanges.sumLengths(ranges);
     Lane replicationLane = totalBytes > MAX_INTERACTIVE_REPLICATION_BYTES ? Lane.BULK : lane;
     List<List<PackRange>> batches =
-        PackRanges.partition(ranges, MAX_REQUEST_BYTES, MAX_REQUEST_RANGE_COUNT);
+        PackRanges.partitionRanges(ranges, MAX_REQUEST_BYTES, MAX_REQUEST_RANGE_COUNT);
     return runSequentially(
         batches.iterator(),
         batch -> {
@@ -170,7 +170,7 @@ public record HolderSteps(
 
   private CompletableFuture<List<PackRange>> requestMissingRanges(
       Lane requestLane, Request.Builder request) {
-    return send(requestLane, request)
+    return sendRequest(requestLane, request)
         .thenCompose(response -> {
           try {
             return CompletableFuture.completedFuture(
@@ -181,11 +181,13 @@ public record HolderSteps(
         });
   }
 
-  private CompletableFuture<Response> send(Lane requestLane, Request.Builder request) {
+  private CompletableFuture<Response> sendRequest(Lane requestLane, Request.Builder request) {
     if (attempt.isCancelled()) {
       return CompletableFuture.failedFuture(new IOException("the write has already ended"));
     }
-    return attempt.getServer().send(requestLane, request.setFolderId(folderId.value()).build());
+    return attempt
+        .getServer()
+        .sendRequest(requestLane, request.setFolderId(folderId.value()).build());
   }
 
   private static <T> CompletableFuture<Void> runSequentially(

@@ -30,7 +30,7 @@ public record ShareDecoding(ChunkRef chunk, List<ReceivedShare> shares, int reje
    *
    * @throws CorruptChunkException if no combination decodes
    */
-  public byte[] decode(ChunkDecoder decoder) throws IOException {
+  public byte[] decodeShares(ChunkDecoder decoder) throws IOException {
     List<ShareSlice> slices =
         shares.stream()
             .map(share -> ShareMessages.createSlice(share.serverNumber(), share.data()))
@@ -40,7 +40,7 @@ public record ShareDecoding(ChunkRef chunk, List<ReceivedShare> shares, int reje
       for (int second = 1; second < third; second++) {
         for (int first = 0; first < second; first++) {
           try {
-            return decoder.decode(
+            return decoder.decodeChunk(
                 chunk, List.of(slices.get(first), slices.get(second), slices.get(third)));
           } catch (CorruptChunkException e) {
             lastMismatch = e;

@@ -135,7 +135,7 @@ public final class ShareTransfer implements ChunkStore {
   @Override
   public CompletableFuture<ServerSet> ensureRanges(
       Lane lane, List<PackRange> ranges, ServerSet placement) {
-    List<PackRange> coalesced = PackRanges.coalesce(ranges);
+    List<PackRange> coalesced = PackRanges.coalesceRanges(ranges);
     return writeIfPossible(
         lane, placement, attempt -> createSteps(attempt, lane, placement).ensureRanges(coalesced));
   }
@@ -157,12 +157,12 @@ public final class ShareTransfer implements ChunkStore {
     List<Target> sorted = new ArrayList<>(targets);
     sorted.sort(Comparator.comparing(Target::getRange, PackRanges.ORDER));
     for (List<Target> batch :
-        Batches.partition(
+        Batches.partitionItems(
             sorted,
             MAX_FETCH_CHUNK_COUNT,
             target -> target.getRange().length(),
             MAX_FETCH_SHARE_BYTES)) {
-      new ChunkFetch(pool, folderId, keys, lane, batch).advance();
+      new ChunkFetch(pool, folderId, keys, lane, batch).advanceFetch();
     }
     return targets.stream().map(Target::getPlaintext).toList();
   }
@@ -198,7 +198,7 @@ public final class ShareTransfer implements ChunkStore {
   /** Runs {@code action} until it has succeeded on 10 servers, preferring {@code placement}. */
   public CompletableFuture<ServerSet> writeQuorum(
       Lane lane, ServerSet placement, QuorumWrite.Action action) {
-    return QuorumWrite.start(pool, lane, () -> rankForWriting(placement), action);
+    return QuorumWrite.startWrite(pool, lane, () -> rankForWriting(placement), action);
   }
 
   public HolderSteps createSteps(Attempt attempt, Lane lane, ServerSet sources) {
@@ -224,7 +224,7 @@ public final class ShareTransfer implements ChunkStore {
           ? planned.thenApply(shares -> shares.get(index))
           : environment
               .scheduler()
-              .offload(lane, () -> createShares(packs, List.of(number)).getFirst());
+              .offloadWork(lane, () -> createShares(packs, List.of(number)).getFirst());
     };
   }
 

@@ -44,22 +44,22 @@ public final class Administrator {
             Secrets.computeSigningKey(signingSecret), Secrets.computeExchangeKey(exchangeSecret));
   }
 
-  public static Administrator generate(RandomGenerator random) {
+  public static Administrator generateKeys(RandomGenerator random) {
     return new Administrator(Secrets.generateSecret(random));
   }
 
-  public static Administrator parse(byte[] bytes) throws IOException {
-    ByteString secret = ENVELOPE.unwrap(bytes, AdministratorProto.parser()).getSecret();
+  public static Administrator parseKeys(byte[] bytes) throws IOException {
+    ByteString secret = ENVELOPE.unwrapMessage(bytes, AdministratorProto.parser()).getSecret();
     Secrets.checkKeyLength("administrator's secret", secret);
     return new Administrator(secret);
   }
 
-  public static Administrator load(FileSystem home) throws IOException {
-    return parse(FileOperations.readAll(home, FILE_NAME));
+  public static Administrator loadKeys(FileSystem home) throws IOException {
+    return parseKeys(FileOperations.readAll(home, FILE_NAME));
   }
 
   public byte[] toBytes() {
-    return ENVELOPE.wrap(AdministratorProto.newBuilder().setSecret(secret).build());
+    return ENVELOPE.wrapMessage(AdministratorProto.newBuilder().setSecret(secret).build());
   }
 
   /** Returns the identity with which every copy of this key connects to servers. */
@@ -67,7 +67,7 @@ public final class Administrator {
     ByteBuffer entropy =
         Secrets.deriveBytes(secret, "administrator identity", IDENTITY_ENTROPY_BYTES)
             .asReadOnlyByteBuffer();
-    return Identity.generate(entropy::getLong);
+    return Identity.generateIdentity(entropy::getLong);
   }
 
   /** Returns the membership of a new grid, which has no statements. */

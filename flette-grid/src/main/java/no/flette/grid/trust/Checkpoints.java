@@ -35,7 +35,7 @@ public final class Checkpoints {
    *
    * @throws IllegalArgumentException if a field is outside the bounds that readers enforce
    */
-  public static SignedCheckpoint sign(Identity identity, Draft draft) {
+  public static SignedCheckpoint signCheckpoint(Identity identity, Draft draft) {
     Checkpoint checkpoint =
         Checkpoint.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
@@ -47,14 +47,15 @@ public final class Checkpoints {
             .setHolders(WireTypes.toProto(draft.holders()))
             .build();
     try {
-      return parse(identity.signPayload(DigestDomain.CHECKPOINT, checkpoint.toByteString()));
+      return parseCheckpoint(
+          identity.signPayload(DigestDomain.CHECKPOINT, checkpoint.toByteString()));
     } catch (FormatException e) {
       throw new IllegalArgumentException("invalid checkpoint: " + e.getMessage(), e);
     }
   }
 
   /** Checks the bounds of every field, but not the signature. */
-  public static SignedCheckpoint parse(Signed signed) throws FormatException {
+  public static SignedCheckpoint parseCheckpoint(Signed signed) throws FormatException {
     checkRange("checkpoint size in bytes", signed.getPayload().size(), 0, MAX_PAYLOAD_BYTES);
     checkRange(
         "checkpoint signature length",
@@ -85,7 +86,8 @@ public final class Checkpoints {
    * Checks that the checkpoint's device signed it and has or once had write access to the folder.
    * Like a commit, a checkpoint stays valid after a revocation.
    */
-  public static void verify(SignedCheckpoint checkpoint, Membership membership) throws IOException {
+  public static void verifyCheckpoint(SignedCheckpoint checkpoint, Membership membership)
+      throws IOException {
     String device = checkpoint.device();
     if (!membership.wasWriter(device, checkpoint.folder())) {
       throw new IOException(

@@ -52,7 +52,7 @@ public final class Commits {
    *
    * @throws IllegalArgumentException if a field is outside the bounds that readers enforce
    */
-  public static SignedCommit sign(Identity identity, Draft draft) {
+  public static SignedCommit signCommit(Identity identity, Draft draft) {
     Hash previousHash = draft.previousHash();
     Commit commit =
         Commit.newBuilder()
@@ -71,14 +71,14 @@ public final class Commits {
             .setPathFilter(draft.pathFilter())
             .build();
     try {
-      return parse(identity.signPayload(DigestDomain.COMMIT, commit.toByteString()));
+      return parseCommit(identity.signPayload(DigestDomain.COMMIT, commit.toByteString()));
     } catch (FormatException e) {
       throw new IllegalArgumentException("invalid commit: " + e.getMessage(), e);
     }
   }
 
   /** Checks the bounds of every field and the replica ID, but not the signature. */
-  public static SignedCommit parse(Signed signed) throws FormatException {
+  public static SignedCommit parseCommit(Signed signed) throws FormatException {
     checkRange("commit size in bytes", signed.getPayload().size(), 0, MAX_PAYLOAD_BYTES);
     checkRange(
         "commit signature length", signed.getSignature().size(), SIGNATURE_BYTES, SIGNATURE_BYTES);
@@ -129,7 +129,7 @@ public final class Commits {
    * commit stays valid after a revocation; a server refuses new ones with {@link
    * Membership#canWrite}.
    */
-  public static void verify(SignedCommit commit, Membership membership) throws IOException {
+  public static void verifyCommit(SignedCommit commit, Membership membership) throws IOException {
     if (!membership.wasWriter(commit.device(), commit.folder())) {
       throw new IOException(
           "device '" + commit.device() + "' has no write grant for folder " + commit.folder());
@@ -142,8 +142,8 @@ public final class Commits {
 
   public static SignedCommit parseAndVerify(Signed signed, Membership membership)
       throws IOException {
-    SignedCommit commit = parse(signed);
-    verify(commit, membership);
+    SignedCommit commit = parseCommit(signed);
+    verifyCommit(commit, membership);
     return commit;
   }
 }

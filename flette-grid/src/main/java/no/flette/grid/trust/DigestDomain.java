@@ -20,7 +20,7 @@ enum DigestDomain {
   }
 
   Hash computeDigest(ByteString payload) {
-    return Hash.compute(ByteString.copyFromUtf8(prefix).concat(payload).toByteArray());
+    return Hash.computeHash(ByteString.copyFromUtf8(prefix).concat(payload).toByteArray());
   }
 
   Signed signPayload(ByteString payload, ByteString secret, ByteString publicKey) {

@@ -23,11 +23,11 @@ public final class EnrollmentRequests {
   private EnrollmentRequests() {}
 
   /** Returns one line of ASCII. */
-  public static String format(EnrollmentRequest request) {
-    return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(encode(request));
+  public static String formatRequest(EnrollmentRequest request) {
+    return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(encodeRequest(request));
   }
 
-  public static EnrollmentRequest parse(String line) throws IOException {
+  public static EnrollmentRequest parseRequest(String line) throws IOException {
     if (!line.startsWith(PREFIX)) {
       throw new FormatException("an enrollment request must start with '" + PREFIX + "'");
     }
@@ -37,8 +37,8 @@ public final class EnrollmentRequests {
     } catch (IllegalArgumentException error) {
       throw new FormatException("enrollment request is not Base64: " + error.getMessage(), error);
     }
-    EnrollmentRequestProto proto = ENVELOPE.unwrap(bytes, EnrollmentRequestProto.parser());
-    PublicIdentity identity = PublicIdentity.parse(proto.getPublicIdentity().toByteArray());
+    EnrollmentRequestProto proto = ENVELOPE.unwrapMessage(bytes, EnrollmentRequestProto.parser());
+    PublicIdentity identity = PublicIdentity.parseIdentity(proto.getPublicIdentity().toByteArray());
     return proto.getDeviceName().isEmpty()
         ? new EnrollmentRequest.ForServer(new Address(proto.getHost(), proto.getPort()), identity)
         : new EnrollmentRequest.ForDevice(
@@ -55,7 +55,7 @@ public final class EnrollmentRequests {
         authority
             .signingKey()
             .concat(authority.exchangeKey())
-            .concat(ByteString.copyFrom(encode(request)));
+            .concat(ByteString.copyFrom(encodeRequest(request)));
     byte[] digest = DigestDomain.ENROLLMENT_CODE.computeDigest(payload).toBytes();
     StringBuilder code = new StringBuilder();
     for (int index = 0; index < CODE_LENGTH; index++) {
@@ -73,7 +73,7 @@ public final class EnrollmentRequests {
         .replaceAll("(.{4})(?=.)", "$1-");
   }
 
-  private static byte[] encode(EnrollmentRequest request) {
+  private static byte[] encodeRequest(EnrollmentRequest request) {
     EnrollmentRequestProto.Builder proto =
         EnrollmentRequestProto.newBuilder()
             .setPublicIdentity(ByteString.copyFrom(request.identity().toBytes()));
@@ -82,6 +82,6 @@ public final class EnrollmentRequests {
           proto.setHost(server.address().host()).setPort(server.address().port());
       case EnrollmentRequest.ForDevice device -> proto.setDeviceName(device.name());
     }
-    return ENVELOPE.wrap(proto.build());
+    return ENVELOPE.wrapMessage(proto.build());
   }
 }

@@ -27,7 +27,7 @@ public final class FolderPermissions {
   }
 
   public Membership getMembership() {
-    return store.get();
+    return store.getMembership();
   }
 
   public boolean canRead() {
@@ -62,11 +62,11 @@ public final class FolderPermissions {
   }
 
   public Optional<DeviceInfo> findDevice() {
-    return store.get().findDevice(identity.getFingerprint());
+    return store.getMembership().findDevice(identity.getFingerprint());
   }
 
   private Optional<FolderAccess> findAccess() {
-    Membership membership = store.get();
+    Membership membership = store.getMembership();
     if (!membership.equals(cachedMembership)) {
       cachedMembership = membership;
       cachedAccess =

@@ -27,8 +27,8 @@ public final class Identity {
   }
 
   /** Generates an identity whose bytes depend only on {@code random}. */
-  public static Identity generate(RandomGenerator random) {
-    TlsKeyPair tls = TlsKeyPair.generate(random);
+  public static Identity generateIdentity(RandomGenerator random) {
+    TlsKeyPair tls = TlsKeyPair.generateKeyPair(random);
     ByteString signingSecret = Secrets.generateSecret(random);
     ByteString exchangeSecret = Secrets.generateSecret(random);
     return new Identity(
@@ -45,19 +45,19 @@ public final class Identity {
             .build());
   }
 
-  public static Identity parse(byte[] bytes) throws IOException {
-    IdentityProto keys = ENVELOPE.unwrap(bytes, IdentityProto.parser());
+  public static Identity parseIdentity(byte[] bytes) throws IOException {
+    IdentityProto keys = ENVELOPE.unwrapMessage(bytes, IdentityProto.parser());
     Secrets.checkKeyLength("identity's signing secret", keys.getSigningSecret());
     Secrets.checkKeyLength("identity's exchange secret", keys.getExchangeSecret());
     return new Identity(keys);
   }
 
-  public static Identity load(FileSystem home) throws IOException {
-    return parse(FileOperations.readAll(home, FILE_NAME));
+  public static Identity loadIdentity(FileSystem home) throws IOException {
+    return parseIdentity(FileOperations.readAll(home, FILE_NAME));
   }
 
   public byte[] toBytes() {
-    return ENVELOPE.wrap(keys);
+    return ENVELOPE.wrapMessage(keys);
   }
 
   public PublicIdentity getPublicIdentity() {

@@ -31,7 +31,7 @@ public record KeyBackup(Administrator administrator, Membership membership) {
   private static final int NONCE_BYTES = 12;
   private static final int TAG_BITS = 128;
 
-  public byte[] encrypt(String passphrase, RandomGenerator random) throws IOException {
+  public byte[] encryptBackup(String passphrase, RandomGenerator random) throws IOException {
     if (passphrase.length() < MIN_PASSPHRASE_LENGTH) {
       throw new IOException(
           "the passphrase has %d characters; the minimum is %d"
@@ -45,15 +45,15 @@ public record KeyBackup(Administrator administrator, Membership membership) {
             .build()
             .toByteArray();
     byte[] ciphertext = applyCipher(Cipher.ENCRYPT_MODE, passphrase, salt, content);
-    return ENVELOPE.wrap(
+    return ENVELOPE.wrapMessage(
         KeyBackupProto.newBuilder()
             .setSalt(salt)
             .setCiphertext(ByteString.copyFrom(ciphertext))
             .build());
   }
 
-  public static KeyBackup decrypt(byte[] bytes, String passphrase) throws IOException {
-    KeyBackupProto proto = ENVELOPE.unwrap(bytes, KeyBackupProto.parser());
+  public static KeyBackup decryptBackup(byte[] bytes, String passphrase) throws IOException {
+    KeyBackupProto proto = ENVELOPE.unwrapMessage(bytes, KeyBackupProto.parser());
     Secrets.checkKeyLength("administrator key backup's salt", proto.getSalt());
     KeyBackupContent content =
         KeyBackupContent.parseFrom(
@@ -63,8 +63,9 @@ public record KeyBackup(Administrator administrator, Membership membership) {
                 proto.getSalt(),
                 proto.getCiphertext().toByteArray()));
     return new KeyBackup(
-        Administrator.parse(content.getAdministratorKey().toByteArray()),
-        Membership.parse(content.getMembership().toByteArray(), SignatureVerifier.ED25519));
+        Administrator.parseKeys(content.getAdministratorKey().toByteArray()),
+        Membership.parseMembership(
+            content.getMembership().toByteArray(), SignatureVerifier.ED25519));
   }
 
   /** Each salt gives a key that encrypts one message, so the nonce is constant. */

@@ -61,20 +61,22 @@ public final class Membership {
     ByteBuffer digests = ByteBuffer.allocate((statements.size() + 1) * Hash.BYTES);
     authority.signingKey().copyTo(digests);
     statements.keySet().forEach(statementDigest -> digests.put(statementDigest.toBytes()));
-    digest = Hash.compute(digests.array());
+    digest = Hash.computeHash(digests.array());
   }
 
   /**
    * Reads the output of {@link #toBytes}. The bytes name the administrator, so they are trusted as
-   * a whole and no signature is checked; pass statements from any other source to {@link #merge}.
+   * a whole and no signature is checked; pass statements from any other source to {@link
+   * #mergeStatements}.
    */
-  public static Membership parse(byte[] bytes, SignatureVerifier verifier) throws IOException {
-    MembershipProto proto = ENVELOPE.unwrap(bytes, MembershipProto.parser());
+  public static Membership parseMembership(byte[] bytes, SignatureVerifier verifier)
+      throws IOException {
+    MembershipProto proto = ENVELOPE.unwrapMessage(bytes, MembershipProto.parser());
     Secrets.checkKeyLength("administrator's signing key", proto.getAdministratorSigningKey());
     Secrets.checkKeyLength("administrator's exchange key", proto.getAdministratorExchangeKey());
     List<SignedStatement> entries = new ArrayList<>();
     for (Signed signed : proto.getStatementsList()) {
-      entries.add(SignedStatement.parse(signed, computeDigest(signed)));
+      entries.add(SignedStatement.parseStatement(signed, computeDigest(signed)));
     }
     return new Membership(
         new Authority(proto.getAdministratorSigningKey(), proto.getAdministratorExchangeKey()),
@@ -86,9 +88,9 @@ public final class Membership {
    * Reads the output of {@link #toBytes}, and checks that the keys in it signed every statement.
    */
   public static Membership parseAndVerify(byte[] bytes) throws IOException {
-    Membership claimed = parse(bytes, SignatureVerifier.ED25519);
+    Membership claimed = parseMembership(bytes, SignatureVerifier.ED25519);
     return new Membership(claimed.authority, claimed.verifier, List.of())
-        .merge(claimed.listStatements());
+        .mergeStatements(claimed.listStatements());
   }
 
   public boolean hasSameAdministrator(Membership other) {
@@ -96,7 +98,7 @@ public final class Membership {
   }
 
   public byte[] toBytes() {
-    return ENVELOPE.wrap(
+    return ENVELOPE.wrapMessage(
         MembershipProto.newBuilder()
             .setAdministratorSigningKey(authority.signingKey())
             .setAdministratorExchangeKey(authority.exchangeKey())
@@ -109,7 +111,7 @@ public final class Membership {
    *
    * @throws IOException if the administrator did not sign one of them
    */
-  public Membership merge(List<Signed> additions) throws IOException {
+  public Membership mergeStatements(List<Signed> additions) throws IOException {
     List<SignedStatement> entries = new ArrayList<>(statements.values());
     for (Signed signed : additions) {
       Hash statementDigest = computeDigest(signed);
@@ -119,7 +121,8 @@ public final class Membership {
       if (!verifier.isValid(authority.signingKey(), statementDigest, signed.getSignature())) {
         throw new IOException("membership statement is not signed by this grid's administrator");
       }
-      entries.add(SignedStatement.parse(DigestDomain.copySignedFields(signed), statementDigest));
+      entries.add(
+          SignedStatement.parseStatement(DigestDomain.copySignedFields(signed), statementDigest));
     }
     return entries.size() == statements.size()
         ? this

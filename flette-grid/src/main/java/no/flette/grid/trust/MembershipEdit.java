@@ -205,7 +205,7 @@ public final class MembershipEdit {
 
   /** Returns the base membership merged with the signed changes. */
   public Membership toMembership() throws IOException {
-    return base.merge(signStatements());
+    return base.mergeStatements(signStatements());
   }
 
   private void addFact(Fact.Builder builder) {

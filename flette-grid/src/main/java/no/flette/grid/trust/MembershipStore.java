@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's membership, kept in one file of its home directory that also pins the administrator's
- * public key. Confined to the event loop, except {@link #get}.
+ * public key. Confined to the event loop, except {@link #getMembership}.
  */
 public final class MembershipStore {
   public static final String FILE_NAME = "membership";
@@ -43,28 +43,28 @@ public final class MembershipStore {
   }
 
   /** Writes {@code membership} to a home directory that no store has open. Blocks. */
-  public static void create(FileSystem home, Membership membership) throws IOException {
+  public static void createStore(FileSystem home, Membership membership) throws IOException {
     FileOperations.writeAtomically(home, FILE_NAME, membership.toBytes());
   }
 
   /** Reads the membership in {@code home}, which a running node may have open. Blocks. */
-  public static Membership load(FileSystem home) throws IOException {
-    return load(home, SignatureVerifier.ED25519);
+  public static Membership loadMembership(FileSystem home) throws IOException {
+    return loadMembership(home, SignatureVerifier.ED25519);
   }
 
   /** Opens the store in {@code home}. Blocks. */
-  public static MembershipStore open(Scheduler scheduler, FileSystem home) throws IOException {
-    return open(scheduler, home, SignatureVerifier.ED25519);
+  public static MembershipStore openStore(Scheduler scheduler, FileSystem home) throws IOException {
+    return openStore(scheduler, home, SignatureVerifier.ED25519);
   }
 
   /** Opens a store whose memberships check statements and commits with {@code verifier}. */
-  public static MembershipStore open(
+  public static MembershipStore openStore(
       Scheduler scheduler, FileSystem home, SignatureVerifier verifier) throws IOException {
-    return new MembershipStore(scheduler, home, load(home, verifier));
+    return new MembershipStore(scheduler, home, loadMembership(home, verifier));
   }
 
   /** Returns the current membership. Thread-safe. */
-  public Membership get() {
+  public Membership getMembership() {
     return current;
   }
 
@@ -82,7 +82,7 @@ public final class MembershipStore {
    * none is added. If only the write fails, they still apply, so that a full disk cannot delay a
    * revocation, and the next merge repeats the write.
    */
-  public CompletableFuture<Void> merge(List<Signed> statements) {
+  public CompletableFuture<Void> mergeStatements(List<Signed> statements) {
     if (statements.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -101,15 +101,16 @@ public final class MembershipStore {
     return merge.result();
   }
 
-  private static Membership load(FileSystem home, SignatureVerifier verifier) throws IOException {
-    return Membership.parse(FileOperations.readAll(home, FILE_NAME), verifier);
+  private static Membership loadMembership(FileSystem home, SignatureVerifier verifier)
+      throws IOException {
+    return Membership.parseMembership(FileOperations.readAll(home, FILE_NAME), verifier);
   }
 
   private void startMerge() {
     Membership base = current;
     List<Signed> statements = merges.element().statements();
-    scheduler.observe(
-        scheduler.offload(Lane.INTERACTIVE, () -> base.merge(statements)),
+    scheduler.observeFuture(
+        scheduler.offloadWork(Lane.INTERACTIVE, () -> base.mergeStatements(statements)),
         this::applyAndSave,
         this::finishMerge);
   }
@@ -123,11 +124,11 @@ public final class MembershipStore {
       finishMerge(null);
       return;
     }
-    scheduler.observe(
-        scheduler.offload(
+    scheduler.observeFuture(
+        scheduler.offloadWork(
             Lane.INTERACTIVE,
             () -> {
-              create(home, merged);
+              createStore(home, merged);
               return merged.getDigest();
             }),
         digest -> {

@@ -21,7 +21,7 @@ public final class Names {
 
   /** Returns {@code name} in NFC, or throws if it is not a valid device name. */
   public static String normalizeDeviceName(String name) throws IOException {
-    String normalized = normalize("device", name, MAX_DEVICE_NAME_BYTES);
+    String normalized = normalizeName("device", name, MAX_DEVICE_NAME_BYTES);
     if (!DEVICE_NAME.matcher(normalized).matches()) {
       throw new IOException(
           "device name '%s' must start with a letter or digit and contain only letters, digits, '-' and '_'"
@@ -32,7 +32,7 @@ public final class Names {
 
   /** Returns {@code name} in NFC, or throws if it is not a portable directory name. */
   public static String normalizeFolderName(String name) throws IOException {
-    String normalized = normalize("folder", name, MAX_FOLDER_NAME_BYTES);
+    String normalized = normalizeName("folder", name, MAX_FOLDER_NAME_BYTES);
     if (!FOLDER_NAME.matcher(normalized).matches()) {
       throw new IOException(
           "folder name '%s' must not be empty, start or end with '.' or a space, or contain a control character or any of <>:\"/\\|?*"
@@ -48,7 +48,7 @@ public final class Names {
     return Normalizer.normalize(name, Normalizer.Form.NFC);
   }
 
-  private static String normalize(String kind, String name, int maxBytes) throws IOException {
+  private static String normalizeName(String kind, String name, int maxBytes) throws IOException {
     String normalized = toNfc(name);
     int length = normalized.getBytes(StandardCharsets.UTF_8).length;
     if (length > maxBytes) {

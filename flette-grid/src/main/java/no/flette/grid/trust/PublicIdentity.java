@@ -12,8 +12,8 @@ public record PublicIdentity(
     Fingerprint fingerprint, ByteString signingKey, ByteString exchangeKey) {
   private static final Envelope ENVELOPE = new Envelope("public identity", 1, 4096);
 
-  public static PublicIdentity parse(byte[] bytes) throws IOException {
-    PublicIdentityProto proto = ENVELOPE.unwrap(bytes, PublicIdentityProto.parser());
+  public static PublicIdentity parseIdentity(byte[] bytes) throws IOException {
+    PublicIdentityProto proto = ENVELOPE.unwrapMessage(bytes, PublicIdentityProto.parser());
     Secrets.checkKeyLength("public identity's fingerprint", proto.getFingerprint());
     Secrets.checkKeyLength("public identity's signing key", proto.getSigningKey());
     Secrets.checkKeyLength("public identity's exchange key", proto.getExchangeKey());
@@ -21,7 +21,7 @@ public record PublicIdentity(
   }
 
   public byte[] toBytes() {
-    return ENVELOPE.wrap(toProto());
+    return ENVELOPE.wrapMessage(toProto());
   }
 
   static PublicIdentity fromProto(PublicIdentityProto proto) {

@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 public record Replica(String device, ByteString nonce) {
   static final int NONCE_BYTES = 16;
 
-  public static Replica generate(String device, RandomGenerator random) {
+  public static Replica generateReplica(String device, RandomGenerator random) {
     byte[] nonce = new byte[NONCE_BYTES];
     random.nextBytes(nonce);
     return new Replica(device, ByteString.copyFrom(nonce));

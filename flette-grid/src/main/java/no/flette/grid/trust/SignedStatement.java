@@ -18,7 +18,7 @@ record SignedStatement(Signed signed, Hash digest, Statement statement) {
       Comparator.comparingLong((SignedStatement entry) -> entry.statement().getSequence())
           .thenComparing(entry -> entry.digest().toBytes(), Arrays::compareUnsigned);
 
-  static SignedStatement parse(Signed signed, Hash digest) throws IOException {
+  static SignedStatement parseStatement(Signed signed, Hash digest) throws IOException {
     Statement statement = Statement.parseFrom(signed.getPayload());
     FormatException.checkVersion(
         "membership statement", statement.getFormatVersion(), FORMAT_VERSION);

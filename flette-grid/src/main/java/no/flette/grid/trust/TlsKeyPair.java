@@ -42,7 +42,7 @@ record TlsKeyPair(TlsCredentials credentials, Hash fingerprint) {
       new AlgorithmIdentifier(X9ObjectIdentifiers.ecdsa_with_SHA256);
 
   /** Generates a key pair whose bytes depend only on {@code random}. */
-  static TlsKeyPair generate(RandomGenerator random) {
+  static TlsKeyPair generateKeyPair(RandomGenerator random) {
     // 64 surplus bits make the bias of the modular reduction negligible.
     byte[] entropy = new byte[Secrets.KEY_BYTES + Long.BYTES];
     random.nextBytes(entropy);
@@ -57,7 +57,7 @@ record TlsKeyPair(TlsCredentials credentials, Hash fingerprint) {
           new TlsCredentials(
               ByteString.copyFrom(privateKey.getEncoded(ASN1Encoding.DER)),
               ByteString.copyFrom(createCertificate(scalar, publicKey))),
-          Hash.compute(publicKey.getEncoded(ASN1Encoding.DER)));
+          Hash.computeHash(publicKey.getEncoded(ASN1Encoding.DER)));
     } catch (IOException e) {
       throw new AssertionError("DER encoding into memory cannot fail", e);
     }
@@ -80,7 +80,7 @@ record TlsKeyPair(TlsCredentials credentials, Hash fingerprint) {
     ECDSASigner signer = new ECDSASigner(new HMacDSAKCalculator(new SHA256Digest()));
     signer.init(true, new ECPrivateKeyParameters(scalar, new ECDomainParameters(CURVE)));
     BigInteger[] pair =
-        signer.generateSignature(Hash.compute(body.getEncoded(ASN1Encoding.DER)).toBytes());
+        signer.generateSignature(Hash.computeHash(body.getEncoded(ASN1Encoding.DER)).toBytes());
     byte[] signature = StandardDSAEncoding.INSTANCE.encode(CURVE.getN(), pair[0], pair[1]);
     return new DERSequence(
             new ASN1Encodable[] {body, SIGNATURE_ALGORITHM, new DERBitString(signature)})

@@ -53,15 +53,15 @@ public final class AbandonedSegments {
     this.isInUse = isInUse;
   }
 
-  public void start() {
+  public void startAborts() {
     scheduleSweep(FIRST_DELAY);
   }
 
   private void scheduleSweep(Duration delay) {
-    scheduler.schedule(
+    scheduler.scheduleTask(
         delay,
         () ->
-            scheduler.observe(
+            scheduler.observeFuture(
                 barrier.get(),
                 _ -> {
                   if (permissions.findWriteProblem().isEmpty()) {
@@ -74,8 +74,9 @@ public final class AbandonedSegments {
 
   private void sweepServer(GridServer server) {
     Request.Builder request = Request.newBuilder().setFolderId(permissions.getFolderId().value());
-    scheduler.observe(
-        server.send(Lane.BULK, request.setListPrepared(ListPrepared.getDefaultInstance()).build()),
+    scheduler.observeFuture(
+        server.sendRequest(
+            Lane.BULK, request.setListPrepared(ListPrepared.getDefaultInstance()).build()),
         response -> {
           for (PreparedList.Entry entry : response.getPrepared().getEntriesList()) {
             if (entry.getAgeMillis() >= MIN_AGE.toMillis()

@@ -48,10 +48,10 @@ public final class CommitPublisher {
   }
 
   /** Implements {@code FolderLog.commit}. Corrupt {@code bytes} fail it too. */
-  public CompletableFuture<Void> publish(ByteString bytes) {
+  public CompletableFuture<Void> publishCommit(ByteString bytes) {
     Publication publication;
     try {
-      publication = new Publication(PendingCommit.parse(bytes), new CompletableFuture<>());
+      publication = new Publication(PendingCommit.parseCommit(bytes), new CompletableFuture<>());
     } catch (FormatException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -62,7 +62,7 @@ public final class CommitPublisher {
   /** Retries early, because a server has become reachable or the membership has changed. */
   public void expediteRetry() {
     if (!failed.isEmpty()) {
-      retryTimer.expedite();
+      retryTimer.expediteRetry();
     }
   }
 
@@ -91,7 +91,7 @@ public final class CommitPublisher {
     QuorumWrite.Action action =
         new QuorumWrite.Action() {
           @Override
-          public CompletableFuture<Void> write(Attempt attempt) {
+          public CompletableFuture<Void> writeToServer(Attempt attempt) {
             return transfer
                 .createSteps(attempt, Lane.INTERACTIVE, commit.holders())
                 .putCommit(commit.signed(), publication.pending().header())
@@ -104,19 +104,19 @@ public final class CommitPublisher {
           }
 
           @Override
-          public void release(GridServer server, boolean hasQuorum) {
+          public void releaseServer(GridServer server, boolean hasQuorum) {
             // Without a quorum every prepared copy is still needed. Abort never affects a commit.
             if (hasQuorum) {
               server.sendCleanup(SegmentWriter.createAbort(commit.folder(), commit.segmentId()));
             }
           }
         };
-    scheduler.observe(
+    scheduler.observeFuture(
         transfer.writeQuorum(Lane.INTERACTIVE, commit.holders(), action),
         _ -> {
           onRoundEnd.run();
           if (failed.isEmpty() && activeRetryCount == 0) {
-            retryTimer.reset();
+            retryTimer.resetTimer();
           }
           publication.result().complete(null);
         },
@@ -143,7 +143,7 @@ public final class CommitPublisher {
     }
     failed.add(publication);
     if (!pool.listReachableServers().isEmpty()) {
-      retryTimer.schedule();
+      retryTimer.scheduleRetry();
     }
   }
 }

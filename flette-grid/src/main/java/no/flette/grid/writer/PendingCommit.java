@@ -13,14 +13,15 @@ record PendingCommit(SignedCommit commit, ByteString header) {
   private static final Envelope ENVELOPE =
       new Envelope("pending commit", 1, Network.MAX_FRAME_BYTES);
 
-  static PendingCommit parse(ByteString bytes) throws FormatException {
-    PendingCommitProto proto = ENVELOPE.unwrap(bytes.toByteArray(), PendingCommitProto.parser());
-    return new PendingCommit(Commits.parse(proto.getCommit()), proto.getHeader());
+  static PendingCommit parseCommit(ByteString bytes) throws FormatException {
+    PendingCommitProto proto =
+        ENVELOPE.unwrapMessage(bytes.toByteArray(), PendingCommitProto.parser());
+    return new PendingCommit(Commits.parseCommit(proto.getCommit()), proto.getHeader());
   }
 
   ByteString toBytes() {
     return ByteString.copyFrom(
-        ENVELOPE.wrap(
+        ENVELOPE.wrapMessage(
             PendingCommitProto.newBuilder().setCommit(commit.signed()).setHeader(header).build()));
   }
 }

@@ -61,7 +61,7 @@ final class ReplicaHead {
   }
 
   /** Moves the head past {@code commit}, when the pool has opened {@code connectionCount}. */
-  void append(SignedCommit commit, long connectionCount) {
+  void appendCommit(SignedCommit commit, long connectionCount) {
     segmentIdsByFirstCounter.put(nextCounter, WireTypes.toProto(commit.segmentId()));
     if (segmentIdsByFirstCounter.size() > MAX_REMEMBERED_SEGMENT_COUNT) {
       segmentIdsByFirstCounter.pollFirstEntry();

@@ -33,7 +33,7 @@ import no.flette.grid.proto.SegmentHeader;
 /**
  * An encoded segment that no server has prepared yet.
  *
- * @param inlinePacks the body's pack and the referenced deferred packs, which travel with Prepare
+ * @param inlinePacks the body's pack and the referenced deferred packs, which are sent with Prepare
  */
 record SegmentDraft(
     ByteString header,
@@ -52,7 +52,7 @@ record SegmentDraft(
   }
 
   /** Encodes and encrypts {@code segment}. Thread-safe. */
-  static SegmentDraft encode(
+  static SegmentDraft encodeSegment(
       Segment segment,
       List<BaseVector> bases,
       List<Pack> deferredPacks,
@@ -62,8 +62,9 @@ record SegmentDraft(
     PackBuilder builder = new PackBuilder(random, keys);
     BaseVector base = chooseBase(segment.context(), bases, builder);
     List<ChunkRef> body =
-        builder.appendSplit(ChunkSalts.insertSalts(SegmentCodec.encode(segment, base), random));
-    Pack bodyPack = builder.build();
+        builder.appendSplit(
+            ChunkSalts.insertSalts(SegmentCodec.encodeSegment(segment, base), random));
+    Pack bodyPack = builder.buildPack();
 
     List<PackRange> ranges = new ArrayList<>(List.of(bodyPack.getRange()));
     ranges.addAll(base.listRanges());
@@ -72,7 +73,7 @@ record SegmentDraft(
         ranges.addAll(file.content().listRanges());
       }
     }
-    List<PackRange> references = PackRanges.coalesce(ranges);
+    List<PackRange> references = PackRanges.coalesceRanges(ranges);
     byte[] header =
         SegmentHeader.newBuilder()
             .setFormatVersion(ParsedHeader.FORMAT_VERSION)
@@ -99,7 +100,7 @@ record SegmentDraft(
     }
     return new SegmentDraft(
         ByteString.copyFrom(header),
-        Hash.compute(header),
+        Hash.computeHash(header),
         body,
         inlinePacks,
         CommitFilter.encodeFilter(segment, keys.getKey(body.getFirst().keyEpoch())),

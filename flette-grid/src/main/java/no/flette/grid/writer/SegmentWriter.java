@@ -77,7 +77,7 @@ public final class SegmentWriter {
   }
 
   /** Implements {@code FolderLog.prepare}. */
-  public CompletableFuture<PreparedSegment> prepare(
+  public CompletableFuture<PreparedSegment> prepareSegment(
       DotSet context, List<LogRecord> records, List<Upload> uploads) {
     if (isPreparing) {
       throw new IllegalStateException("prepare was called while another call is in progress");
@@ -116,7 +116,7 @@ public final class SegmentWriter {
         || placement.numbers().stream()
             .map(pool::getServer)
             .noneMatch(currentHead::isContinuousWith)) {
-      Replica replica = Replica.generate(permissions.getDeviceName(), environment.random());
+      Replica replica = Replica.generateReplica(permissions.getDeviceName(), environment.random());
       currentHead = new ReplicaHead(replica, pool.getConnectionCount());
     }
     return currentHead;
@@ -178,11 +178,13 @@ public final class SegmentWriter {
 
     void encodeSegment() {
       List<BaseVector> bases = transfer.getBaseVectors().listCandidates();
-      scheduler.observe(
+      scheduler.observeFuture(
           scheduler.runComputation(
               Lane.INTERACTIVE,
               SegmentDraft.estimateBytes(segment),
-              () -> SegmentDraft.encode(segment, bases, deferredPacks, keys, environment.random())),
+              () ->
+                  SegmentDraft.encodeSegment(
+                      segment, bases, deferredPacks, keys, environment.random())),
           this::prepareOnServers,
           this::discardSegment);
     }
@@ -194,7 +196,7 @@ public final class SegmentWriter {
       QuorumWrite.Action action =
           new QuorumWrite.Action() {
             @Override
-            public CompletableFuture<Void> write(Attempt attempt) {
+            public CompletableFuture<Void> writeToServer(Attempt attempt) {
               GridServer server = attempt.getServer();
               HolderSteps steps = transfer.createSteps(attempt, Lane.INTERACTIVE, sources);
               return shares
@@ -207,14 +209,14 @@ public final class SegmentWriter {
             }
 
             @Override
-            public void release(GridServer server, boolean hasQuorum) {
+            public void releaseServer(GridServer server, boolean hasQuorum) {
               server.sendCleanup(abort);
             }
           };
-      scheduler.observe(
+      scheduler.observeFuture(
           transfer.writeQuorum(Lane.INTERACTIVE, placement, action),
           holders ->
-              scheduler.observe(
+              scheduler.observeFuture(
                   precondition,
                   _ -> signCommit(draft, holders, abort),
                   error -> abortSegment(abort, error)),
@@ -226,8 +228,8 @@ public final class SegmentWriter {
           head.draftCommit(permissions.getFolderId(), segment.records().size(), draft, holders);
       if (isContinuous && head.equals(currentHead)) {
         // Signing takes less time than the round trip to a worker.
-        SignedCommit signed = Commits.sign(identity, commit);
-        head.append(signed, pool.getConnectionCount());
+        SignedCommit signed = Commits.signCommit(identity, commit);
+        head.appendCommit(signed, pool.getConnectionCount());
         completeSegment(signed, draft);
       } else {
         abortSegment(

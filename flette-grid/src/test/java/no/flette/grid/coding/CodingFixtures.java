@@ -51,6 +51,6 @@ public final class CodingFixtures {
   static FileHandle openFile(byte[] content) throws IOException {
     SimulatedDisk disk = new SimulatedWorld(1).addNode("node").getDisk("disk");
     disk.writeFile("file", content);
-    return disk.open("file", OpenMode.READ);
+    return disk.openFile("file", OpenMode.READ);
   }
 }

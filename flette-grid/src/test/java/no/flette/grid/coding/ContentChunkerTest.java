@@ -27,7 +27,8 @@ class ContentChunkerTest {
   @ValueSource(ints = {0, 1, MAX_CHUNK_BYTES})
   void smallFileHashIsTheDigestOfItsBytes(int size) throws IOException {
     byte[] content = createRandomBytes(1, size);
-    assertThat(ContentHasher.hashFile(openFile(content), size)).isEqualTo(Hash.compute(content));
+    assertThat(ContentHasher.hashFile(openFile(content), size))
+        .isEqualTo(Hash.computeHash(content));
   }
 
   @ParameterizedTest
@@ -64,7 +65,7 @@ class ContentChunkerTest {
     assertThat(ContentHasher.hashFile(openFile(content), content.length))
         .isEqualTo(ContentHasher.combineHashes(hashes))
         .isNotEqualTo(ContentHasher.combineHashes(hashes.reversed()))
-        .isNotEqualTo(Hash.compute(concatenation.array()));
+        .isNotEqualTo(Hash.computeHash(concatenation.array()));
   }
 
   @Test
@@ -91,7 +92,7 @@ class ContentChunkerTest {
   private static List<Hash> hashChunksWithOracle(byte[] content) {
     long[] gear =
         IntStream.range(0, 256)
-            .mapToLong(i -> Hash.compute(new byte[] {(byte) i}).word0())
+            .mapToLong(i -> Hash.computeHash(new byte[] {(byte) i}).word0())
             .toArray();
     List<Hash> hashes = new ArrayList<>();
     long fingerprint = 0;
@@ -101,7 +102,7 @@ class ContentChunkerTest {
       if ((length >= 131_072 && fingerprint >>> 47 == 0)
           || length == 1_048_576
           || end == content.length) {
-        hashes.add(Hash.compute(content, start, length));
+        hashes.add(Hash.computeHash(content, start, length));
         start = end;
       }
     }

@@ -45,13 +45,13 @@ class PackTest {
       inputs.add(createRandomBytes(size, size));
       inputs.add(new byte[size]);
     }
-    List<ChunkRef> chunks = inputs.stream().map(builder::append).toList();
-    Pack pack = builder.build();
+    List<ChunkRef> chunks = inputs.stream().map(builder::appendChunk).toList();
+    Pack pack = builder.buildPack();
     int expectedOffset = 0;
     for (int i = 0; i < chunks.size(); i++) {
       ChunkRef chunk = chunks.get(i);
       assertThat(chunk.range().offset()).isEqualTo(expectedOffset);
-      assertThat(decoder.decode(chunk, readShares(pack, chunk))).isEqualTo(inputs.get(i));
+      assertThat(decoder.decodeChunk(chunk, readShares(pack, chunk))).isEqualTo(inputs.get(i));
       expectedOffset = chunk.range().getEnd();
     }
     assertThat(pack.getRange().length()).isEqualTo(expectedOffset);
@@ -59,9 +59,9 @@ class PackTest {
 
   @Test
   void chunkHasTheDocumentedLayout() throws Exception {
-    builder.append(new byte[5]);
+    builder.appendChunk(new byte[5]);
     byte[] input = createRandomBytes(1, 16_384 + 2);
-    ChunkRef chunk = builder.append(input);
+    ChunkRef chunk = builder.appendChunk(input);
     PackId packId = chunk.range().packId();
     Mac mac = Mac.getInstance("HmacSHA256");
     mac.init(new SecretKeySpec(KEYS.getKey(1), "HmacSHA256"));
@@ -75,7 +75,9 @@ class PackTest {
       cipher.init(Cipher.ENCRYPT_MODE, packKey, new GCMParameterSpec(128, nonce));
       expected.put(cipher.doFinal(input, index * 16_384, index == 0 ? 16_384 : 2));
     }
-    assertThat(ReedSolomon.decode(readShares(builder.build(), chunk), chunk.range().length()))
+    assertThat(
+            ReedSolomon.decodeShares(
+                readShares(builder.buildPack(), chunk), chunk.range().length()))
         .isEqualTo(expected.array());
   }
 
@@ -83,19 +85,19 @@ class PackTest {
   void compressesOnlyCompressibleData() {
     byte[] text = "blåbærsyltetøy på skiva\n".repeat(4000).getBytes(UTF_8);
     byte[] random = createRandomBytes(1, text.length);
-    assertThat(builder.append(text).range().length()).isLessThan(100);
-    assertThat(builder.append(random).range().length()).isGreaterThan(text.length / 3);
+    assertThat(builder.appendChunk(text).range().length()).isLessThan(100);
+    assertThat(builder.appendChunk(random).range().length()).isGreaterThan(text.length / 3);
     assertThat(Compression.isProbablyIncompressible(random, 0, random.length)).isTrue();
   }
 
   @Test
   void everyCorruptByteIsDetected() {
-    ChunkRef chunk = builder.append(createRandomBytes(1, 100));
-    List<ShareSlice> shares = readShares(builder.build(), chunk);
+    ChunkRef chunk = builder.appendChunk(createRandomBytes(1, 100));
+    List<ShareSlice> shares = readShares(builder.buildPack(), chunk);
     for (ShareSlice share : shares) {
       for (int i = 0; i < share.bytes().length; i++) {
         share.bytes()[i] ^= 1;
-        assertThatThrownBy(() -> decoder.decode(chunk, shares))
+        assertThatThrownBy(() -> decoder.decodeChunk(chunk, shares))
             .isInstanceOf(CorruptChunkException.class);
         share.bytes()[i] ^= 1;
       }
@@ -104,8 +106,8 @@ class PackTest {
 
   @Test
   void wrongReferencesAreRejected() {
-    ChunkRef chunk = builder.append(new byte[10_000]);
-    List<ShareSlice> shares = readShares(builder.build(), chunk);
+    ChunkRef chunk = builder.appendChunk(new byte[10_000]);
+    List<ShareSlice> shares = readShares(builder.buildPack(), chunk);
     PackRange range = chunk.range();
     Hash hash = chunk.hash();
     List<ChunkRef> wrongChunks =
@@ -122,27 +124,27 @@ class PackTest {
       wrongChunks.add(new ChunkRef(new PackRange(range.packId(), 0, length), 1, 10_000, hash));
     }
     for (ChunkRef wrongChunk : wrongChunks) {
-      assertThatThrownBy(() -> decoder.decode(wrongChunk, shares), "%s", wrongChunk)
+      assertThatThrownBy(() -> decoder.decodeChunk(wrongChunk, shares), "%s", wrongChunk)
           .isInstanceOf(CorruptChunkException.class);
     }
   }
 
   @Test
   void missingKeyIsNotReportedAsCorruption() {
-    ChunkRef chunk = builder.append(new byte[1]);
-    List<ShareSlice> shares = readShares(builder.build(), chunk);
-    assertThatThrownBy(() -> new ChunkDecoder(createKeys(0)).decode(chunk, shares))
+    ChunkRef chunk = builder.appendChunk(new byte[1]);
+    List<ShareSlice> shares = readShares(builder.buildPack(), chunk);
+    assertThatThrownBy(() -> new ChunkDecoder(createKeys(0)).decodeChunk(chunk, shares))
         .isExactlyInstanceOf(IOException.class)
         .hasMessage("no key for epoch 1");
   }
 
   @Test
   void builtPackIgnoresLaterAppends() {
-    builder.reserve(2, 2000);
-    builder.append(createRandomBytes(1, 1000));
-    Pack pack = builder.build();
+    builder.reserveCapacity(2, 2000);
+    builder.appendChunk(createRandomBytes(1, 1000));
+    Pack pack = builder.buildPack();
     byte[] expected = pack.encodeShares(List.of(7)).getFirst();
-    builder.append(createRandomBytes(2, 1000));
+    builder.appendChunk(createRandomBytes(2, 1000));
     assertThat(pack.encodeShares(List.of(3, 7)).getLast()).isEqualTo(expected);
   }
 
@@ -150,22 +152,22 @@ class PackTest {
   void packInReusedArraysDecodes() throws IOException {
     BufferPool pool = PackBuilder.createSharePool();
     PackBuilder first = new PackBuilder(new SplittableRandom(1), KEYS, pool);
-    first.reserve(4, 4 << 20);
+    first.reserveCapacity(4, 4 << 20);
     first.appendSplit(createRandomBytes(1, 4 << 20));
-    Pack released = first.build();
+    Pack released = first.buildPack();
     List<byte[]> releasedShares = released.encodeShares(List.of(0, 1, 2, 3, 4, 5, 6, 7, 8, 9));
     released.releaseBuffers();
 
     byte[] input = createRandomBytes(2, 7 << 19);
     PackBuilder second = new PackBuilder(new SplittableRandom(2), KEYS, pool);
-    second.reserve(4, input.length);
+    second.reserveCapacity(4, input.length);
     ChunkRef chunk = second.appendSplit(input).getLast();
-    Pack pack = second.build();
+    Pack pack = second.buildPack();
 
     byte[] share = pack.encodeShares(List.of(0)).getFirst();
     assertThat(releasedShares)
         .anySatisfy(releasedShare -> assertThat(releasedShare).isSameAs(share));
-    assertThat(decoder.decode(chunk, readShares(pack, chunk)))
+    assertThat(decoder.decodeChunk(chunk, readShares(pack, chunk)))
         .isEqualTo(Arrays.copyOfRange(input, 3 << 20, input.length));
     assertThatIllegalStateException().isThrownBy(() -> released.encodeShares(List.of(0)));
   }
@@ -175,15 +177,17 @@ class PackTest {
     byte[] input = createRandomBytes(1, Content.MAX_CHUNK_BYTES + 1);
     List<ChunkRef> chunks = builder.appendSplit(input);
     assertThat(chunks).extracting(ChunkRef::size).containsExactly(Content.MAX_CHUNK_BYTES, 1);
-    assertThat(decoder.decode(chunks.getLast(), readShares(builder.build(), chunks.getLast())))
+    assertThat(
+            decoder.decodeChunk(
+                chunks.getLast(), readShares(builder.buildPack(), chunks.getLast())))
         .isEqualTo(Arrays.copyOfRange(input, Content.MAX_CHUNK_BYTES, input.length));
   }
 
   @Test
   void rejectsEmptyAndOversizedChunks() {
-    assertThatIllegalArgumentException().isThrownBy(() -> builder.append(new byte[0]));
+    assertThatIllegalArgumentException().isThrownBy(() -> builder.appendChunk(new byte[0]));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> builder.append(new byte[Content.MAX_CHUNK_BYTES + 1]));
+        .isThrownBy(() -> builder.appendChunk(new byte[Content.MAX_CHUNK_BYTES + 1]));
   }
 
   @Test

@@ -21,8 +21,8 @@ class ReedSolomonTest {
     for (int left = 0; left < 256; left++) {
       for (int right = 1; right < 256; right++) {
         int expected = multiplyPolynomials(left, right);
-        assertThat(GaloisField.multiply(left, right)).isEqualTo(expected);
-        assertThat(GaloisField.divide(expected, right)).isEqualTo(left);
+        assertThat(GaloisField.multiplyElements(left, right)).isEqualTo(expected);
+        assertThat(GaloisField.divideElements(expected, right)).isEqualTo(left);
       }
     }
   }
@@ -31,7 +31,7 @@ class ReedSolomonTest {
   @ValueSource(ints = {0, 1, 7, 8, 9, 8191, 8192, 8193, 16_389})
   void everyShareMatchesTheOracle(int length) {
     byte[][] fragments = createFragments(length);
-    List<byte[]> shares = ReedSolomon.encode(fragments, length, ALL_SERVERS);
+    List<byte[]> shares = ReedSolomon.encodeShares(fragments, length, ALL_SERVERS);
     for (int server : ALL_SERVERS) {
       byte[] expected = new byte[length];
       for (int i = 0; i < length; i++) {
@@ -49,15 +49,15 @@ class ReedSolomonTest {
   void all120SubsetsOfTenSharesDecode() {
     int length = 8200;
     byte[][] fragments = createFragments(length);
-    List<byte[]> shares = ReedSolomon.encode(fragments, length, ALL_SERVERS);
+    List<byte[]> shares = ReedSolomon.encodeShares(fragments, length, ALL_SERVERS);
     int[] servers = {0, 1, 2, 9, 17, 29, 127, 128, 200, 254};
     int subsetCount = 0;
     for (int i = 0; i < servers.length; i++) {
       for (int j = i + 1; j < servers.length; j++) {
         for (int k = j + 1; k < servers.length; k++) {
           List<ShareSlice> slices = selectShares(shares, 0, servers[i], servers[j], servers[k]);
-          assertThat(ReedSolomon.decode(slices, length))
-              .isEqualTo(concatenate(fragments, 0, length));
+          assertThat(ReedSolomon.decodeShares(slices, length))
+              .isEqualTo(concatenateFragments(fragments, 0, length));
           subsetCount++;
         }
       }
@@ -68,7 +68,7 @@ class ReedSolomonTest {
   @Test
   void anyRangeOfRandomServersDecodesAndRebuilds() {
     byte[][] fragments = createFragments(300);
-    List<byte[]> shares = ReedSolomon.encode(fragments, 300, ALL_SERVERS);
+    List<byte[]> shares = ReedSolomon.encodeShares(fragments, 300, ALL_SERVERS);
     SplittableRandom random = new SplittableRandom(1);
     for (int i = 0; i < 5000; i++) {
       int offset = random.nextInt(300);
@@ -76,8 +76,8 @@ class ReedSolomonTest {
       int server = random.nextInt(255);
       List<ShareSlice> slices =
           selectShares(shares, offset, random.ints(0, 255).distinct().limit(3).toArray());
-      assertThat(ReedSolomon.decode(slices, length))
-          .isEqualTo(concatenate(fragments, offset, length));
+      assertThat(ReedSolomon.decodeShares(slices, length))
+          .isEqualTo(concatenateFragments(fragments, offset, length));
       assertThat(ReedSolomon.rebuildShare(server, slices, length))
           .isEqualTo(Arrays.copyOfRange(shares.get(server), offset, offset + length));
     }
@@ -86,15 +86,15 @@ class ReedSolomonTest {
   @Test
   void rejectsInvalidServerNumbers() {
     byte[][] fragments = createFragments(1);
-    List<byte[]> shares = ReedSolomon.encode(fragments, 1, ALL_SERVERS);
+    List<byte[]> shares = ReedSolomon.encodeShares(fragments, 1, ALL_SERVERS);
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> ReedSolomon.encode(fragments, 1, List.of(255)))
+        .isThrownBy(() -> ReedSolomon.encodeShares(fragments, 1, List.of(255)))
         .withMessageContaining("server number 255");
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> ReedSolomon.decode(selectShares(shares, 0, 4, 5, 4), 1))
+        .isThrownBy(() -> ReedSolomon.decodeShares(selectShares(shares, 0, 4, 5, 4), 1))
         .withMessage("two shares have server number 4");
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> ReedSolomon.decode(selectShares(shares, 0, 4, 5), 1))
+        .isThrownBy(() -> ReedSolomon.decodeShares(selectShares(shares, 0, 4, 5), 1))
         .withMessage("expected 3 shares, got 2");
   }
 
@@ -120,7 +120,7 @@ class ReedSolomonTest {
         .toList();
   }
 
-  private static byte[] concatenate(byte[][] fragments, int offset, int length) {
+  private static byte[] concatenateFragments(byte[][] fragments, int offset, int length) {
     ByteBuffer buffer = ByteBuffer.allocate(3 * length);
     for (byte[] fragment : fragments) {
       buffer.put(fragment, offset, length);

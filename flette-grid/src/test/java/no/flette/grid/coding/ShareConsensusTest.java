@@ -19,7 +19,7 @@ class ShareConsensusTest {
     List.of(fragments).forEach(random::nextBytes);
     List<ShareSlice> shares = new ArrayList<>();
     for (int server = 0; server < shareCount; server++) {
-      byte[] share = ReedSolomon.encode(fragments, LENGTH, List.of(server)).getFirst();
+      byte[] share = ReedSolomon.encodeShares(fragments, LENGTH, List.of(server)).getFirst();
       if (server < wrongCount) {
         random.nextBytes(share);
       }

@@ -71,7 +71,7 @@ final class FakeChunkStore implements ChunkStore {
     CompletableFuture<ServerSet> result = new CompletableFuture<>();
     environment
         .scheduler()
-        .schedule(
+        .scheduleTask(
             Duration.ofNanos(uplinkIdleNanos[index] - nowNanos),
             () -> {
               inFlightByteCount -= byteCount;
@@ -105,7 +105,7 @@ final class FakeChunkStore implements ChunkStore {
   public List<CompletableFuture<byte[]>> readChunks(Lane lane, List<ChunkRead> reads) {
     reads.forEach(read -> receivedByteCount += 3L * read.chunk().range().length());
     return reads.stream()
-        .map(read -> environment.scheduler().offload(lane, () -> decodeChunk(read)))
+        .map(read -> environment.scheduler().offloadWork(lane, () -> decodeChunk(read)))
         .toList();
   }
 
@@ -119,6 +119,6 @@ final class FakeChunkStore implements ChunkStore {
         IntStream.range(0, 3)
             .mapToObj(i -> new ShareSlice(i, shares.get(i), range.offset()))
             .toList();
-    return new ChunkDecoder(getKeys()).decode(read.chunk(), slices);
+    return new ChunkDecoder(getKeys()).decodeChunk(read.chunk(), slices);
   }
 }

@@ -114,7 +114,7 @@ class GridFolderContentTest {
     FileHandle source = createFile(ORIGINAL);
     for (int i = 0; i < 7; i++) {
       store.packCountBeforeFailure = 1;
-      assertThatThrownBy(() -> world.await(folder.uploadFile(source, ORIGINAL.length, null)))
+      assertThatThrownBy(() -> world.awaitResult(folder.uploadFile(source, ORIGINAL.length, null)))
           .hasMessage("too few servers");
       assertThat(store.inFlightByteCount).isZero();
       assertThatThrownBy(() -> uploadBatch(Lane.BULK, new byte[MAX_CHUNK_BYTES]))
@@ -127,10 +127,11 @@ class GridFolderContentTest {
   @Test
   void truncatedOrOversizedSourceFails() throws IOException {
     FileHandle source = createFile(ORIGINAL);
-    assertThatThrownBy(() -> world.await(folder.uploadFile(source, ORIGINAL.length + 1, null)))
+    assertThatThrownBy(
+            () -> world.awaitResult(folder.uploadFile(source, ORIGINAL.length + 1, null)))
         .isInstanceOf(EOFException.class);
     long size = GridFolderContent.MAX_FILE_BYTES + 1;
-    assertThatThrownBy(() -> world.await(folder.uploadFile(source, size, null)))
+    assertThatThrownBy(() -> world.awaitResult(folder.uploadFile(source, size, null)))
         .hasMessageContaining("the limit is 128 GiB");
   }
 
@@ -158,7 +159,8 @@ class GridFolderContentTest {
     assertThat(upload.contents().getFirst()).isEqualTo(upload.contents().getLast());
     store.addPack(upload.deferredPacks().getFirst(), upload.holders());
     Version version = createVersion(upload.contents().getFirst(), upload.holders());
-    assertThat(world.await(folder.downloadBatch(Lane.INTERACTIVE, List.of(version)).getFirst()))
+    assertThat(
+            world.awaitResult(folder.downloadBatch(Lane.INTERACTIVE, List.of(version)).getFirst()))
         .isEqualTo(bytes);
     assertThat(uploadBatch(Lane.BULK, bytes).deferredPacks()).isEmpty();
   }
@@ -175,11 +177,12 @@ class GridFolderContentTest {
             .map(content -> createVersion(content, FIRST_PLACEMENT))
             .toList();
     List<CompletableFuture<byte[]>> results = folder.downloadBatch(Lane.BULK, versions);
-    assertThatThrownBy(() -> world.await(results.get(0))).hasMessage("missing pack");
-    assertThatThrownBy(() -> world.await(results.get(1))).hasMessageContaining("does not match");
-    assertThat(world.await(results.get(2))).isEmpty();
+    assertThatThrownBy(() -> world.awaitResult(results.get(0))).hasMessage("missing pack");
+    assertThatThrownBy(() -> world.awaitResult(results.get(1)))
+        .hasMessageContaining("does not match");
+    assertThat(world.awaitResult(results.get(2))).isEmpty();
     for (CompletableFuture<byte[]> result : results.subList(3, results.size())) {
-      assertThat(world.await(result)).isEqualTo(bytes);
+      assertThat(world.awaitResult(result)).isEqualTo(bytes);
     }
   }
 
@@ -187,11 +190,15 @@ class GridFolderContentTest {
   void reuseSendsNothingAndFailsForLostContent() throws IOException {
     List<Content> contents = List.of(ChunkLayout.getContent(uploadFile(ORIGINAL, null)));
     store.sentByteCount = 0;
-    assertThat(world.await(folder.reuse(Lane.BULK, contents, FIRST_PLACEMENT)).getContents())
+    assertThat(
+            world
+                .awaitResult(folder.reuseContents(Lane.BULK, contents, FIRST_PLACEMENT))
+                .getContents())
         .isEqualTo(contents);
     assertThat(store.sentByteCount).isZero();
     store.sharesByPack.clear();
-    assertThatThrownBy(() -> world.await(folder.reuse(Lane.BULK, contents, FIRST_PLACEMENT)))
+    assertThatThrownBy(
+            () -> world.awaitResult(folder.reuseContents(Lane.BULK, contents, FIRST_PLACEMENT)))
         .hasMessage("missing pack");
   }
 
@@ -200,7 +207,7 @@ class GridFolderContentTest {
     FileHandle source = createFile(ORIGINAL);
     CompletableFuture<?>[] uploads = new CompletableFuture<?>[6];
     Arrays.setAll(uploads, _ -> folder.uploadFile(source, ORIGINAL.length, null));
-    world.await(CompletableFuture.allOf(uploads));
+    world.awaitResult(CompletableFuture.allOf(uploads));
     assertThat(store.maxInFlightByteCount).isBetween(3L * BLOCK_BYTES, 6L * BLOCK_BYTES + 65_536);
   }
 
@@ -211,22 +218,22 @@ class GridFolderContentTest {
     FileHandle source = createFile(ORIGINAL);
     CompletableFuture<?>[] uploads = new CompletableFuture<?>[12];
     Arrays.setAll(uploads, _ -> content.uploadFile(source, ORIGINAL.length, null));
-    world.await(CompletableFuture.allOf(uploads));
+    world.awaitResult(CompletableFuture.allOf(uploads));
     assertThat(store.maxInFlightByteCount).isBetween(7L * BLOCK_BYTES, 17L * BLOCK_BYTES);
 
     store.maxInFlightByteCount = 0;
     store.uplinkBytesPerSecond = 500_000_000;
-    world.await(
+    world.awaitResult(
         content.uploadBatch(
             Lane.INTERACTIVE,
-            List.of(new FolderContent.SmallFile(new byte[1], Hash.compute(new byte[1])))));
+            List.of(new FolderContent.SmallFile(new byte[1], Hash.computeHash(new byte[1])))));
     Arrays.setAll(uploads, _ -> content.uploadFile(source, ORIGINAL.length, null));
-    world.await(CompletableFuture.allOf(uploads));
+    world.awaitResult(CompletableFuture.allOf(uploads));
     assertThat(store.maxInFlightByteCount).isLessThan(6L * BLOCK_BYTES + 65_536);
   }
 
   @Test
-  void smallTransfersOvertakeALargeOneOnASlowLink() throws IOException {
+  void smallTransfersPrecedeALargeOneOnASlowLink() throws IOException {
     store.uplinkBytesPerSecond = 750_000;
     FileHandle largeFile = createFile(createRandomBytes(2, 16 * BLOCK_BYTES));
     CompletableFuture<Upload> largeUpload = folder.uploadFile(largeFile, 16L * BLOCK_BYTES, null);
@@ -242,24 +249,25 @@ class GridFolderContentTest {
   private FileHandle createFile(byte[] bytes) throws IOException {
     String path = "file-" + fileCount++;
     disk.writeFile(path, bytes);
-    return disk.open(path, OpenMode.READ);
+    return disk.openFile(path, OpenMode.READ);
   }
 
   private PackUpload uploadBatch(Lane lane, byte[]... files) throws IOException {
     List<SmallFile> batch =
-        Arrays.stream(files).map(bytes -> new SmallFile(bytes, Hash.compute(bytes))).toList();
-    return (PackUpload) world.await(folder.uploadBatch(lane, batch));
+        Arrays.stream(files).map(bytes -> new SmallFile(bytes, Hash.computeHash(bytes))).toList();
+    return (PackUpload) world.awaitResult(folder.uploadBatch(lane, batch));
   }
 
   private Version uploadFile(byte[] bytes, Version predecessor) throws IOException {
-    Upload upload = world.await(folder.uploadFile(createFile(bytes), bytes.length, predecessor));
+    Upload upload =
+        world.awaitResult(folder.uploadFile(createFile(bytes), bytes.length, predecessor));
     return createVersion(upload.getContents().getFirst(), upload.getHolders());
   }
 
   private byte[] downloadFile(Version version, LocalCopy localCopy) throws IOException {
     String path = "file-" + fileCount++;
-    try (FileHandle target = disk.open(path, OpenMode.CREATE_NEW)) {
-      world.await(folder.downloadFile(version, target, localCopy));
+    try (FileHandle target = disk.openFile(path, OpenMode.CREATE_NEW)) {
+      world.awaitResult(folder.downloadFile(version, target, localCopy));
     }
     return disk.readFile(path);
   }

@@ -82,26 +82,28 @@ final class CausalMetadataBenchmark {
         baseVector = knowledge;
       }
       if (change % CHANGES_PER_CONTEXT_SAMPLE == 0) {
-        addSize("per segment: full context", getSize(knowledge.union(closedDots)));
-        addSize("per segment: context minus base vector", getSize(knowledge.minus(baseVector)));
+        addSize("per segment: full context", getSize(knowledge.computeUnion(closedDots)));
+        addSize(
+            "per segment: context minus base vector",
+            getSize(knowledge.computeDifference(baseVector)));
       }
       applyChange(file, writerId, isDelete ? null : Samples.createSmallFile(file));
       addSize("per change: version vector", getSize(paths.get(file).vector));
       addSize("per change: dotted version vector", getDottedSize(paths.get(file)));
     }
-    knowledge = knowledge.union(closedDots);
+    knowledge = knowledge.computeUnion(closedDots);
   }
 
   private void applyChange(int file, long writerId, Item item) {
     PathMetadata path = paths.computeIfAbsent(file, _ -> new PathMetadata());
     path.previousVector = path.vector;
     path.lastDot = getNextDot(path.vector, writerId);
-    path.vector = path.vector.union(DotSet.of(path.lastDot));
+    path.vector = path.vector.computeUnion(DotSet.of(path.lastDot));
     DotSet base = DotSet.ofDots(path.state.live().stream().map(Version::dot).toList());
-    LogRecord record = Causality.seal("f" + file, item, base, path.state, knowledge, 0);
+    LogRecord record = Causality.sealRecord("f" + file, item, base, path.state, knowledge, 0);
     SegmentMerge merge =
         createMerge(new Segment(getNextDot(knowledge, writerId), knowledge, List.of(record)));
-    path.state = merge.apply(0, path.state);
+    path.state = merge.applyRecord(0, path.state);
     knowledge = merge.getKnowledge();
   }
 
@@ -122,7 +124,7 @@ final class CausalMetadataBenchmark {
   private void printImportCost() throws FormatException {
     int recordCount = Segment.MAX_RECORD_COUNT;
     Segment segment = Samples.createImportSegment(new Dot(0, 1), knowledge, recordCount);
-    byte[] encoded = SegmentCodec.encode(segment);
+    byte[] encoded = SegmentCodec.encodeSegment(segment);
     LongSummaryStatistics encodeNanos = new LongSummaryStatistics();
     LongSummaryStatistics decodeNanos = new LongSummaryStatistics();
     LongSummaryStatistics setupNanos = new LongSummaryStatistics();
@@ -132,13 +134,13 @@ final class CausalMetadataBenchmark {
     PathState[] after = new PathState[recordCount];
     for (int repetition = 0; repetition < 200; repetition++) {
       long startNanos = System.nanoTime();
-      encoded = SegmentCodec.encode(segment);
+      encoded = SegmentCodec.encodeSegment(segment);
       long encodedNanos = System.nanoTime();
       Segment decoded = Samples.decodeSegment(encoded);
       long decodedNanos = System.nanoTime();
       SegmentMerge merge = createMerge(decoded);
       long createdNanos = System.nanoTime();
-      Arrays.setAll(after, index -> merge.apply(index, before[index]));
+      Arrays.setAll(after, index -> merge.applyRecord(index, before[index]));
       applyNanos.accept(System.nanoTime() - createdNanos);
       setupNanos.accept(createdNanos - decodedNanos);
       decodeNanos.accept(decodedNanos - encodedNanos);

@@ -30,7 +30,7 @@ class CheckpointFormatTest {
   private static final DotSet VECTOR = DotSet.ofRange(7, 1, 10);
   private static final ServerSet HOLDERS = new ServerSet(List.of(1, 2, 3));
   private static final PackId PACK = new PackId(1, 2);
-  private static final Identity IDENTITY = Identity.generate(new SplittableRandom(1));
+  private static final Identity IDENTITY = Identity.generateIdentity(new SplittableRandom(1));
 
   @Test
   void entriesRoundTripAndTheirReferencesAreCoalesced() throws FormatException {
@@ -65,7 +65,7 @@ class CheckpointFormatTest {
         ParsedCheckpoint.encodeHeader(DotSet.ofRange(7, 1, 11), List.of(), List.of());
 
     assertThatExceptionOfType(FormatException.class)
-        .isThrownBy(() -> ParsedCheckpoint.parse(signed, other))
+        .isThrownBy(() -> ParsedCheckpoint.parseCheckpoint(signed, other))
         .withMessageContaining("does not belong");
   }
 
@@ -76,10 +76,11 @@ class CheckpointFormatTest {
     ParsedCheckpoint larger = createCheckpoint("a", DotSet.ofRange(7, 1, 11));
     ParsedCheckpoint concurrent = createCheckpoint("a", DotSet.ofRange(8, 1, 99));
 
-    assertThat(first.supersedes(equal)).isNotEqualTo(equal.supersedes(first));
-    assertThat(larger.supersedes(first)).isTrue();
-    assertThat(first.supersedes(larger) || first.supersedes(first)).isFalse();
-    assertThat(first.supersedes(concurrent) || concurrent.supersedes(first)).isFalse();
+    assertThat(first.supersedesCheckpoint(equal)).isNotEqualTo(equal.supersedesCheckpoint(first));
+    assertThat(larger.supersedesCheckpoint(first)).isTrue();
+    assertThat(first.supersedesCheckpoint(larger) || first.supersedesCheckpoint(first)).isFalse();
+    assertThat(first.supersedesCheckpoint(concurrent) || concurrent.supersedesCheckpoint(first))
+        .isFalse();
   }
 
   @Test
@@ -90,16 +91,17 @@ class CheckpointFormatTest {
       Segment segment =
           new Segment(
               new Dot(99, 1),
-              base.union(createDots(random)),
+              base.computeUnion(createDots(random)),
               List.of(new LogRecord("f", null, 0, 0, DotSet.EMPTY, DotSet.EMPTY)));
       BaseVector vector = new BaseVector(List.of(createChunk(0)), base);
 
-      SegmentCodec.Parsed parsed = SegmentCodec.parse(SegmentCodec.encode(segment, vector));
+      SegmentCodec.Parsed parsed =
+          SegmentCodec.parseSegment(SegmentCodec.encodeSegment(segment, vector));
 
       assertThat(parsed.baseChunks()).isEqualTo(vector.chunks());
-      assertThat(SegmentCodec.decode(parsed, base).toSegment()).isEqualTo(segment);
+      assertThat(SegmentCodec.decodeSegment(parsed, base).toSegment()).isEqualTo(segment);
       assertThatExceptionOfType(FormatException.class)
-          .isThrownBy(() -> SegmentCodec.decode(parsed, DotSet.EMPTY));
+          .isThrownBy(() -> SegmentCodec.decodeSegment(parsed, DotSet.EMPTY));
     }
   }
 
@@ -111,7 +113,7 @@ class CheckpointFormatTest {
   }
 
   private static ChunkRef createChunk(int offset) {
-    return new ChunkRef(new PackRange(PACK, offset, 10), 0, 5, Hash.compute(new byte[5]));
+    return new ChunkRef(new PackRange(PACK, offset, 10), 0, 5, Hash.computeHash(new byte[5]));
   }
 
   private static CheckpointEntry createEntry(String path, int counter) {
@@ -127,8 +129,8 @@ class CheckpointFormatTest {
     ByteString header = ParsedCheckpoint.encodeHeader(vector, List.of(), List.of());
     Checkpoints.Draft draft =
         new Checkpoints.Draft(
-            new FolderId(1), device, 0, Hash.compute(header.toByteArray()), 0, HOLDERS);
-    return ParsedCheckpoint.parse(Checkpoints.sign(IDENTITY, draft), header);
+            new FolderId(1), device, 0, Hash.computeHash(header.toByteArray()), 0, HOLDERS);
+    return ParsedCheckpoint.parseCheckpoint(Checkpoints.signCheckpoint(IDENTITY, draft), header);
   }
 
   private static void assertPageRejected(String message, CheckpointEntry... entries) {

@@ -43,7 +43,8 @@ import org.junit.jupiter.api.Test;
 
 /** Each mutation gets a valid checksum and signature, so that it reaches the field checks. */
 class DecoderFuzzTest {
-  private static final DotSet VECTOR = DotSet.ofRange(7, 1, 99).union(DotSet.ofRange(-3, 5, 9));
+  private static final DotSet VECTOR =
+      DotSet.ofRange(7, 1, 99).computeUnion(DotSet.ofRange(-3, 5, 9));
   private static final List<ChunkRef> CHUNKS =
       List.of(Samples.createChunk(1, 500), Samples.createChunk(2, 9));
 
@@ -64,22 +65,23 @@ class DecoderFuzzTest {
     DotSet base = DotSet.ofRange(7, 1, 50);
     Fuzzer.fuzzDecoder(
         List.of(
-            SegmentCodec.encode(segment),
-            SegmentCodec.encode(segment, new BaseVector(CHUNKS, base))),
+            SegmentCodec.encodeSegment(segment),
+            SegmentCodec.encodeSegment(segment, new BaseVector(CHUNKS, base))),
         DecoderFuzzTest::mutateEnvelope,
         bytes -> {
-          SegmentCodec.Parsed parsed = SegmentCodec.parse(bytes);
+          SegmentCodec.Parsed parsed = SegmentCodec.parseSegment(bytes);
           Segment decoded =
-              SegmentCodec.decode(parsed, parsed.baseChunks().isEmpty() ? DotSet.EMPTY : base)
+              SegmentCodec.decodeSegment(
+                      parsed, parsed.baseChunks().isEmpty() ? DotSet.EMPTY : base)
                   .toSegment();
-          assertThat(Samples.decodeSegment(SegmentCodec.encode(decoded))).isEqualTo(decoded);
+          assertThat(Samples.decodeSegment(SegmentCodec.encodeSegment(decoded))).isEqualTo(decoded);
         });
   }
 
   @Test
   void fuzzBaseVectorAndManifest() throws IOException {
     fuzzEnvelope(BaseVector.encodeDots(VECTOR), BaseVector::decodeDots);
-    fuzzEnvelope(ManifestCodec.encode(CHUNKS), ManifestCodec::decode);
+    fuzzEnvelope(ManifestCodec.encodeManifest(CHUNKS), ManifestCodec::decodeManifest);
   }
 
   @Test
@@ -105,17 +107,17 @@ class DecoderFuzzTest {
         ParsedCheckpoint.encodeHeader(VECTOR, List.of(CHUNKS), List.of(CHUNKS)).toByteArray();
     fuzzMessage(
         signCheckpoint(header).signed().toByteArray(),
-        bytes -> Checkpoints.parse(Signed.parseFrom(bytes)));
+        bytes -> Checkpoints.parseCheckpoint(Signed.parseFrom(bytes)));
     fuzzMessage(
         header,
         bytes ->
-            ParsedCheckpoint.parse(signCheckpoint(bytes), ByteString.copyFrom(bytes))
+            ParsedCheckpoint.parseCheckpoint(signCheckpoint(bytes), ByteString.copyFrom(bytes))
                 .listPageRanges());
   }
 
   @Test
   void fuzzCommitAndSegmentHeader() throws IOException {
-    Replica replica = Replica.generate("alice", grid.random);
+    Replica replica = Replica.generateReplica("alice", grid.random);
     byte[] header =
         SegmentHeader.newBuilder()
             .setFormatVersion(1)
@@ -126,9 +128,9 @@ class DecoderFuzzTest {
                 WireTypes.toRangeProtos(CHUNKS.stream().map(ChunkRef::range).toList()))
             .build()
             .toByteArray();
-    Hash segmentId = Hash.compute(header);
+    Hash segmentId = Hash.computeHash(header);
     SignedCommit commit =
-        Commits.sign(
+        Commits.signCommit(
             grid.alice,
             new Commits.Draft(
                 grid.folder,
@@ -141,12 +143,13 @@ class DecoderFuzzTest {
                 Samples.HOLDERS,
                 ByteString.EMPTY));
     fuzzMessage(
-        commit.signed().toByteArray(), bytes -> Commits.parse(Signed.parseFrom(bytes)).getDots());
+        commit.signed().toByteArray(),
+        bytes -> Commits.parseCommit(Signed.parseFrom(bytes)).getDots());
     fuzzMessage(
         header,
         bytes -> {
-          ParsedHeader parsed = ParsedHeader.parse(ByteString.copyFrom(bytes));
-          assertThat(parsed.getDots().contains(parsed.firstDot())).isTrue();
+          ParsedHeader parsed = ParsedHeader.parseHeader(ByteString.copyFrom(bytes));
+          assertThat(parsed.getDots().containsDot(parsed.firstDot())).isTrue();
           parsed.checkCommit(commit);
         });
   }
@@ -161,27 +164,27 @@ class DecoderFuzzTest {
         });
     fuzzEnvelope(
         membership.toBytes(),
-        bytes -> Membership.parse(bytes, (_, _, _) -> true).listFolders(grid.alice));
+        bytes -> Membership.parseMembership(bytes, (_, _, _) -> true).listFolders(grid.alice));
   }
 
   @Test
   void fuzzIdentityAndEnrollmentRequest() throws IOException {
-    fuzzEnvelope(grid.alice.toBytes(), Identity::parse);
+    fuzzEnvelope(grid.alice.toBytes(), Identity::parseIdentity);
     String request =
-        EnrollmentRequests.format(
+        EnrollmentRequests.formatRequest(
             new EnrollmentRequest.ForDevice("alice", grid.alice.getPublicIdentity()));
     Fuzzer.fuzzDecoder(
         List.of(request.getBytes(UTF_8)),
         Mutator::mutateBytes,
-        bytes -> EnrollmentRequests.parse(new String(bytes, UTF_8)));
+        bytes -> EnrollmentRequests.parseRequest(new String(bytes, UTF_8)));
   }
 
   @Test
   void fuzzChunkReferenceAndShares() throws IOException {
     byte[] plaintext = "compressible ".repeat(2000).getBytes(UTF_8);
     PackBuilder builder = new PackBuilder(grid.random, PageCodec.PUBLIC_KEYS);
-    ChunkRef chunk = builder.append(plaintext);
-    List<byte[]> shares = builder.build().encodeShares(List.of(0, 4, 9));
+    ChunkRef chunk = builder.appendChunk(plaintext);
+    List<byte[]> shares = builder.buildPack().encodeShares(List.of(0, 4, 9));
     BiFunction<byte[], Integer, List<ShareSlice>> listSlices =
         (first, length) ->
             List.of(
@@ -194,7 +197,7 @@ class DecoderFuzzTest {
         List.of(shares.getFirst()),
         Mutator::mutateBytes,
         bytes ->
-            assertThat(decoder.decode(chunk, listSlices.apply(bytes, chunk.range().length())))
+            assertThat(decoder.decodeChunk(chunk, listSlices.apply(bytes, chunk.range().length())))
                 .isEqualTo(plaintext));
     fuzzMessage(
         WireTypes.toProto(chunk).toByteArray(),
@@ -203,7 +206,7 @@ class DecoderFuzzTest {
           // No server sends a longer share than a frame holds.
           FormatException.checkRange("share length", mutated.range().length(), 1, 1 << 20);
           assertThat(
-                  decoder.decode(
+                  decoder.decodeChunk(
                       mutated, listSlices.apply(shares.getFirst(), mutated.range().length())))
               .isEqualTo(plaintext);
         });
@@ -222,9 +225,10 @@ class DecoderFuzzTest {
   }
 
   private SignedCheckpoint signCheckpoint(byte[] header) {
-    return Checkpoints.sign(
+    return Checkpoints.signCheckpoint(
         grid.alice,
-        new Checkpoints.Draft(grid.folder, "alice", 1, Hash.compute(header), 6, Samples.HOLDERS));
+        new Checkpoints.Draft(
+            grid.folder, "alice", 1, Hash.computeHash(header), 6, Samples.HOLDERS));
   }
 
   private static void fuzzMessage(byte[] sample, Fuzzer.Target target) throws IOException {

@@ -19,15 +19,16 @@ class ManifestCodecTest {
 
   @Test
   void preservesOrderAndRepeatedChunks() throws FormatException {
-    assertThat(ManifestCodec.decode(ManifestCodec.encode(CHUNKS))).isEqualTo(CHUNKS);
+    assertThat(ManifestCodec.decodeManifest(ManifestCodec.encodeManifest(CHUNKS)))
+        .isEqualTo(CHUNKS);
   }
 
   @Test
   void rejectsEveryTruncation() {
-    byte[] bytes = ManifestCodec.encode(CHUNKS);
+    byte[] bytes = ManifestCodec.encodeManifest(CHUNKS);
     for (int length = 0; length < bytes.length; length++) {
       byte[] truncated = Arrays.copyOf(bytes, length);
-      assertRejected(() -> ManifestCodec.decode(truncated), "manifest");
+      assertRejected(() -> ManifestCodec.decodeManifest(truncated), "manifest");
     }
   }
 
@@ -36,10 +37,13 @@ class ManifestCodecTest {
     PackRange range = new PackRange(Samples.PACK_ID, 1 << 29, 1 << 29);
     ChunkRef widest =
         new ChunkRef(range, Integer.MAX_VALUE, Content.MAX_CHUNK_BYTES, CHUNKS.getFirst().hash());
-    assertThat((long) ManifestCodec.encode(List.of(widest)).length * ManifestCodec.MAX_CHUNK_COUNT)
+    assertThat(
+            (long) ManifestCodec.encodeManifest(List.of(widest)).length
+                * ManifestCodec.MAX_CHUNK_COUNT)
         .isLessThan(ManifestCodec.MAX_ENCODED_BYTES);
     assertThatIllegalArgumentException()
         .isThrownBy(() ->
-            ManifestCodec.encode(Collections.nCopies(ManifestCodec.MAX_CHUNK_COUNT + 1, widest)));
+            ManifestCodec.encodeManifest(
+                Collections.nCopies(ManifestCodec.MAX_CHUNK_COUNT + 1, widest)));
   }
 }

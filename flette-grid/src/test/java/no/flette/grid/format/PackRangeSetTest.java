@@ -22,12 +22,12 @@ class PackRangeSetTest {
     BitSet expected = toBitSet(ranges);
     expected.andNot(toBitSet(removed));
 
-    List<PackRange> difference = PackRanges.subtract(ranges, removed);
-    List<List<PackRange>> batches = PackRanges.partition(difference, 10, 2);
+    List<PackRange> difference = PackRanges.subtractRanges(ranges, removed);
+    List<List<PackRange>> batches = PackRanges.partitionRanges(difference, 10, 2);
 
     assertThat(toBitSet(difference)).isEqualTo(expected);
     assertThat(PackRanges.sumLengths(difference)).isEqualTo(expected.cardinality());
-    assertThat(PackRanges.coalesce(batches.stream().flatMap(List::stream).toList()))
+    assertThat(PackRanges.coalesceRanges(batches.stream().flatMap(List::stream).toList()))
         .isEqualTo(difference);
     assertThat(batches).allMatch(batch -> batch.size() <= 2 && PackRanges.sumLengths(batch) <= 10);
   }

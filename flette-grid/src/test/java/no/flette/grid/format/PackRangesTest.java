@@ -23,7 +23,7 @@ class PackRangesTest {
         PackId packId = SORTED_PACK_IDS.get(random.nextInt(SORTED_PACK_IDS.size()));
         ranges.add(new PackRange(packId, random.nextInt(40), random.nextInt(10)));
       }
-      assertThat(PackRanges.coalesce(ranges)).as("%s", ranges).isEqualTo(findRuns(ranges));
+      assertThat(PackRanges.coalesceRanges(ranges)).as("%s", ranges).isEqualTo(findRuns(ranges));
     }
   }
 

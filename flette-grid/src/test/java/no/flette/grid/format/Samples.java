@@ -24,7 +24,7 @@ final class Samples {
   private Samples() {}
 
   static ChunkRef createChunk(int index, int size) {
-    Hash hash = Hash.compute(ByteBuffer.allocate(Integer.BYTES).putInt(index).array());
+    Hash hash = Hash.computeHash(ByteBuffer.allocate(Integer.BYTES).putInt(index).array());
     return new ChunkRef(new PackRange(PACK_ID, index * 1400, size / 3 + 10), 1, size, hash);
   }
 
@@ -38,7 +38,7 @@ final class Samples {
   }
 
   static List<Item> listItems() {
-    Hash hash = Hash.compute(new byte[] {1});
+    Hash hash = Hash.computeHash(new byte[] {1});
     int chunkBytes = Content.MAX_CHUNK_BYTES;
     List<ChunkRef> chunks = List.of(createChunk(1, chunkBytes), createChunk(2, 5));
     return List.of(
@@ -71,6 +71,6 @@ final class Samples {
 
   /** Decodes a segment that has no base vector. */
   static Segment decodeSegment(byte[] bytes) throws FormatException {
-    return SegmentCodec.decode(SegmentCodec.parse(bytes), DotSet.EMPTY).toSegment();
+    return SegmentCodec.decodeSegment(SegmentCodec.parseSegment(bytes), DotSet.EMPTY).toSegment();
   }
 }

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentCodecTest {
   private static final Segment SEGMENT = createSegmentWithAllFields();
-  private static final byte[] ENCODED = SegmentCodec.encode(SEGMENT);
+  private static final byte[] ENCODED = SegmentCodec.encodeSegment(SEGMENT);
 
   @Test
   void roundTripsAllFields() throws FormatException {
@@ -36,7 +36,7 @@ class SegmentCodecTest {
   void roundTripsLargestRecordCount() throws FormatException {
     Segment segment =
         Samples.createImportSegment(new Dot(1, 1), DotSet.EMPTY, Segment.MAX_RECORD_COUNT);
-    assertThat(Samples.decodeSegment(SegmentCodec.encode(segment))).isEqualTo(segment);
+    assertThat(Samples.decodeSegment(SegmentCodec.encodeSegment(segment))).isEqualTo(segment);
   }
 
   /** Servers retain segments, so this fixture must stay readable. */
@@ -102,7 +102,7 @@ class SegmentCodecTest {
         rejectedCount++;
         continue;
       }
-      assertThat(SegmentCodec.encode(decoded)).isNotEmpty();
+      assertThat(SegmentCodec.encodeSegment(decoded)).isNotEmpty();
     }
     assertThat(rejectedCount).isStrictlyBetween(0, trialCount);
   }
@@ -144,14 +144,15 @@ class SegmentCodecTest {
   void refusesToEncodeSegmentThatDoesNotRoundTrip(String path) {
     Segment segment =
         new Segment(new Dot(1, 1), DotSet.EMPTY, List.of(Samples.createRecord(path, null)));
-    assertThatIllegalArgumentException().isThrownBy(() -> SegmentCodec.encode(segment));
+    assertThatIllegalArgumentException().isThrownBy(() -> SegmentCodec.encodeSegment(segment));
   }
 
   private static Segment decodeDeletes(long firstCounter, List<String> paths)
       throws FormatException {
     SegmentProto.Builder proto = SegmentProto.newBuilder().setFirstCounter(firstCounter);
     paths.forEach(path -> proto.addRecords(RecordProto.newBuilder().setPath(path)));
-    return Samples.decodeSegment(new Envelope("segment", 1, Integer.MAX_VALUE).wrap(proto.build()));
+    return Samples.decodeSegment(
+        new Envelope("segment", 1, Integer.MAX_VALUE).wrapMessage(proto.build()));
   }
 
   private static byte[] updateChecksum(byte[] bytes) {
@@ -174,7 +175,7 @@ class SegmentCodecTest {
             Long.MAX_VALUE,
             DotSet.ofRange(4, 2, 2),
             DotSet.ofRange(5, 7, 9)));
-    DotSet context = DotSet.ofRange(-3, 1, 99).union(DotSet.ofRange(4, 2, 300));
+    DotSet context = DotSet.ofRange(-3, 1, 99).computeUnion(DotSet.ofRange(4, 2, 300));
     return new Segment(new Dot(-3, 100), context, records);
   }
 }

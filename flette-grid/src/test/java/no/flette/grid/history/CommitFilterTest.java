@@ -26,7 +26,7 @@ class CommitFilterTest {
 
         @Override
         public byte[] getKey(int epoch) {
-          return Hash.compute(new byte[epoch]).toBytes();
+          return Hash.computeHash(new byte[epoch]).toBytes();
         }
       };
 

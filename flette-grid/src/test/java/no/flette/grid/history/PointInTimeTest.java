@@ -51,7 +51,7 @@ class PointInTimeTest {
     void mergeSegment(CommittedSegment committed) {
       SegmentMerge merge = new SegmentMerge(committed, knowledge);
       String path = committed.segment().records().getFirst().path();
-      statesByPath.put(path, merge.apply(0, getState(path)));
+      statesByPath.put(path, merge.applyRecord(0, getState(path)));
       knowledge = merge.getKnowledge();
     }
   }
@@ -203,7 +203,7 @@ class PointInTimeTest {
           DotSet.ofDots(
               state.live().stream().map(Version::dot).filter(_ -> random.nextInt(4) > 0).toList());
       Item item = random.nextInt(4) == 0 ? null : new Item.Symlink("target" + time);
-      LogRecord record = Causality.seal(path, item, base, state, writer.knowledge, time);
+      LogRecord record = Causality.sealRecord(path, item, base, state, writer.knowledge, time);
       Segment segment =
           new Segment(new Dot(replica, ++counters[replica]), writer.knowledge, List.of(record));
       log.add(new CommittedSegment(segment, "d" + replica, ServerSet.EMPTY));

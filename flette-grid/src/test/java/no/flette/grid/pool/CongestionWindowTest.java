@@ -50,7 +50,7 @@ class CongestionWindowTest {
       CompletableFuture<Void> response = new CompletableFuture<>();
       environment
           .scheduler()
-          .schedule(
+          .scheduleTask(
               ROUND_TRIP.plus(responseDelay).plusNanos(linkIdleNanos - nowNanos),
               () -> response.complete(null));
       return response;
@@ -68,19 +68,19 @@ class CongestionWindowTest {
   @ValueSource(ints = {1_250_000, 2_500_000, 125_000_000})
   void fillsTheLinkWithAShortQueue(int bytesPerSecond) throws IOException {
     linkBytesPerSecond = bytesPerSecond;
-    world.await(uploadToAllServers(3 * bytesPerSecond));
+    world.awaitResult(uploadToAllServers(3 * bytesPerSecond));
     assertThat(Duration.ofNanos(world.getNanos())).isLessThan(Duration.ofSeconds(31));
     assertThat(Duration.ofNanos(maxQueueDelayNanos)).isLessThan(Duration.ofMillis(110));
   }
 
   @Test
-  void interactiveUploadOvertakesBulkAndLargerUploads() throws IOException {
+  void interactiveUploadPrecedesBulkAndLargerUploads() throws IOException {
     Server server = new Server();
     CompletableFuture<Void> bulk = startUpload(server, Lane.BULK, 1 << 20);
     CompletableFuture<Void> large = startUpload(server, Lane.INTERACTIVE, 2 << 20);
-    world.await(startUpload(server, Lane.INTERACTIVE, 100_000));
+    world.awaitResult(startUpload(server, Lane.INTERACTIVE, 100_000));
     assertThat(large).isNotDone();
-    world.await(large);
+    world.awaitResult(large);
     assertThat(bulk).isNotDone();
   }
 
@@ -89,7 +89,7 @@ class CongestionWindowTest {
     for (int index = 0; index < 7; index++) {
       var _ = startUpload(new SuspendedServer(), Lane.BULK, 1 << 20);
     }
-    world.await(uploadToAllServers(linkBytesPerSecond));
+    world.awaitResult(uploadToAllServers(linkBytesPerSecond));
     assertThat(Duration.ofNanos(world.getNanos())).isLessThan(Duration.ofSeconds(11));
   }
 
@@ -102,7 +102,7 @@ class CongestionWindowTest {
       server.responseDelay = Duration.ofMillis(index % 3 == 0 ? 0 : 100);
       uploads.add(startUpload(server, Lane.BULK, 3 * linkBytesPerSecond));
     }
-    world.await(Futures.awaitAll(uploads));
+    world.awaitResult(Futures.awaitAll(uploads));
     assertThat(Duration.ofNanos(world.getNanos()))
         .as("85% of the link")
         .isLessThan(Duration.ofMillis(30_000 * 100 / 85));
@@ -120,7 +120,7 @@ class CongestionWindowTest {
               offsets.add(offset);
               return CompletableFuture.failedFuture(new IOException("disk full"));
             });
-    assertThatThrownBy(() -> world.await(upload)).hasMessageContaining("disk full");
+    assertThatThrownBy(() -> world.awaitResult(upload)).hasMessageContaining("disk full");
     world.runFor(Duration.ofSeconds(10));
     assertThat(offsets).hasSizeLessThan(5);
   }

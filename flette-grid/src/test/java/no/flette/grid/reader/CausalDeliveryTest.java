@@ -61,13 +61,13 @@ class CausalDeliveryTest {
   /** Adds a segment of one record, whose context is all earlier records of its replica. */
   private void addSegment(long counter, Priority priority) {
     DotSet dots = DotSet.ofRange(REPLICA_ID, counter, counter);
-    DotSet context = DotSet.ofRange(REPLICA_ID, 1, counter).minus(dots);
+    DotSet context = DotSet.ofRange(REPLICA_ID, 1, counter).computeDifference(dots);
     Runnable merge =
         () -> {
-          knowledge = knowledge.union(dots);
+          knowledge = knowledge.computeUnion(dots);
           mergedCounters.add(counter);
         };
-    delivery.add(new CausalDelivery.Item(dots, context, priority, merge));
+    delivery.addItem(new CausalDelivery.Item(dots, context, priority, merge));
   }
 
   /** Delivers one independent segment every 100 ms, so that the backlog does not stall. */
@@ -75,7 +75,7 @@ class CausalDeliveryTest {
     for (int index = 0; index < segmentCount; index++) {
       otherCounter++;
       DotSet dots = DotSet.ofRange(OTHER_REPLICA_ID, otherCounter, otherCounter);
-      delivery.add(new CausalDelivery.Item(dots, DotSet.EMPTY, Priority.BACKLOG, () -> {}));
+      delivery.addItem(new CausalDelivery.Item(dots, DotSet.EMPTY, Priority.BACKLOG, () -> {}));
       world.runFor(Duration.ofMillis(100));
     }
   }

@@ -41,8 +41,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class NettyNetworkTest {
   private final SplittableRandom random = new SplittableRandom(1);
-  private final Identity serverIdentity = Identity.generate(random);
-  private final Identity clientIdentity = Identity.generate(random);
+  private final Identity serverIdentity = Identity.generateIdentity(random);
+  private final Identity clientIdentity = Identity.generateIdentity(random);
   private final List<Throwable> defects = Collections.synchronizedList(new ArrayList<>());
   private final EventLoop loop = new EventLoop("test", defects::add);
   private final BlockingQueue<Connection> accepted = new LinkedBlockingQueue<>();
@@ -72,7 +72,7 @@ class NettyNetworkTest {
     }
     server = new NettyNetwork(loop, serverIdentity.toTlsCredentials());
     client = new NettyNetwork(loop, clientIdentity.toTlsCredentials());
-    callOnLoop(() -> server.listen(address, accepted::add));
+    callOnLoop(() -> server.listenOnAddress(address, accepted::add));
   }
 
   @AfterEach
@@ -91,7 +91,8 @@ class NettyNetworkTest {
           new Address(listener.getInetAddress().getHostAddress(), listener.getLocalPort());
       List<CompletableFuture<Connection>> results = new ArrayList<>();
       for (int attempt = 0; attempt < 500; attempt++) {
-        results.add(callOnLoop(() -> client.connect(resetting, serverIdentity.getFingerprint())));
+        results.add(
+            callOnLoop(() -> client.connectToPeer(resetting, serverIdentity.getFingerprint())));
         try (Socket accepted = listener.accept()) {
           accepted.setSoLinger(true, 0);
         }
@@ -105,14 +106,14 @@ class NettyNetworkTest {
 
   @Test
   void authenticatesBothEndsAndDeliversFramesInOrder() throws Exception {
-    Connection outgoing = connect(serverIdentity.getFingerprint());
+    Connection outgoing = connectToPeer(serverIdentity.getFingerprint());
     List<MessageLite> messages =
         new ArrayList<>(List.of(createMessage(0), createMessage(Network.MAX_FRAME_BYTES - 5)));
     for (int i = 0; i < 500; i++) {
       messages.add(createMessage(random.nextInt(1 << random.nextInt(1, 19))));
     }
     startRecorder(outgoing);
-    loop.execute(() -> messages.forEach(outgoing::send));
+    loop.execute(() -> messages.forEach(outgoing::sendMessage));
     Connection incoming = accepted.take();
     Recorder recorder = startRecorder(incoming);
 
@@ -130,7 +131,7 @@ class NettyNetworkTest {
 
   @Test
   void rejectsServerWithAnotherKey() {
-    assertThatThrownBy(() -> connect(clientIdentity.getFingerprint()))
+    assertThatThrownBy(() -> connectToPeer(clientIdentity.getFingerprint()))
         .hasMessageContaining("the peer has key " + serverIdentity.getFingerprint().hex());
   }
 
@@ -138,10 +139,11 @@ class NettyNetworkTest {
   void rejectsClientThatDoesNotOwnItsCertificate() throws Exception {
     var credentials =
         new TlsCredentials(
-            Identity.generate(random).toTlsCredentials().privateKey(),
+            Identity.generateIdentity(random).toTlsCredentials().privateKey(),
             clientIdentity.toTlsCredentials().certificate());
     try (NettyNetwork mismatched = new NettyNetwork(loop, credentials)) {
-      var result = callOnLoop(() -> mismatched.connect(address, serverIdentity.getFingerprint()));
+      var result =
+          callOnLoop(() -> mismatched.connectToPeer(address, serverIdentity.getFingerprint()));
       Connection connection = result.exceptionally(_ -> null).get();
       if (connection != null) { // In TLS 1.3 the client finishes before the server has checked it.
         startRecorder(connection).closeCause.get();
@@ -156,13 +158,13 @@ class NettyNetworkTest {
       socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
       assertThat(socket.getInputStream().readAllBytes().length).isLessThan(16); // At most an alert.
     }
-    connect(serverIdentity.getFingerprint());
+    connectToPeer(serverIdentity.getFingerprint());
     assertThat(accepted.take().getPeer()).isEqualTo(clientIdentity.getFingerprint());
   }
 
   @Test
   void reportsPortInUse() {
-    assertThatThrownBy(() -> callOnLoop(() -> client.listen(address, accepted::add)))
+    assertThatThrownBy(() -> callOnLoop(() -> client.listenOnAddress(address, accepted::add)))
         .cause()
         .isInstanceOf(BindException.class)
         .hasMessageContaining("cannot listen on " + address);
@@ -170,22 +172,22 @@ class NettyNetworkTest {
 
   @Test
   void reportsStoppedServerAndRebindsItsPort() throws Exception {
-    Recorder recorder = startRecorder(connect(serverIdentity.getFingerprint()));
+    Recorder recorder = startRecorder(connectToPeer(serverIdentity.getFingerprint()));
     accepted.take();
     server.close();
 
     assertThat(recorder.closeCause.get()).hasMessageContaining("closed by the peer");
     server = new NettyNetwork(loop, serverIdentity.toTlsCredentials());
-    callOnLoop(() -> server.listen(address, accepted::add));
-    assertThat(connect(serverIdentity.getFingerprint()).getPeer())
+    callOnLoop(() -> server.listenOnAddress(address, accepted::add));
+    assertThat(connectToPeer(serverIdentity.getFingerprint()).getPeer())
         .isEqualTo(serverIdentity.getFingerprint());
   }
 
   @Test
   void closesConnectionOnOversizedFrame() throws Exception {
-    Connection outgoing = connect(serverIdentity.getFingerprint());
+    Connection outgoing = connectToPeer(serverIdentity.getFingerprint());
     Recorder sender = startRecorder(outgoing);
-    loop.execute(() -> outgoing.send(createMessage(2000)));
+    loop.execute(() -> outgoing.sendMessage(createMessage(2000)));
     Connection incoming = accepted.take();
     loop.execute(() -> incoming.setMaxFrameBytes(1000));
     Recorder receiver = startRecorder(incoming);
@@ -197,7 +199,7 @@ class NettyNetworkTest {
 
   @Test
   void suspendedReadingAppliesBackPressure() throws Exception {
-    Connection outgoing = connect(serverIdentity.getFingerprint());
+    Connection outgoing = connectToPeer(serverIdentity.getFingerprint());
     startRecorder(outgoing);
     Connection incoming = accepted.take();
     Recorder recorder = startRecorder(incoming);
@@ -205,7 +207,7 @@ class NettyNetworkTest {
     int frameCount = 128;
     loop.execute(() -> {
       incoming.setReading(false);
-      Collections.nCopies(frameCount, message).forEach(outgoing::send);
+      Collections.nCopies(frameCount, message).forEach(outgoing::sendMessage);
     });
     Thread.sleep(700);
 
@@ -220,13 +222,13 @@ class NettyNetworkTest {
 
   @Test
   void deliversFramesSentBeforeLocalClose() throws Exception {
-    Connection outgoing = connect(serverIdentity.getFingerprint());
+    Connection outgoing = connectToPeer(serverIdentity.getFingerprint());
     Recorder sender = startRecorder(outgoing);
     Recorder receiver = startRecorder(accepted.take());
     loop.execute(() -> {
-      outgoing.send(createMessage(10));
+      outgoing.sendMessage(createMessage(10));
       outgoing.close();
-      outgoing.send(createMessage(20));
+      outgoing.sendMessage(createMessage(20));
     });
 
     assertThat(sender.closeCause.get()).hasMessage("connection closed locally");
@@ -234,13 +236,13 @@ class NettyNetworkTest {
     assertThat(receiver.frames).hasSize(1);
   }
 
-  private Connection connect(Fingerprint expectedPeer) throws Exception {
-    return callOnLoop(() -> client.connect(address, expectedPeer)).get();
+  private Connection connectToPeer(Fingerprint expectedPeer) throws Exception {
+    return callOnLoop(() -> client.connectToPeer(address, expectedPeer)).get();
   }
 
   private Recorder startRecorder(Connection connection) {
     Recorder recorder = new Recorder();
-    loop.execute(() -> connection.start(recorder));
+    loop.execute(() -> connection.startReceiving(recorder));
     return recorder;
   }
 

@@ -47,21 +47,22 @@ class RpcChannelTest {
     world.runFor(Duration.ofSeconds(1));
     deferred.get(1).completeExceptionally(new RemoteException(Failure.Code.DISK_FULL, "no space"));
 
-    assertThatThrownBy(() -> world.await(second))
+    assertThatThrownBy(() -> world.awaitResult(second))
         .hasMessage("no space")
         .matches(error -> RemoteException.hasCode(error, Failure.Code.DISK_FULL));
     assertThat(first).isNotDone();
     deferred.get(0).complete(SUCCESS);
-    assertThat(world.await(first)).isEqualTo(SUCCESS);
+    assertThat(world.awaitResult(first)).isEqualTo(SUCCESS);
   }
 
   @Test
   void emptyAndOversizedRequestsFailWithoutClosingTheChannel() throws IOException {
-    assertThatThrownBy(() -> world.await(link.sendRequest(Request.getDefaultInstance())))
+    assertThatThrownBy(() -> world.awaitResult(link.sendRequest(Request.getDefaultInstance())))
         .matches(error -> RemoteException.hasCode(error, Failure.Code.MALFORMED));
-    assertThatThrownBy(() -> world.await(link.sendRequest(createUpload(Network.MAX_FRAME_BYTES))))
+    assertThatThrownBy(
+            () -> world.awaitResult(link.sendRequest(createUpload(Network.MAX_FRAME_BYTES))))
         .hasMessageContaining("the limit is");
-    assertThat(world.await(link.sendRequest(REQUEST))).isEqualTo(SUCCESS);
+    assertThat(world.awaitResult(link.sendRequest(REQUEST))).isEqualTo(SUCCESS);
   }
 
   @Test
@@ -73,13 +74,13 @@ class RpcChannelTest {
             invalidRequest,
             Frame.getDefaultInstance(),
             Frame.newBuilder().setRequestId(9).setResponse(SUCCESS).build())) {
-      Connection connection = fixture.connect(fixture.grid.bob.getFingerprint());
+      Connection connection = fixture.connectToServer(fixture.grid.bob.getFingerprint());
       RpcChannel channel = fixture.startChannel(connection);
-      connection.send(frame);
+      connection.sendMessage(frame);
       world.runFor(Duration.ofSeconds(1));
       assertThat(channel.isOpen()).isFalse();
     }
-    assertThat(world.await(link.sendRequest(REQUEST))).isEqualTo(SUCCESS);
+    assertThat(world.awaitResult(link.sendRequest(REQUEST))).isEqualTo(SUCCESS);
   }
 
   @Test
@@ -94,7 +95,7 @@ class RpcChannelTest {
     assertThat(link.findChannel().orElseThrow().getUnsentBytes()).isGreaterThan(20 << 20);
     fixture.responder = _ -> CompletableFuture.completedFuture(SUCCESS);
     deferred.forEach(result -> result.complete(SUCCESS));
-    assertThat(world.await(results.getLast())).isEqualTo(SUCCESS);
+    assertThat(world.awaitResult(results.getLast())).isEqualTo(SUCCESS);
     assertThat(client.events).containsExactly("up");
   }
 
@@ -131,9 +132,9 @@ class RpcChannelTest {
         .sendNotification(
             Notification.newBuilder().setFeedCredit(FeedCredit.getDefaultInstance()).build());
 
-    assertThatThrownBy(() -> world.await(results.getLast()))
+    assertThatThrownBy(() -> world.awaitResult(results.getLast()))
         .hasMessageContaining("barriers are already waiting");
-    assertThat(world.await(link.sendRequest(REQUEST))).isEqualTo(SUCCESS);
+    assertThat(world.awaitResult(link.sendRequest(REQUEST))).isEqualTo(SUCCESS);
     assertThat(fixture.notifications).hasSize(1);
   }
 
@@ -147,17 +148,17 @@ class RpcChannelTest {
             .build();
     fixture.responder = _ -> CompletableFuture.completedFuture(download);
     world.runFor(Duration.ofSeconds(27));
-    world.await(link.sendRequest(createUpload(8 << 20)), Duration.ofHours(1));
+    world.awaitResult(link.sendRequest(createUpload(8 << 20)), Duration.ofHours(1));
     var results =
         Stream.generate(() -> link.sendRequest(createUpload(100 << 10))).limit(8).toList();
-    world.await(results.getLast(), Duration.ofHours(1));
+    world.awaitResult(results.getLast(), Duration.ofHours(1));
 
     assertThat(client.events).containsExactly("up");
   }
 
   @Test
   void stalledConnectionFailsItsRequestsAndClosesAtBothEnds() {
-    world.getNetwork().partition(fixture.clientNode, fixture.serverNode);
+    world.getNetwork().partitionNodes(fixture.clientNode, fixture.serverNode);
     var result = link.sendRequest(REQUEST);
     world.runFor(StallDetector.RESPONSE_TIMEOUT.plus(StallDetector.BUSY_INTERVAL));
 
@@ -181,7 +182,7 @@ class RpcChannelTest {
     List<Frame> frames = new ArrayList<>();
     world.getNetwork().addFrameObserver((_, _, _, message) -> frames.add((Frame) message));
     for (int index = 0; index < 200; index++) {
-      world.await(link.sendRequest(REQUEST));
+      world.awaitResult(link.sendRequest(REQUEST));
       world.runFor(Duration.ofSeconds(3));
     }
 

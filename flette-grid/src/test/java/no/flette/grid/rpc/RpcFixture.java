@@ -102,22 +102,24 @@ final class RpcFixture {
     return new Client(node, identity, membership);
   }
 
-  Connection connect(Fingerprint self) throws IOException {
-    return world.await(
-        clientNode.getNetwork(self).connect(TestGrid.SERVER_ADDRESS, grid.server.getFingerprint()));
+  Connection connectToServer(Fingerprint self) throws IOException {
+    return world.awaitResult(
+        clientNode
+            .getNetwork(self)
+            .connectToPeer(TestGrid.SERVER_ADDRESS, grid.server.getFingerprint()));
   }
 
   /** Starts a channel that has not sent Hello. */
   RpcChannel startChannel(Connection connection) {
     RpcChannel channel =
         new RpcChannel(clientNode.getEnvironment(), connection, new RecordingHandler());
-    channel.start();
+    channel.startChannel();
     return channel;
   }
 
   private static MembershipStore createStore(SimulatedNode node, Membership membership)
       throws IOException {
-    MembershipStore.create(node.getFileSystem("home"), membership);
-    return MembershipStore.open(node.getEnvironment().scheduler(), node.getFileSystem("home"));
+    MembershipStore.createStore(node.getFileSystem("home"), membership);
+    return MembershipStore.openStore(node.getEnvironment().scheduler(), node.getFileSystem("home"));
   }
 }

@@ -23,9 +23,9 @@ class ServerLinkTest {
 
   @Test
   void reconnectsWithinTheBackoffLimitAfterALongOutage() throws IOException {
-    fixture.serverNode.crash();
+    fixture.serverNode.crashNode();
     world.runFor(Duration.ofHours(1));
-    assertThatThrownBy(() -> world.await(client.link.sendRequest(RpcFixture.REQUEST)))
+    assertThatThrownBy(() -> world.awaitResult(client.link.sendRequest(RpcFixture.REQUEST)))
         .hasMessageContaining("server 0 is unreachable");
 
     fixture.startServer(grid.server, TestGrid.SERVER_ADDRESS, grid.membership);
@@ -64,14 +64,14 @@ class ServerLinkTest {
 
   @Test
   void followsItsNumberToAReplacementServer() throws IOException {
-    Identity replacement = Identity.generate(grid.random);
+    Identity replacement = Identity.generateIdentity(grid.random);
     Address address = new Address("replacement", 7000);
     Membership replaced =
         grid.applyChange(edit -> {
           edit.removeServer(0);
           edit.addServer(0, address, replacement.getFingerprint());
         });
-    world.await(client.store.merge(replaced.listStatements()));
+    world.awaitResult(client.store.mergeStatements(replaced.listStatements()));
     fixture.startServer(replacement, address, replaced);
     world.runFor(Duration.ofSeconds(4));
 

@@ -20,7 +20,7 @@ import no.flette.grid.proto.Signed;
 import org.junit.jupiter.api.Test;
 
 class CommitsTest {
-  private static final Hash HASH = Hash.compute(new byte[1]);
+  private static final Hash HASH = Hash.computeHash(new byte[1]);
   private static final List<ChunkRef> BODY =
       List.of(new ChunkRef(new PackRange(new PackId(1, 2), 0, 50), 0, 100, HASH));
   private static final ServerSet HOLDERS =
@@ -49,9 +49,9 @@ class CommitsTest {
 
   @Test
   void readOnlyDeviceAndWrongSignerAreRejected() {
-    assertThatThrownBy(() -> Commits.verify(signCommit(grid.bob, "bob"), grid.membership))
+    assertThatThrownBy(() -> Commits.verifyCommit(signCommit(grid.bob, "bob"), grid.membership))
         .hasMessageContaining("no write grant");
-    assertThatThrownBy(() -> Commits.verify(signCommit(grid.bob, "alice"), grid.membership))
+    assertThatThrownBy(() -> Commits.verifyCommit(signCommit(grid.bob, "alice"), grid.membership))
         .hasMessageContaining("not signed");
   }
 
@@ -93,15 +93,15 @@ class CommitsTest {
     Commit changed =
         change.apply(Commit.parseFrom(commit.signed().getPayload()).toBuilder()).build();
     Signed signed = grid.alice.signPayload(DigestDomain.COMMIT, changed.toByteString());
-    assertThatThrownBy(() -> Commits.parse(signed)).hasMessageContaining(message);
+    assertThatThrownBy(() -> Commits.parseCommit(signed)).hasMessageContaining(message);
   }
 
   private SignedCommit signCommit(Identity signer, String device) {
-    return Commits.sign(
+    return Commits.signCommit(
         signer,
         new Commits.Draft(
             grid.folder,
-            Replica.generate(device, grid.random),
+            Replica.generateReplica(device, grid.random),
             5,
             3,
             HASH,

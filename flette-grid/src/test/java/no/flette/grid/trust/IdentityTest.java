@@ -13,12 +13,13 @@ import no.flette.grid.format.FormatException;
 import org.junit.jupiter.api.Test;
 
 class IdentityTest {
-  private final Identity identity = Identity.generate(new SplittableRandom(1));
+  private final Identity identity = Identity.generateIdentity(new SplittableRandom(1));
 
   @Test
   void generationDependsOnlyOnTheSeed() {
-    assertThat(Identity.generate(new SplittableRandom(1)).toBytes()).isEqualTo(identity.toBytes());
-    assertThat(Identity.generate(new SplittableRandom(2)).getFingerprint())
+    assertThat(Identity.generateIdentity(new SplittableRandom(1)).toBytes())
+        .isEqualTo(identity.toBytes());
+    assertThat(Identity.generateIdentity(new SplittableRandom(2)).getFingerprint())
         .isNotEqualTo(identity.getFingerprint());
   }
 
@@ -28,15 +29,15 @@ class IdentityTest {
         CertificateFactory.getInstance("X.509")
             .generateCertificate(identity.toTlsCredentials().certificate().newInput());
     certificate.verify(certificate.getPublicKey());
-    assertThat(Hash.compute(certificate.getPublicKey().getEncoded()))
+    assertThat(Hash.computeHash(certificate.getPublicKey().getEncoded()))
         .hasToString(identity.getFingerprint().hex());
   }
 
   @Test
   void serializationRoundTrips() throws IOException {
-    Identity parsed = Identity.parse(identity.toBytes());
+    Identity parsed = Identity.parseIdentity(identity.toBytes());
     assertThat(parsed.toTlsCredentials()).isEqualTo(identity.toTlsCredentials());
-    assertThat(PublicIdentity.parse(parsed.getPublicIdentity().toBytes()))
+    assertThat(PublicIdentity.parseIdentity(parsed.getPublicIdentity().toBytes()))
         .isEqualTo(identity.getPublicIdentity());
   }
 
@@ -47,8 +48,9 @@ class IdentityTest {
       byte[] truncated = Arrays.copyOf(bytes, i);
       byte[] corrupt = bytes.clone();
       corrupt[i] ^= 4;
-      assertThatThrownBy(() -> Identity.parse(truncated)).isInstanceOf(FormatException.class);
-      assertThatThrownBy(() -> Identity.parse(corrupt)).isInstanceOf(FormatException.class);
+      assertThatThrownBy(() -> Identity.parseIdentity(truncated))
+          .isInstanceOf(FormatException.class);
+      assertThatThrownBy(() -> Identity.parseIdentity(corrupt)).isInstanceOf(FormatException.class);
     }
   }
 
@@ -56,14 +58,15 @@ class IdentityTest {
   void fileOfAnotherKindIsRejected() {
     byte[] privateBytes = identity.toBytes();
     byte[] publicBytes = identity.getPublicIdentity().toBytes();
-    byte[] administratorBytes = Administrator.generate(new SplittableRandom(2)).toBytes();
+    byte[] administratorBytes = Administrator.generateKeys(new SplittableRandom(2)).toBytes();
     for (byte[] bytes : List.of(publicBytes, administratorBytes)) {
-      assertThatThrownBy(() -> Identity.parse(bytes)).isInstanceOf(IOException.class);
-      assertThatThrownBy(() -> Membership.parse(bytes, SignatureVerifier.ED25519))
+      assertThatThrownBy(() -> Identity.parseIdentity(bytes)).isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> Membership.parseMembership(bytes, SignatureVerifier.ED25519))
           .isInstanceOf(IOException.class);
     }
-    assertThatThrownBy(() -> PublicIdentity.parse(privateBytes)).isInstanceOf(IOException.class);
-    assertThatThrownBy(() -> Administrator.parse(privateBytes)).isInstanceOf(IOException.class);
-    assertThatThrownBy(() -> Administrator.parse(publicBytes)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> PublicIdentity.parseIdentity(privateBytes))
+        .isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> Administrator.parseKeys(privateBytes)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> Administrator.parseKeys(publicBytes)).isInstanceOf(IOException.class);
   }
 }

@@ -21,8 +21,9 @@ class MembershipStoreTest {
   private final MembershipStore store;
 
   MembershipStoreTest() throws IOException {
-    MembershipStore.create(node.getFileSystem("home"), grid.membership);
-    store = MembershipStore.open(node.getEnvironment().scheduler(), node.getFileSystem("home"));
+    MembershipStore.createStore(node.getFileSystem("home"), grid.membership);
+    store =
+        MembershipStore.openStore(node.getEnvironment().scheduler(), node.getFileSystem("home"));
   }
 
   @Test
@@ -30,36 +31,37 @@ class MembershipStoreTest {
     List<Signed> draining =
         grid.applyChange(edit -> edit.setServerDraining(0, true)).listStatements();
     List<Hash> digests = new ArrayList<>();
-    store.addListener(() -> digests.add(store.get().getDigest()));
-    var first = store.merge(revoked.listStatements());
-    var duplicate = store.merge(revoked.listStatements());
-    world.await(CompletableFuture.allOf(first, duplicate, store.merge(draining)));
+    store.addListener(() -> digests.add(store.getMembership().getDigest()));
+    var first = store.mergeStatements(revoked.listStatements());
+    var duplicate = store.mergeStatements(revoked.listStatements());
+    world.awaitResult(CompletableFuture.allOf(first, duplicate, store.mergeStatements(draining)));
     node.losePower();
 
-    Hash expected = revoked.merge(draining).getDigest();
+    Hash expected = revoked.mergeStatements(draining).getDigest();
     assertThat(digests).containsExactly(revoked.getDigest(), expected);
-    assertThat(MembershipStore.load(node.getFileSystem("home")).getDigest()).isEqualTo(expected);
+    assertThat(MembershipStore.loadMembership(node.getFileSystem("home")).getDigest())
+        .isEqualTo(expected);
   }
 
   @Test
   void invalidStatementFailsOnlyItsOwnMerge() throws IOException {
-    var invalid = store.merge(List.of(Signed.getDefaultInstance()));
-    world.await(store.merge(revoked.listStatements()));
+    var invalid = store.mergeStatements(List.of(Signed.getDefaultInstance()));
+    world.awaitResult(store.mergeStatements(revoked.listStatements()));
 
-    assertThatThrownBy(() -> world.await(invalid)).hasMessageContaining("not signed");
-    assertThat(store.get().getDigest()).isEqualTo(revoked.getDigest());
+    assertThatThrownBy(() -> world.awaitResult(invalid)).hasMessageContaining("not signed");
+    assertThat(store.getMembership().getDigest()).isEqualTo(revoked.getDigest());
   }
 
   @Test
   void revocationAppliesOnAFullDiskAndIsSavedByTheNextMerge() throws IOException {
     node.getDisk("home").setUsableBytes(0);
-    assertThatThrownBy(() -> world.await(store.merge(revoked.listStatements())))
+    assertThatThrownBy(() -> world.awaitResult(store.mergeStatements(revoked.listStatements())))
         .isInstanceOf(IOException.class);
-    assertThat(store.get().canRead("bob", grid.folder)).isFalse();
+    assertThat(store.getMembership().canRead("bob", grid.folder)).isFalse();
 
     node.getDisk("home").setUsableBytes(1 << 20);
-    world.await(store.merge(revoked.listStatements()));
-    assertThat(MembershipStore.load(node.getFileSystem("home")).getDigest())
+    world.awaitResult(store.mergeStatements(revoked.listStatements()));
+    assertThat(MembershipStore.loadMembership(node.getFileSystem("home")).getDigest())
         .isEqualTo(revoked.getDigest());
   }
 }

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class MembershipTest {
   private final TestGrid grid = new TestGrid();
-  private final Identity carol = Identity.generate(grid.random);
+  private final Identity carol = Identity.generateIdentity(grid.random);
 
   MembershipTest() throws IOException {}
 
@@ -28,11 +28,11 @@ class MembershipTest {
     Membership membership =
         grid.applyChange(edit -> edit.addDevice("carol", carol.getPublicIdentity()));
     byte[] bytes = membership.toBytes();
-    Membership parsed = Membership.parse(bytes, SignatureVerifier.ED25519);
+    Membership parsed = Membership.parseMembership(bytes, SignatureVerifier.ED25519);
     FolderAccess writer = parsed.listFolders(grid.alice).getFirst();
     FolderAccess reader = parsed.listFolders(grid.bob).getFirst();
     FolderAccess recovered =
-        Administrator.parse(grid.administrator.toBytes()).listFolders(parsed).getFirst();
+        Administrator.parseKeys(grid.administrator.toBytes()).listFolders(parsed).getFirst();
 
     assertThat(parsed.getDigest()).isEqualTo(membership.getDigest());
     assertThat(List.of(writer.name(), reader.name(), recovered.name()))
@@ -88,14 +88,14 @@ class MembershipTest {
     statements.addAll(
         grid.applyChange(edit -> edit.setRetention(grid.folder, Duration.ofDays(2)))
             .listStatements());
-    Membership expected = grid.administrator.createMembership().merge(statements);
+    Membership expected = grid.administrator.createMembership().mergeStatements(statements);
     assertThat(expected.canRead("bob", grid.folder)).isFalse();
 
     for (int seed = 0; seed < 20; seed++) {
       Collections.shuffle(statements, new Random(seed));
       Membership actual = grid.administrator.createMembership();
       for (Signed statement : statements) {
-        actual = actual.merge(List.of(statement));
+        actual = actual.mergeStatements(List.of(statement));
         assertThat(actual.listFolders(grid.alice)).hasSizeLessThan(2);
       }
       assertThat(actual.getDigest()).isEqualTo(expected.getDigest());
@@ -109,7 +109,7 @@ class MembershipTest {
     Membership revoked = grid.applyChange(edit -> edit.revokeAccess("bob", grid.folder));
     Membership branch = grid.applyChange(edit -> edit.grantAccess("bob", grid.folder, false));
     branch = grid.applyChange(branch, edit -> edit.grantAccess("bob", grid.folder, true));
-    Membership merged = revoked.merge(branch.listStatements());
+    Membership merged = revoked.mergeStatements(branch.listStatements());
     assertThat(merged.canRead("bob", grid.folder)).isFalse();
 
     Membership granted =
@@ -121,7 +121,7 @@ class MembershipTest {
   void deviceWithoutTheCurrentKeyCannotWriteUntilTheNextRotation() throws IOException {
     Membership merged =
         grid.applyChange(this::enrollCarol)
-            .merge(grid.applyChange(edit -> edit.revokeDevice("bob")).listStatements());
+            .mergeStatements(grid.applyChange(edit -> edit.revokeDevice("bob")).listStatements());
     assertThat(merged.listFolders(carol).getFirst().canWrite()).isFalse();
 
     Membership rotated = grid.applyChange(merged, edit -> edit.rotateKey(grid.folder));
@@ -140,7 +140,7 @@ class MembershipTest {
           edit.addServer(0, address, carol.getFingerprint());
         });
     Membership merged =
-        replaced.merge(
+        replaced.mergeStatements(
             grid.applyChange(draining, edit -> edit.setServerDraining(0, false)).listStatements());
     assertThat(merged.listServers())
         .containsExactly(new ServerInfo(0, address, carol.getFingerprint(), false));
@@ -182,7 +182,7 @@ class MembershipTest {
 
   @Test
   void statementsWithoutTheAdministratorsSignatureAreRejected() throws IOException {
-    Administrator other = Administrator.generate(grid.random);
+    Administrator other = Administrator.generateKeys(grid.random);
     MembershipEdit edit = other.startEdit(other.createMembership());
     edit.addDevice("carol", carol.getPublicIdentity());
     Signed foreign = edit.signStatements().getFirst();
@@ -193,7 +193,7 @@ class MembershipTest {
             foreign,
             valid.toBuilder().setPayload(foreign.getPayload()).build(),
             Signed.getDefaultInstance())) {
-      assertThatThrownBy(() -> grid.membership.merge(List.of(statement)))
+      assertThatThrownBy(() -> grid.membership.mergeStatements(List.of(statement)))
           .hasMessageContaining("not signed");
     }
     assertThatThrownBy(() -> other.startEdit(grid.membership))
@@ -203,12 +203,12 @@ class MembershipTest {
   @Test
   void parsingChecksNoSignature() throws IOException {
     Membership parsed =
-        Membership.parse(
+        Membership.parseMembership(
             grid.membership.toBytes(),
             (_, _, _) -> {
               throw new AssertionError("unexpected signature check");
             });
-    assertThat(parsed.merge(grid.membership.listStatements()).getDigest())
+    assertThat(parsed.mergeStatements(grid.membership.listStatements()).getDigest())
         .isEqualTo(grid.membership.getDigest());
   }
 

@@ -17,10 +17,10 @@ public final class TestGrid {
   }
 
   public final SplittableRandom random = new SplittableRandom(1);
-  public final Administrator administrator = Administrator.generate(random);
-  public final Identity server = Identity.generate(random);
-  public final Identity alice = Identity.generate(random);
-  public final Identity bob = Identity.generate(random);
+  public final Administrator administrator = Administrator.generateKeys(random);
+  public final Identity server = Identity.generateIdentity(random);
+  public final Identity alice = Identity.generateIdentity(random);
+  public final Identity bob = Identity.generateIdentity(random);
   public final FolderId folder;
   public final Membership membership;
 

@@ -45,11 +45,11 @@ record Descriptor(int number, String path) implements Closeable {
   private static final Duration LEASE_BREAK_DELAY = Duration.ofMillis(1);
 
   /** Opens an absolute path. Fails if any component is a symbolic link. */
-  static Descriptor open(String path, int flags) throws IOException {
+  static Descriptor openPath(String path, int flags) throws IOException {
     return new Descriptor((int) Errno.checkResult(callOpen(path, flags), path), path);
   }
 
-  /** Like {@link #open}, but returns null if the path is missing, a link or a socket. */
+  /** Like {@link #openPath}, but returns null if the path is missing, a link or a socket. */
   static @Nullable Descriptor openIfPresent(String path, int flags) throws IOException {
     long result = callOpen(path, flags);
     // The kernel never sees an overlong path, so ENAMETOOLONG is about a name that cannot exist.
@@ -59,7 +59,7 @@ record Descriptor(int number, String path) implements Closeable {
     return new Descriptor((int) Errno.checkResult(result, path), path);
   }
 
-  Statx stat() throws IOException {
+  Statx getStat() throws IOException {
     return Statx.readDescriptor(this);
   }
 

@@ -7,24 +7,24 @@ import java.nio.ByteBuffer;
 /** An open regular file. Thread-safe. It never prevents another program from using the file. */
 public interface FileHandle extends Closeable {
   /** Reads {@code length} bytes, or fewer at the end of the file, and returns the count. */
-  int read(long position, byte[] buffer, int offset, int length) throws IOException;
+  int readBytes(long position, byte[] buffer, int offset, int length) throws IOException;
 
   /** Writes all remaining bytes of {@code data}. After a failure any part may have been written. */
-  void write(long position, ByteBuffer data) throws IOException;
+  void writeBytes(long position, ByteBuffer data) throws IOException;
 
   /** Sets the size, extending the file with zeros if it is shorter. */
-  void truncate(long size) throws IOException;
+  void truncateFile(long size) throws IOException;
 
-  FileStat stat() throws IOException;
+  FileStat getStat() throws IOException;
 
   void setAttributes(long modifiedNanos, boolean isExecutable) throws IOException;
 
   /**
-   * Starts to write a range to the disk, so that a later {@link #sync} waits less. Only a hint: it
-   * makes nothing durable.
+   * Starts to write a range to the disk, so that a later {@link #syncFile} waits less. Only a hint:
+   * it makes nothing durable.
    */
   default void startWriteback(long position, long length) throws IOException {}
 
   /** Makes the content and size durable, but not the directory entry. */
-  void sync() throws IOException;
+  void syncFile() throws IOException;
 }

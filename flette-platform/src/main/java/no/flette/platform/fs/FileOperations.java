@@ -19,8 +19,9 @@ public final class FileOperations {
   private FileOperations() {}
 
   /**
-   * Returns the content of a file. Where {@link FileSystem#replace} is not atomic, an interrupted
-   * {@link #writeAtomically} leaves only the displaced file, whose content is then returned.
+   * Returns the content of a file. Where {@link FileSystem#replaceFile} is not atomic, an
+   * interrupted {@link #writeAtomically} leaves only the displaced file, whose content is then
+   * returned.
    *
    * @throws NoSuchFileException if {@code path} does not exist
    */
@@ -28,7 +29,7 @@ public final class FileOperations {
     try {
       return readFile(fileSystem, path);
     } catch (NoSuchFileException missing) {
-      if (fileSystem.stat(path + DISPLACED_SUFFIX) == null) {
+      if (fileSystem.statPath(path + DISPLACED_SUFFIX) == null) {
         throw missing;
       }
       return readFile(fileSystem, path + DISPLACED_SUFFIX);
@@ -44,23 +45,23 @@ public final class FileOperations {
     String temporary = path + TEMPORARY_SUFFIX;
     String displaced = path + DISPLACED_SUFFIX;
     deleteIfExists(fileSystem, temporary);
-    try (FileHandle file = fileSystem.open(temporary, OpenMode.CREATE_NEW)) {
-      file.write(0, ByteBuffer.wrap(content));
-      file.sync();
+    try (FileHandle file = fileSystem.openFile(temporary, OpenMode.CREATE_NEW)) {
+      file.writeBytes(0, ByteBuffer.wrap(content));
+      file.syncFile();
     }
-    if (fileSystem.stat(path) == null) {
-      fileSystem.rename(temporary, path);
+    if (fileSystem.statPath(path) == null) {
+      fileSystem.renamePath(temporary, path);
     } else {
       deleteIfExists(fileSystem, displaced);
-      fileSystem.replace(temporary, path, displaced);
+      fileSystem.replaceFile(temporary, path, displaced);
     }
-    fileSystem.sync(List.of(PathKeys.getParent(path)));
+    fileSystem.syncPaths(List.of(PathKeys.getParent(path)));
     deleteIfExists(fileSystem, displaced);
   }
 
   /** Creates a directory and its missing ancestors, and makes each new entry durable. */
   public static void ensureDirectory(FileSystem fileSystem, String path) throws IOException {
-    FileStat stat = fileSystem.stat(path);
+    FileStat stat = fileSystem.statPath(path);
     if (stat != null && stat.type() == FileStat.Type.DIRECTORY) {
       return;
     }
@@ -71,12 +72,12 @@ public final class FileOperations {
     try {
       fileSystem.createDirectory(path);
     } catch (FileAlreadyExistsException exists) {
-      FileStat existing = fileSystem.stat(path);
+      FileStat existing = fileSystem.statPath(path);
       if (existing == null || existing.type() != FileStat.Type.DIRECTORY) {
         throw exists;
       }
     }
-    fileSystem.sync(List.of(path, PathKeys.getParent(path)));
+    fileSystem.syncPaths(List.of(path, PathKeys.getParent(path)));
   }
 
   /** Deletes a file or a symbolic link, and returns whether it existed. */
@@ -90,14 +91,14 @@ public final class FileOperations {
   }
 
   private static byte[] readFile(FileSystem fileSystem, String path) throws IOException {
-    try (FileHandle file = fileSystem.open(path, OpenMode.READ)) {
-      long size = file.stat().size();
+    try (FileHandle file = fileSystem.openFile(path, OpenMode.READ)) {
+      long size = file.getStat().size();
       if (size > MAX_READ_BYTES) {
         throw new FileSystemException(
             path, null, "size of " + size + " bytes exceeds the limit of " + MAX_READ_BYTES);
       }
       byte[] content = new byte[(int) size];
-      int readCount = file.read(0, content, 0, content.length);
+      int readCount = file.readBytes(0, content, 0, content.length);
       return readCount == content.length ? content : Arrays.copyOf(content, readCount);
     }
   }

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Paths are relative to the root and separated by {@code /}; the root is the empty string. No
  * operation follows a symbolic link in any component or leaves the root. The root is resolved by
- * name in each operation, so a replaced root is visible. Nothing is durable before {@link #sync}. A
- * rename is atomic across a power loss. Missing entries throw {@link NoSuchFileException} and
- * existing targets throw {@link FileAlreadyExistsException}.
+ * name in each operation, so a replaced root is visible. Nothing is durable before {@link
+ * #syncPaths}. A rename is atomic across a power loss. Missing entries throw {@link
+ * NoSuchFileException} and existing targets throw {@link FileAlreadyExistsException}.
  */
 public interface FileSystem {
   /** How a file is opened. */
@@ -29,18 +29,18 @@ public interface FileSystem {
    * Returns null if no entry has exactly this spelling, even on a file system that folds case or
    * Unicode, or if an ancestor is not a directory. Every other failure throws.
    */
-  @Nullable FileStat stat(String path) throws IOException;
+  @Nullable FileStat statPath(String path) throws IOException;
 
   /** Returns the children of a directory, sorted by name. */
-  List<DirectoryEntry> list(String path) throws IOException;
+  List<DirectoryEntry> listDirectory(String path) throws IOException;
 
   /** Returns the names of a directory's children in any order, without reading their metadata. */
   default List<String> listNames(String path) throws IOException {
-    return list(path).stream().map(DirectoryEntry::name).toList();
+    return listDirectory(path).stream().map(DirectoryEntry::name).toList();
   }
 
   /** Opens a regular file. Fails without blocking on any other type. */
-  FileHandle open(String path, OpenMode mode) throws IOException;
+  FileHandle openFile(String path, OpenMode mode) throws IOException;
 
   String readSymlink(String path) throws IOException;
 
@@ -49,7 +49,7 @@ public interface FileSystem {
   void createDirectory(String path) throws IOException;
 
   /** Moves an entry. Never replaces {@code target}. */
-  void rename(String source, String target) throws IOException;
+  void renamePath(String source, String target) throws IOException;
 
   /**
    * Moves the non-directory {@code source} to {@code target}, and the entry that was at {@code
@@ -58,7 +58,7 @@ public interface FileSystem {
    * failure the old entry is at one of the three paths, and the new one at {@code source} or {@code
    * target}.
    */
-  void replace(String source, String target, String displaced) throws IOException;
+  void replaceFile(String source, String target, String displaced) throws IOException;
 
   /** Deletes a file or a symbolic link. */
   void deleteFile(String path) throws IOException;
@@ -70,7 +70,7 @@ public interface FileSystem {
    * Makes the content and attributes of the listed files, and the entries of the listed
    * directories, durable. Skips paths that are missing or are symbolic links.
    */
-  void sync(Collection<String> paths) throws IOException;
+  void syncPaths(Collection<String> paths) throws IOException;
 
   /** Returns whether the operating system shows that some process has the file open for writing. */
   boolean isOpenForWriting(String path) throws IOException;
@@ -81,5 +81,6 @@ public interface FileSystem {
   long getUsableBytes() throws IOException;
 
   /** Starts a watcher that delivers batches of events on the event loop. */
-  Watcher watch(Scheduler scheduler, Consumer<List<Watcher.Event>> listener) throws IOException;
+  Watcher createWatcher(Scheduler scheduler, Consumer<List<Watcher.Event>> listener)
+      throws IOException;
 }

@@ -12,7 +12,7 @@ public final class FileSystems {
    * Returns the tree at {@code root}, which need not exist. Symbolic links in {@code root} itself
    * are resolved once, now. The result holds no resources.
    */
-  public static FileSystem open(Path root) throws IOException {
+  public static FileSystem openRoot(Path root) throws IOException {
     Path canonicalRoot = canonicalizePath(root.toAbsolutePath());
     String system = System.getProperty("os.name");
     String architecture = System.getProperty("os.arch");

@@ -63,7 +63,7 @@ final class InotifyWatcher implements Watcher {
     this.watches = new InotifyWatches(root, inotify, EVENT_MASK);
   }
 
-  static Watcher start(LinuxRoot root, EventBatcher batcher) throws IOException {
+  static Watcher startWatcher(LinuxRoot root, EventBatcher batcher) throws IOException {
     String path = root.resolvePath("");
     long result = Syscall.INOTIFY_INIT1.invoke(Descriptor.O_CLOEXEC);
     if (result == -Errno.EMFILE) {
@@ -176,7 +176,7 @@ final class InotifyWatcher implements Watcher {
     } else if (directory != null && (mask & IN_MOVE_SELF) != 0) {
       watches.removeMovedWatches(directory);
     } else if (directory != null && !name.isEmpty()) {
-      String path = PathKeys.join(directory, name);
+      String path = PathKeys.joinPath(directory, name);
       if ((mask & IN_ISDIR) != 0 && (mask & (IN_MOVED_FROM | IN_MOVED_TO)) != 0) {
         watches.removeMovedWatches(path);
       }

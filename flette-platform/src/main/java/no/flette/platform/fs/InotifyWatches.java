@@ -76,11 +76,11 @@ final class InotifyWatches {
   }
 
   private Watch createWatch(String path) throws IOException {
-    try (Descriptor directory = root.open(path, Descriptor.LOOKUP_FLAGS)) {
+    try (Descriptor directory = root.openPath(path, Descriptor.LOOKUP_FLAGS)) {
       if (isClosed) {
         throw new FileSystemException(directory.path(), null, "the watcher is closed");
       }
-      Statx stat = directory.stat();
+      Statx stat = directory.getStat();
       // inotify accepts only a path. This one names the directory that was opened without links.
       long link =
           NativeBuffers.getForThread().firstPath.putString("/proc/self/fd/" + directory.number());

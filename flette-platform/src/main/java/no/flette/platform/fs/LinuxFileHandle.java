@@ -27,7 +27,7 @@ final class LinuxFileHandle implements FileHandle {
   }
 
   @Override
-  public int read(long position, byte[] buffer, int offset, int length) throws IOException {
+  public int readBytes(long position, byte[] buffer, int offset, int length) throws IOException {
     Objects.checkFromIndexSize(offset, length, buffer.length);
     Region data = NativeBuffers.getForThread().getData();
     long stamp = lockOpenFile();
@@ -51,7 +51,7 @@ final class LinuxFileHandle implements FileHandle {
   }
 
   @Override
-  public void write(long position, ByteBuffer source) throws IOException {
+  public void writeBytes(long position, ByteBuffer source) throws IOException {
     Region data = NativeBuffers.getForThread().getData();
     long stamp = lockOpenFile();
     try {
@@ -75,7 +75,7 @@ final class LinuxFileHandle implements FileHandle {
   }
 
   @Override
-  public void truncate(long size) throws IOException {
+  public void truncateFile(long size) throws IOException {
     long stamp = lockOpenFile();
     try {
       file.checkResult(Syscall.FTRUNCATE.invoke(file.number(), size));
@@ -85,10 +85,10 @@ final class LinuxFileHandle implements FileHandle {
   }
 
   @Override
-  public FileStat stat() throws IOException {
+  public FileStat getStat() throws IOException {
     long stamp = lockOpenFile();
     try {
-      return root.toFileStat(file.stat());
+      return root.toFileStat(file.getStat());
     } finally {
       closeLock.unlockRead(stamp);
     }
@@ -98,7 +98,7 @@ final class LinuxFileHandle implements FileHandle {
   public void setAttributes(long modifiedNanos, boolean isExecutable) throws IOException {
     long stamp = lockOpenFile();
     try {
-      Statx current = file.stat();
+      Statx current = file.getStat();
       if (PathRules.isExecutable(current.mode()) != isExecutable) {
         file.setPermissions(current, PathRules.computePermissions(current.mode(), isExecutable));
       }
@@ -123,7 +123,7 @@ final class LinuxFileHandle implements FileHandle {
   }
 
   @Override
-  public void sync() throws IOException {
+  public void syncFile() throws IOException {
     long stamp = lockOpenFile();
     try {
       file.checkResult(Syscall.FSYNC.invoke(file.number()));

@@ -34,7 +34,7 @@ final class LinuxFileSystem implements FileSystem {
   }
 
   @Override
-  public @Nullable FileStat stat(String path) throws IOException {
+  public @Nullable FileStat statPath(String path) throws IOException {
     if (path.isEmpty()) {
       Statx entry = root.statEntry(path);
       return entry == null ? null : entry.toFileStat(false);
@@ -55,9 +55,9 @@ final class LinuxFileSystem implements FileSystem {
   }
 
   @Override
-  public List<DirectoryEntry> list(String path) throws IOException {
+  public List<DirectoryEntry> listDirectory(String path) throws IOException {
     List<DirectoryEntry> entries = new ArrayList<>();
-    try (Descriptor directory = root.open(path, Descriptor.LIST_FLAGS)) {
+    try (Descriptor directory = root.openPath(path, Descriptor.LIST_FLAGS)) {
       for (byte[] encodedName : directory.readNames()) {
         DirectoryEntry entry = readEntry(directory, encodedName);
         if (entry != null) {
@@ -71,7 +71,7 @@ final class LinuxFileSystem implements FileSystem {
 
   @Override
   public List<String> listNames(String path) throws IOException {
-    try (Descriptor directory = root.open(path, Descriptor.LIST_FLAGS)) {
+    try (Descriptor directory = root.openPath(path, Descriptor.LIST_FLAGS)) {
       return directory.readNames().stream()
           .map(name -> new String(name, StandardCharsets.UTF_8))
           .toList();
@@ -79,14 +79,14 @@ final class LinuxFileSystem implements FileSystem {
   }
 
   @Override
-  public FileHandle open(String path, OpenMode mode) throws IOException {
+  public FileHandle openFile(String path, OpenMode mode) throws IOException {
     if (mode == OpenMode.CREATE_NEW) {
-      return new LinuxFileHandle(root, root.open(path, Descriptor.CREATE_FLAGS));
+      return new LinuxFileHandle(root, root.openPath(path, Descriptor.CREATE_FLAGS));
     }
     int flags = mode == OpenMode.READ ? Descriptor.READ_FLAGS : Descriptor.READ_WRITE_FLAGS;
-    Descriptor file = root.open(path, flags);
+    Descriptor file = root.openPath(path, flags);
     try {
-      if (file.stat().getType() != FileStat.Type.FILE) {
+      if (file.getStat().getType() != FileStat.Type.FILE) {
         throw FileErrors.createNotRegularFile(file.path());
       }
       return new LinuxFileHandle(root, file);
@@ -127,12 +127,12 @@ final class LinuxFileSystem implements FileSystem {
   }
 
   @Override
-  public void rename(String source, String target) throws IOException {
+  public void renamePath(String source, String target) throws IOException {
     LinuxRenames.renameEntry(root, source, target);
   }
 
   @Override
-  public void replace(String source, String target, String displaced) throws IOException {
+  public void replaceFile(String source, String target, String displaced) throws IOException {
     LinuxRenames.replaceEntry(root, source, target, displaced);
   }
 
@@ -147,7 +147,7 @@ final class LinuxFileSystem implements FileSystem {
   }
 
   @Override
-  public void sync(Collection<String> paths) throws IOException {
+  public void syncPaths(Collection<String> paths) throws IOException {
     LinuxSync.syncPaths(root, paths);
   }
 
@@ -184,15 +184,15 @@ final class LinuxFileSystem implements FileSystem {
 
   @Override
   public long getUsableBytes() throws IOException {
-    try (Descriptor directory = root.open("", Descriptor.LOOKUP_FLAGS)) {
+    try (Descriptor directory = root.openPath("", Descriptor.LOOKUP_FLAGS)) {
       return Statfs.readDescriptor(directory).usableBytes();
     }
   }
 
   @Override
-  public Watcher watch(Scheduler scheduler, Consumer<List<Watcher.Event>> listener)
+  public Watcher createWatcher(Scheduler scheduler, Consumer<List<Watcher.Event>> listener)
       throws IOException {
-    return InotifyWatcher.start(root, new EventBatcher(scheduler, listener));
+    return InotifyWatcher.startWatcher(root, new EventBatcher(scheduler, listener));
   }
 
   private boolean hasWindowsNames() {

@@ -13,7 +13,7 @@ final class LinuxRenames {
 
   /** A name in an open directory. */
   private record Location(Descriptor directory, String name) implements AutoCloseable {
-    static Location open(LinuxRoot root, String path) throws IOException {
+    static Location openParent(LinuxRoot root, String path) throws IOException {
       return new Location(root.openParent(path), PathKeys.getName(path));
     }
 
@@ -37,10 +37,10 @@ final class LinuxRenames {
 
   private LinuxRenames() {}
 
-  /** Implements {@link FileSystem#rename}. */
+  /** Implements {@link FileSystem#renamePath}. */
   static void renameEntry(LinuxRoot root, String sourcePath, String targetPath) throws IOException {
-    try (var source = Location.open(root, sourcePath);
-        var target = Location.open(root, targetPath)) {
+    try (var source = Location.openParent(root, sourcePath);
+        var target = Location.openParent(root, targetPath)) {
       try {
         renameWithoutReplacing(source, target);
       } catch (FileAlreadyExistsException exists) {
@@ -70,13 +70,13 @@ final class LinuxRenames {
         && !LinuxSpelling.isExact(root, targetPath);
   }
 
-  /** Implements {@link FileSystem#replace}. */
+  /** Implements {@link FileSystem#replaceFile}. */
   static void replaceEntry(
       LinuxRoot root, String sourcePath, String targetPath, String displacedPath)
       throws IOException {
-    try (var source = Location.open(root, sourcePath);
-        var target = Location.open(root, targetPath);
-        var displaced = Location.open(root, displacedPath)) {
+    try (var source = Location.openParent(root, sourcePath);
+        var target = Location.openParent(root, targetPath);
+        var displaced = Location.openParent(root, displacedPath)) {
       Statx newEntry = source.requireEntry();
       Statx oldEntry = target.requireEntry();
       if (newEntry.getType() == FileStat.Type.DIRECTORY) {
@@ -105,7 +105,7 @@ final class LinuxRenames {
     if (newEntry.getType() == FileStat.Type.FILE
         && oldEntry.getType() == FileStat.Type.FILE
         && newEntry.getPermissions() != permissions) {
-      try (Descriptor file = Descriptor.open(source.getPath(), Descriptor.READ_FLAGS)) {
+      try (Descriptor file = Descriptor.openPath(source.getPath(), Descriptor.READ_FLAGS)) {
         file.setPermissions(newEntry, permissions);
       }
     }

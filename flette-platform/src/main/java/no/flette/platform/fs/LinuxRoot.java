@@ -32,7 +32,7 @@ final class LinuxRoot {
     return PathRules.splitPath(path).isEmpty() ? rootPath : rootPath + "/" + path;
   }
 
-  Descriptor open(String path, int flags) throws IOException {
+  Descriptor openPath(String path, int flags) throws IOException {
     String absolutePath = resolvePath(path);
     Descriptor descriptor = Descriptor.openIfPresent(absolutePath, flags);
     if (descriptor != null) {
@@ -42,7 +42,7 @@ final class LinuxRoot {
     if (!path.isEmpty()) {
       openParent(path).close();
     }
-    return Descriptor.open(absolutePath, flags);
+    return Descriptor.openPath(absolutePath, flags);
   }
 
   @Nullable Descriptor openIfPresent(String path, int flags) throws IOException {
@@ -93,8 +93,8 @@ final class LinuxRoot {
   }
 
   private Mount readMount() throws IOException {
-    try (Descriptor directory = Descriptor.open(rootPath, Descriptor.LIST_FLAGS)) {
-      Statx stat = directory.stat();
+    try (Descriptor directory = Descriptor.openPath(rootPath, Descriptor.LIST_FLAGS)) {
+      Statx stat = directory.getStat();
       Statfs type = Statfs.readDescriptor(directory);
       boolean canFoldNames = !type.isNative() || directory.hasCasefoldFlag();
       var mount = new Mount(stat.mountId(), stat.device(), type, canFoldNames);

@@ -20,7 +20,7 @@ final class LinuxSpelling {
           return false;
         }
       }
-      parent = PathKeys.join(parent, name);
+      parent = PathKeys.joinPath(parent, name);
     }
     return true;
   }

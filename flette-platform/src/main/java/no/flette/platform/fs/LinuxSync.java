@@ -7,7 +7,7 @@ import java.util.Collection;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Implements {@link FileSystem#sync} on Linux. See journal/sync-method.md. */
+/** Implements {@link FileSystem#syncPaths} on Linux. See journal/sync-method.md. */
 final class LinuxSync {
   /** A save stays below this, so it never waits for the dirty data of other files. */
   private static final int MAX_FSYNC_PATHS = 64;
@@ -35,7 +35,7 @@ final class LinuxSync {
 
   private static void syncLargeBatch(LinuxRoot root, Collection<String> paths) throws IOException {
     // Opened first, because syncfs reports the write errors since its descriptor was opened.
-    try (Descriptor directory = root.open("", Descriptor.LIST_FLAGS)) {
+    try (Descriptor directory = root.openPath("", Descriptor.LIST_FLAGS)) {
       boolean hasBacklog = hasDirtyBacklog(paths.size());
       if (hasBacklog) {
         // The batch's own pages then no longer count as dirty.
@@ -81,7 +81,7 @@ final class LinuxSync {
 
   /** EINVAL means that the entry has nothing to sync: a FIFO, or a directory on CIFS. */
   private static void checkSyncResult(Descriptor file, long result) throws IOException {
-    if (result != -Errno.EINVAL || file.stat().getType() == FileStat.Type.FILE) {
+    if (result != -Errno.EINVAL || file.getStat().getType() == FileStat.Type.FILE) {
       file.checkResult(result);
     }
   }

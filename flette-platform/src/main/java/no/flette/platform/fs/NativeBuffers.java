@@ -21,7 +21,7 @@ final class NativeBuffers {
 
   /** Native memory and its address. Callers use absolute indexes only. */
   record Region(ByteBuffer bytes, long address) {
-    static Region allocate(int size) {
+    static Region allocateRegion(int size) {
       ByteBuffer bytes = ByteBuffer.allocateDirect(size).order(ByteOrder.nativeOrder());
       return new Region(bytes, MemorySegment.ofBuffer(bytes).address());
     }
@@ -49,13 +49,13 @@ final class NativeBuffers {
     }
   }
 
-  final Region firstPath = Region.allocate(MAX_PATH_BYTES);
-  final Region secondPath = Region.allocate(MAX_PATH_BYTES);
-  final Region structure = Region.allocate(STRUCTURE_BYTES);
+  final Region firstPath = Region.allocateRegion(MAX_PATH_BYTES);
+  final Region secondPath = Region.allocateRegion(MAX_PATH_BYTES);
+  final Region structure = Region.allocateRegion(STRUCTURE_BYTES);
   final LongBuffer structureWords = structure.bytes().asLongBuffer();
 
   /** On Linux the captured call state is one int, errno. */
-  private final Region errno = Region.allocate(Long.BYTES);
+  private final Region errno = Region.allocateRegion(Long.BYTES);
 
   private final MemorySegment callState = MemorySegment.ofBuffer(errno.bytes());
   private @Nullable Region data;
@@ -69,7 +69,7 @@ final class NativeBuffers {
   /** Returns the region for file content, directory entries and events. */
   Region getData() {
     if (data == null) {
-      data = Region.allocate(DATA_BYTES);
+      data = Region.allocateRegion(DATA_BYTES);
     }
     return data;
   }

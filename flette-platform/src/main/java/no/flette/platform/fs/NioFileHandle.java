@@ -38,7 +38,7 @@ final class NioFileHandle implements FileHandle {
   }
 
   @Override
-  public int read(long position, byte[] buffer, int offset, int length) throws IOException {
+  public int readBytes(long position, byte[] buffer, int offset, int length) throws IOException {
     int readCount = 0;
     try {
       while (readCount < length) {
@@ -57,7 +57,7 @@ final class NioFileHandle implements FileHandle {
   }
 
   @Override
-  public void write(long position, ByteBuffer data) throws IOException {
+  public void writeBytes(long position, ByteBuffer data) throws IOException {
     modifiedTimeAtClose = null;
     long writePosition = position;
     try {
@@ -73,7 +73,7 @@ final class NioFileHandle implements FileHandle {
   }
 
   @Override
-  public void truncate(long size) throws IOException {
+  public void truncateFile(long size) throws IOException {
     modifiedTimeAtClose = null;
     try {
       if (channel.truncate(size).size() < size) {
@@ -85,7 +85,7 @@ final class NioFileHandle implements FileHandle {
   }
 
   @Override
-  public FileStat stat() throws IOException {
+  public FileStat getStat() throws IOException {
     refreshStat();
     FileStat stat = lastStat;
     return new FileStat(
@@ -112,7 +112,7 @@ final class NioFileHandle implements FileHandle {
   }
 
   @Override
-  public void sync() throws IOException {
+  public void syncFile() throws IOException {
     try {
       channel.force(true);
     } catch (IOException e) {

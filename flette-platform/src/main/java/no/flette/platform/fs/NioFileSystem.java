@@ -40,12 +40,12 @@ final class NioFileSystem implements FileSystem {
   }
 
   @Override
-  public @Nullable FileStat stat(String path) throws IOException {
+  public @Nullable FileStat statPath(String path) throws IOException {
     return findPathProblem(path).isPresent() ? null : statExact(root.resolve(path));
   }
 
   @Override
-  public List<DirectoryEntry> list(String path) throws IOException {
+  public List<DirectoryEntry> listDirectory(String path) throws IOException {
     List<DirectoryEntry> entries = new ArrayList<>();
     for (Path child : listChildren(resolveDirectory(path))) {
       String name = child.getFileName().toString();
@@ -64,7 +64,7 @@ final class NioFileSystem implements FileSystem {
   }
 
   @Override
-  public FileHandle open(String path, OpenMode mode) throws IOException {
+  public FileHandle openFile(String path, OpenMode mode) throws IOException {
     Path file = resolveEntry(path);
     if (mode != OpenMode.CREATE_NEW && readType(file) != FileStat.Type.FILE) {
       throw FileErrors.createNotRegularFile(file.toString());
@@ -105,12 +105,12 @@ final class NioFileSystem implements FileSystem {
   }
 
   @Override
-  public void rename(String source, String target) throws IOException {
+  public void renamePath(String source, String target) throws IOException {
     host.renameEntry(resolveEntry(source), resolveEntry(target));
   }
 
   @Override
-  public void replace(String source, String target, String displaced) throws IOException {
+  public void replaceFile(String source, String target, String displaced) throws IOException {
     Path sourcePath = resolveEntry(source);
     Path targetPath = resolveEntry(target);
     Path displacedPath = resolveEntry(displaced);
@@ -146,10 +146,10 @@ final class NioFileSystem implements FileSystem {
   }
 
   @Override
-  public void sync(Collection<String> paths) throws IOException {
+  public void syncPaths(Collection<String> paths) throws IOException {
     List<Path> entries = new ArrayList<>();
     for (String path : paths) {
-      FileStat stat = stat(path);
+      FileStat stat = statPath(path);
       if (hasType(stat, FileStat.Type.FILE) || hasType(stat, FileStat.Type.DIRECTORY)) {
         entries.add(root.resolve(path));
       }
@@ -176,7 +176,7 @@ final class NioFileSystem implements FileSystem {
   }
 
   @Override
-  public Watcher watch(Scheduler scheduler, Consumer<List<Watcher.Event>> listener) {
+  public Watcher createWatcher(Scheduler scheduler, Consumer<List<Watcher.Event>> listener) {
     return new RecursiveWatcher(this, root, host, new EventBatcher(scheduler, listener));
   }
 

@@ -13,10 +13,12 @@ interface NioHost {
 
   void setExecutable(Path file, boolean isExecutable) throws IOException;
 
-  /** Implements {@link FileSystem#rename}. */
+  /** Implements {@link FileSystem#renamePath}. */
   void renameEntry(Path source, Path target) throws IOException;
 
-  /** Implements {@link FileSystem#replace} for existing entries and a vacant {@code displaced}. */
+  /**
+   * Implements {@link FileSystem#replaceFile} for existing entries and a vacant {@code displaced}.
+   */
   void replaceEntry(Path source, Path target, Path displaced) throws IOException;
 
   /** Makes regular files and directories at or below {@code root} durable. */

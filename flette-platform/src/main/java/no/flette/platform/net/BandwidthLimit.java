@@ -23,7 +23,7 @@ public final class BandwidthLimit {
   }
 
   /** Accounts for {@code bytes} and returns how long the caller must pause, in nanoseconds. */
-  long consume(int bytes) {
+  long consumeBytes(int bytes) {
     if (isUnlimited()) {
       return 0;
     }

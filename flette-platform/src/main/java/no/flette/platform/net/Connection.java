@@ -19,10 +19,10 @@ public interface Connection {
   Fingerprint getPeer();
 
   /** Starts delivery. Called once. */
-  void start(Listener listener);
+  void startReceiving(Listener listener);
 
   /** Queues {@code message} as one frame. Has no effect on a closed connection. */
-  void send(MessageLite message);
+  void sendMessage(MessageLite message);
 
   /** Closes the connection if a later frame is larger. The default is the network's limit. */
   void setMaxFrameBytes(int maxFrameBytes);
@@ -30,7 +30,10 @@ public interface Connection {
   /** Suspends or resumes reading, which applies back-pressure to the peer. */
   void setReading(boolean isReading);
 
-  /** Returns the bytes queued by {@link #send} that the operating system has not accepted yet. */
+  /**
+   * Returns the bytes queued by {@link #sendMessage} that the operating system has not accepted
+   * yet.
+   */
   long getUnsentBytes();
 
   /** Returns the bytes received so far, including those of an incomplete frame. */

@@ -82,7 +82,7 @@ final class NettyConnection implements Connection {
   }
 
   @Override
-  public void start(Listener listener) {
+  public void startReceiving(Listener listener) {
     this.listener = listener;
     IOException cause = closeCause;
     if (cause != null) {
@@ -94,7 +94,7 @@ final class NettyConnection implements Connection {
   }
 
   @Override
-  public void send(MessageLite message) {
+  public void sendMessage(MessageLite message) {
     if (closeCause == null && channelCloseCause == null) {
       writer.addMessage(message);
     }
@@ -198,7 +198,7 @@ final class NettyConnection implements Connection {
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf buffer = (ByteBuf) message;
       receivedBytes.addAndGet(buffer.readableBytes());
-      long pauseNanos = downloadLimit.consume(buffer.readableBytes());
+      long pauseNanos = downloadLimit.consumeBytes(buffer.readableBytes());
       if (pauseNanos > 0) {
         changePauseCount(1);
         var _ =

@@ -93,7 +93,7 @@ public final class NettyNetwork implements Network, Closeable {
   }
 
   @Override
-  public CompletableFuture<Connection> connect(Address address, Fingerprint expectedPeer) {
+  public CompletableFuture<Connection> connectToPeer(Address address, Fingerprint expectedPeer) {
     return connectInLane(Lane.INTERACTIVE, address, expectedPeer);
   }
 
@@ -101,13 +101,15 @@ public final class NettyNetwork implements Network, Closeable {
   public Network selectLane(Lane lane) {
     return new Network() {
       @Override
-      public CompletableFuture<Connection> connect(Address address, Fingerprint expectedPeer) {
+      public CompletableFuture<Connection> connectToPeer(
+          Address address, Fingerprint expectedPeer) {
         return connectInLane(lane, address, expectedPeer);
       }
 
       @Override
-      public Closeable listen(Address address, Consumer<Connection> onAccept) throws IOException {
-        return NettyNetwork.this.listen(address, onAccept);
+      public Closeable listenOnAddress(Address address, Consumer<Connection> onAccept)
+          throws IOException {
+        return NettyNetwork.this.listenOnAddress(address, onAccept);
       }
     };
   }
@@ -135,15 +137,16 @@ public final class NettyNetwork implements Network, Closeable {
           }
         };
     // A slow name server must not block an I/O thread.
-    scheduler.observe(
-        scheduler.offload(Lane.INTERACTIVE, () -> resolveAddress(address)),
+    scheduler.observeFuture(
+        scheduler.offloadWork(Lane.INTERACTIVE, () -> resolveAddress(address)),
         socketAddress -> openChannel(lane, socketAddress, onSuccess, onFailure),
         onFailure);
     return result;
   }
 
   @Override
-  public Closeable listen(Address address, Consumer<Connection> onAccept) throws IOException {
+  public Closeable listenOnAddress(Address address, Consumer<Connection> onAccept)
+      throws IOException {
     SslContext serverContext = tlsContexts.createServerContext();
     AtomicBoolean isClosed = new AtomicBoolean();
     Consumer<Connection> onSuccess =

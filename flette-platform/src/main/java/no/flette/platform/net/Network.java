@@ -13,10 +13,10 @@ public interface Network {
   /**
    * Connects to {@code address}. Fails in bounded time unless the peer owns {@code expectedPeer}.
    */
-  CompletableFuture<Connection> connect(Address address, Fingerprint expectedPeer);
+  CompletableFuture<Connection> connectToPeer(Address address, Fingerprint expectedPeer);
 
   /** Accepts connections from any key. {@code onAccept} authorizes {@link Connection#getPeer}. */
-  Closeable listen(Address address, Consumer<Connection> onAccept) throws IOException;
+  Closeable listenOnAddress(Address address, Consumer<Connection> onAccept) throws IOException;
 
   /** Returns a network whose outgoing connections carry the traffic of {@code lane}. */
   default Network selectLane(Lane lane) {

@@ -10,8 +10,9 @@ import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Sends a connection's bytes in small slices within a shared limit. Connections thereby take turns.
- * Netty's traffic shaper serves them in arrival order, so a save would wait behind whole packs.
+ * Sends a connection's bytes in small slices within a shared limit. Connections thereby are served
+ * round-robin. Netty's traffic shaper serves them in arrival order, so a save would wait behind
+ * whole packs.
  */
 final class UploadPacer extends ChannelOutboundHandlerAdapter {
   private static final int SLICE_BYTES = 8 << 10;
@@ -47,7 +48,7 @@ final class UploadPacer extends ChannelOutboundHandlerAdapter {
     while (!queue.isEmpty()) {
       ChannelPromise promise = context.newPromise();
       ByteBuf slice = queue.remove(SLICE_BYTES, promise);
-      long pauseNanos = limit.consume(slice.readableBytes());
+      long pauseNanos = limit.consumeBytes(slice.readableBytes());
       var _ = context.writeAndFlush(slice, promise);
       if (pauseNanos > 0) {
         var _ =

@@ -40,7 +40,7 @@ final class CommitRecord {
   }
 
   /** Completes the record and returns its bytes. */
-  ByteBuffer encode(long commitNumber) {
+  ByteBuffer encodeRecord(long commitNumber) {
     bytes.flip().putInt(LENGTH_OFFSET, bytes.limit()).putLong(COMMIT_NUMBER_OFFSET, commitNumber);
     return bytes.putInt(0, computeChecksum(bytes));
   }
@@ -75,9 +75,9 @@ final class CommitRecord {
       byte[] key = readBytes(writes, writes.getInt());
       int valueLength = writes.getInt();
       if (valueLength == DELETE) {
-        target.delete(key);
+        target.deleteKey(key);
       } else {
-        target.put(key, readBytes(writes, valueLength));
+        target.putValue(key, readBytes(writes, valueLength));
       }
     }
   }

@@ -7,33 +7,34 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A persistent map ordered by unsigned key bytes. Confined to the event loop, except {@link #sync}.
+ * A persistent map ordered by unsigned key bytes. Confined to the event loop, except {@link
+ * #syncCommits}.
  *
  * <p>Reads see all earlier writes. The writes between two commits are atomic. A process crash keeps
  * every commit. A power loss keeps a prefix of the commits that includes each one made before the
- * last completed {@link #sync} began. A storage failure throws {@link UncheckedIOException}.
+ * last completed {@link #syncCommits} began. A storage failure throws {@link UncheckedIOException}.
  */
 public interface KeyValueStore extends Closeable {
   /** Opens or creates the stores of one node by name. */
   interface Factory {
-    KeyValueStore open(String name) throws IOException;
+    KeyValueStore openStore(String name) throws IOException;
   }
 
   /** A key and its value. */
   @SuppressWarnings("ArrayRecordComponent") // Rows are never compared.
   record Row(byte[] key, byte[] value) {}
 
-  byte @Nullable [] get(byte[] key);
+  byte @Nullable [] getValue(byte[] key);
 
   /** Returns the first {@code limit} rows with {@code fromKey <= key < toKey}, in key order. */
-  List<Row> scan(byte[] fromKey, byte[] toKey, int limit);
+  List<Row> scanRows(byte[] fromKey, byte[] toKey, int limit);
 
-  void put(byte[] key, byte[] value);
+  void putValue(byte[] key, byte[] value);
 
-  void delete(byte[] key);
+  void deleteKey(byte[] key);
 
   /** Ends the current transaction without waiting for the disk. */
-  void commit();
+  void commitWrites();
 
   /**
    * Returns how long bulk writers should pause after the last commit, because the disk is behind.
@@ -47,5 +48,5 @@ public interface KeyValueStore extends Closeable {
   default void releaseMemory() {}
 
   /** Blocks until earlier commits are durable. Thread-safe; call it on a worker thread. */
-  void sync() throws IOException;
+  void syncCommits() throws IOException;
 }

@@ -47,13 +47,13 @@ public final class SqliteStore implements KeyValueStore {
   private final Path path;
   private final boolean isCompacting;
   private final SqliteDatabase database;
-  private final CommitLog firstLog;
-  private final CommitLog secondLog;
+  private final WriteAheadLog firstLog;
+  private final WriteAheadLog secondLog;
 
   /** Held from the start of a flush to its end. */
   private final Semaphore flushPermit = new Semaphore(1);
 
-  private CommitLog activeLog;
+  private WriteAheadLog activeLog;
   private WriteBuffer activeBuffer = new WriteBuffer();
   private @Nullable CommitRecord transaction;
   private long lastCommit;
@@ -66,8 +66,8 @@ public final class SqliteStore implements KeyValueStore {
       Path path,
       boolean isCompacting,
       SqliteDatabase database,
-      CommitLog firstLog,
-      CommitLog secondLog) {
+      WriteAheadLog firstLog,
+      WriteAheadLog secondLog) {
     this.path = path;
     this.isCompacting = isCompacting;
     this.database = database;
@@ -90,7 +90,7 @@ public final class SqliteStore implements KeyValueStore {
   }
 
   @Override
-  public byte @Nullable [] get(byte[] key) {
+  public byte @Nullable [] getValue(byte[] key) {
     byte[] value = activeBuffer.getEntries().get(key);
     if (value == null) {
       value = flushingBuffer.getEntries().get(key);
@@ -106,7 +106,7 @@ public final class SqliteStore implements KeyValueStore {
   }
 
   @Override
-  public List<Row> scan(byte[] fromKey, byte[] toKey, int limit) {
+  public List<Row> scanRows(byte[] fromKey, byte[] toKey, int limit) {
     if (Arrays.compareUnsigned(fromKey, toKey) >= 0) {
       return List.of();
     }
@@ -119,28 +119,28 @@ public final class SqliteStore implements KeyValueStore {
   }
 
   @Override
-  public void put(byte[] key, byte[] value) {
+  public void putValue(byte[] key, byte[] value) {
     ensureTransaction().addWrite(key, value);
-    activeBuffer.put(key.clone(), value.clone());
+    activeBuffer.putValue(key.clone(), value.clone());
   }
 
   @Override
-  public void delete(byte[] key) {
+  public void deleteKey(byte[] key) {
     ensureTransaction().addWrite(key, null);
-    activeBuffer.delete(key.clone());
+    activeBuffer.deleteKey(key.clone());
   }
 
   @Override
-  public void commit() {
+  public void commitWrites() {
     throwIfFailed();
     backpressure = Duration.ZERO;
     if (transaction == null) {
       return;
     }
-    ByteBuffer record = transaction.encode(++lastCommit);
+    ByteBuffer record = transaction.encodeRecord(++lastCommit);
     transaction = null;
     try {
-      activeLog.append(record);
+      activeLog.appendRecord(record);
     } catch (IOException e) {
       failure = describeFailure(path, e);
       throwIfFailed();
@@ -181,10 +181,10 @@ public final class SqliteStore implements KeyValueStore {
   }
 
   @Override
-  public void sync() throws IOException {
+  public void syncCommits() throws IOException {
     try {
-      firstLog.sync();
-      secondLog.sync();
+      firstLog.syncLog();
+      secondLog.syncLog();
     } catch (IOException e) {
       throw describeFailure(path, e);
     }
@@ -217,7 +217,7 @@ public final class SqliteStore implements KeyValueStore {
       flushPermit.release();
       throwIfFailed();
     }
-    CommitLog log = activeLog;
+    WriteAheadLog log = activeLog;
     long flushedCommit = lastCommit;
     flushingBuffer = activeBuffer;
     activeBuffer = new WriteBuffer();
@@ -229,11 +229,11 @@ public final class SqliteStore implements KeyValueStore {
         .start(() -> runFlush(log, flushedCommit, isQuiet));
   }
 
-  private void runFlush(CommitLog log, long flushedCommit, boolean isQuiet) {
+  private void runFlush(WriteAheadLog log, long flushedCommit, boolean isQuiet) {
     try {
       database.flushBuffer(flushingBuffer, flushedCommit);
       flushingBuffer = NO_WRITES;
-      log.clear();
+      log.clearLog();
       if (isCompacting && isQuiet && database.isCompactionCheckDue()) {
         database.compactIfSparse();
       }
@@ -255,8 +255,8 @@ public final class SqliteStore implements KeyValueStore {
     }
     // Also without recovered writes: a killed flush may have left its transaction unsynced.
     database.flushBuffer(recovered, lastCommit);
-    firstLog.clear();
-    secondLog.clear();
+    firstLog.clearLog();
+    secondLog.clearLog();
   }
 
   private void throwIfFailed() {
@@ -268,17 +268,17 @@ public final class SqliteStore implements KeyValueStore {
 
   private static SqliteStore openStore(Path path, boolean isCompacting) throws IOException {
     Path directory = path.resolveSibling("");
-    CommitLog firstLog = null;
-    CommitLog secondLog = null;
+    WriteAheadLog firstLog = null;
+    WriteAheadLog secondLog = null;
     SqliteDatabase database = null;
     try {
       createDurableDirectory(directory);
-      firstLog = new CommitLog(path.resolveSibling(path.getFileName() + "-log0"));
-      secondLog = new CommitLog(path.resolveSibling(path.getFileName() + "-log1"));
+      firstLog = new WriteAheadLog(path.resolveSibling(path.getFileName() + "-log0"));
+      secondLog = new WriteAheadLog(path.resolveSibling(path.getFileName() + "-log1"));
       database = new SqliteDatabase(path);
       var store = new SqliteStore(path, isCompacting, database, firstLog, secondLog);
       store.recoverCommits();
-      FileSystems.open(directory).sync(List.of(""));
+      FileSystems.openRoot(directory).syncPaths(List.of(""));
       return store;
     } catch (IOException | SQLException e) {
       try (var _ = firstLog;
@@ -296,7 +296,7 @@ public final class SqliteStore implements KeyValueStore {
     if (parent != null && !Files.isDirectory(directory)) {
       createDurableDirectory(parent);
       Files.createDirectories(directory);
-      FileSystems.open(parent).sync(List.of(""));
+      FileSystems.openRoot(parent).syncPaths(List.of(""));
     }
   }
 

@@ -21,13 +21,13 @@ final class WriteBuffer {
   }
 
   /** Takes ownership of both arrays. */
-  void put(byte[] key, byte[] value) {
+  void putValue(byte[] key, byte[] value) {
     entries.put(key, value);
     writtenBytes += ENTRY_OVERHEAD_BYTES + key.length + value.length;
   }
 
-  void delete(byte[] key) {
-    put(key, TOMBSTONE);
+  void deleteKey(byte[] key) {
+    putValue(key, TOMBSTONE);
   }
 
   /** Returns the entries, including tombstones. */

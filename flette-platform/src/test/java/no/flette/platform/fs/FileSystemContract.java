@@ -52,33 +52,33 @@ public abstract class FileSystemContract {
   void readsWhatWasWrittenAtAnyPosition() throws IOException {
     byte[] content = new byte[700_001];
     new Random(1).nextBytes(content);
-    try (FileHandle file = fileSystem.open("file", OpenMode.CREATE_NEW)) {
+    try (FileHandle file = fileSystem.openFile("file", OpenMode.CREATE_NEW)) {
       ByteBuffer data = ByteBuffer.wrap(content);
-      file.write(10, data);
+      file.writeBytes(10, data);
       assertThat(data.hasRemaining()).isFalse();
       byte[] buffer = new byte[content.length + 20];
-      assertThat(file.read(10, buffer, 5, content.length + 15)).isEqualTo(content.length);
+      assertThat(file.readBytes(10, buffer, 5, content.length + 15)).isEqualTo(content.length);
       assertThat(ByteBuffer.wrap(buffer, 5, content.length)).isEqualTo(ByteBuffer.wrap(content));
-      assertThat(file.read(content.length + 100, buffer, 0, 1)).isZero();
-      assertThat(file.stat().size()).isEqualTo(content.length + 10);
+      assertThat(file.readBytes(content.length + 100, buffer, 0, 1)).isZero();
+      assertThat(file.getStat().size()).isEqualTo(content.length + 10);
     }
   }
 
   @Test
   void truncateShrinksAndExtendsWithZeros() throws IOException {
     writeFile("file", "abcdef");
-    try (FileHandle file = fileSystem.open("file", OpenMode.READ_WRITE)) {
-      file.truncate(2);
-      file.truncate(4);
-      file.sync();
+    try (FileHandle file = fileSystem.openFile("file", OpenMode.READ_WRITE)) {
+      file.truncateFile(2);
+      file.truncateFile(4);
+      file.syncFile();
     }
     assertThat(readFile("file")).isEqualTo("ab\0\0");
   }
 
   @Test
   void writesTheRemainingBytesOfADirectBuffer() throws IOException {
-    try (FileHandle file = fileSystem.open("file", OpenMode.CREATE_NEW)) {
-      file.write(
+    try (FileHandle file = fileSystem.openFile("file", OpenMode.CREATE_NEW)) {
+      file.writeBytes(
           0, ByteBuffer.allocateDirect(8).put("abcdefgh".getBytes(UTF_8)).position(2).limit(6));
     }
     assertThat(readFile("file")).isEqualTo("cdef");
@@ -87,49 +87,51 @@ public abstract class FileSystemContract {
   @Test
   void readOnlyAndClosedHandlesRejectOperations() throws IOException {
     writeFile("file", "a");
-    FileHandle file = fileSystem.open("file", OpenMode.READ);
-    assertThatIOException().isThrownBy(() -> file.write(0, ByteBuffer.allocate(1)));
+    FileHandle file = fileSystem.openFile("file", OpenMode.READ);
+    assertThatIOException().isThrownBy(() -> file.writeBytes(0, ByteBuffer.allocate(1)));
     file.close();
     file.close();
-    assertThatIOException().isThrownBy(() -> file.read(0, new byte[1], 0, 1));
+    assertThatIOException().isThrownBy(() -> file.readBytes(0, new byte[1], 0, 1));
   }
 
   @Test
   void attributesAndInodeSurviveRename() throws IOException {
     long modifiedNanos = 1_700_000_000_123_456_000L;
     FileStat before;
-    try (FileHandle file = fileSystem.open("source", OpenMode.CREATE_NEW)) {
+    try (FileHandle file = fileSystem.openFile("source", OpenMode.CREATE_NEW)) {
       file.setAttributes(modifiedNanos, true);
-      before = file.stat();
+      before = file.getStat();
     }
-    fileSystem.rename("source", "target");
-    FileStat after = fileSystem.stat("target");
+    fileSystem.renamePath("source", "target");
+    FileStat after = fileSystem.statPath("target");
     assertThat(after.modifiedNanos()).isEqualTo(modifiedNanos);
     assertThat(after.isExecutable()).isEqualTo(hasPosixAttributes());
     assertThat(after.inode()).isEqualTo(before.inode());
     assertThat(after.isMountPoint()).isFalse();
-    assertThat(fileSystem.stat("source")).isNull();
+    assertThat(fileSystem.statPath("source")).isNull();
   }
 
   @Test
   void statRequiresExactSpellingOfEveryComponent() throws IOException {
     fileSystem.createDirectory("Bygg");
     writeFile("Bygg/Gård.dwg", "a");
-    assertThat(fileSystem.stat("").type()).isEqualTo(FileStat.Type.DIRECTORY);
-    assertThat(fileSystem.stat("Bygg/Gård.dwg").type()).isEqualTo(FileStat.Type.FILE);
-    assertThat(fileSystem.stat("bygg/Gård.dwg")).isNull();
-    assertThat(fileSystem.stat("Bygg/gård.dwg")).isNull();
-    assertThat(fileSystem.stat("Bygg/Ga\u030ard.dwg")).isNull();
-    assertThat(fileSystem.stat("Bygg/Gård.dwg/child")).isNull();
-    assertThat(fileSystem.stat("missing/child")).isNull();
-    assertThat(fileSystem.stat("x".repeat(300))).isNull();
+    assertThat(fileSystem.statPath("").type()).isEqualTo(FileStat.Type.DIRECTORY);
+    assertThat(fileSystem.statPath("Bygg/Gård.dwg").type()).isEqualTo(FileStat.Type.FILE);
+    assertThat(fileSystem.statPath("bygg/Gård.dwg")).isNull();
+    assertThat(fileSystem.statPath("Bygg/gård.dwg")).isNull();
+    assertThat(fileSystem.statPath("Bygg/Ga\u030ard.dwg")).isNull();
+    assertThat(fileSystem.statPath("Bygg/Gård.dwg/child")).isNull();
+    assertThat(fileSystem.statPath("missing/child")).isNull();
+    assertThat(fileSystem.statPath("x".repeat(300))).isNull();
   }
 
   @Test
   void renameChangesOnlyTheCase() throws IOException {
     writeFile("PLAN.dwg", "a");
-    fileSystem.rename("PLAN.dwg", "plan.dwg");
-    assertThat(fileSystem.list("")).extracting(DirectoryEntry::name).containsExactly("plan.dwg");
+    fileSystem.renamePath("PLAN.dwg", "plan.dwg");
+    assertThat(fileSystem.listDirectory(""))
+        .extracting(DirectoryEntry::name)
+        .containsExactly("plan.dwg");
   }
 
   @Test
@@ -138,24 +140,24 @@ public abstract class FileSystemContract {
     writeFile(".a", "");
     fileSystem.createDirectory("B");
     fileSystem.createSymlink("c", "B");
-    List<DirectoryEntry> entries = fileSystem.list("");
+    List<DirectoryEntry> entries = fileSystem.listDirectory("");
     assertThat(entries).extracting(DirectoryEntry::name).containsExactly(".a", "B", "c", "ø");
     assertThat(entries)
         .extracting(entry -> entry.stat().type())
         .containsExactly(
             FileStat.Type.FILE, FileStat.Type.DIRECTORY, FileStat.Type.SYMLINK, FileStat.Type.FILE);
-    assertThat(entries.getLast().stat()).isEqualTo(fileSystem.stat("ø"));
+    assertThat(entries.getLast().stat()).isEqualTo(fileSystem.statPath("ø"));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"missing", "missing/child", "file/child"})
   void missingEntriesThrowNoSuchFile(String path) throws IOException {
     writeFile("file", "a");
-    assertMissing(() -> fileSystem.open(path, OpenMode.READ));
-    assertMissing(() -> fileSystem.list(path));
+    assertMissing(() -> fileSystem.openFile(path, OpenMode.READ));
+    assertMissing(() -> fileSystem.listDirectory(path));
     assertMissing(() -> fileSystem.readSymlink(path));
-    assertMissing(() -> fileSystem.rename(path, "target"));
-    assertMissing(() -> fileSystem.replace("file", path, "displaced"));
+    assertMissing(() -> fileSystem.renamePath(path, "target"));
+    assertMissing(() -> fileSystem.replaceFile("file", path, "displaced"));
     assertMissing(() -> fileSystem.deleteFile(path));
     assertMissing(() -> fileSystem.deleteDirectory(path));
     assertMissing(() -> fileSystem.isOpenForWriting(path));
@@ -168,12 +170,12 @@ public abstract class FileSystemContract {
     writeFile("third", "3");
     fileSystem.createDirectory("empty");
     fileSystem.createDirectory("other");
-    assertExists(() -> fileSystem.open("first", OpenMode.CREATE_NEW));
+    assertExists(() -> fileSystem.openFile("first", OpenMode.CREATE_NEW));
     assertExists(() -> fileSystem.createDirectory("first"));
     assertExists(() -> fileSystem.createSymlink("first", "target"));
-    assertExists(() -> fileSystem.rename("second", "first"));
-    assertExists(() -> fileSystem.rename("other", "empty"));
-    assertExists(() -> fileSystem.replace("first", "second", "third"));
+    assertExists(() -> fileSystem.renamePath("second", "first"));
+    assertExists(() -> fileSystem.renamePath("other", "empty"));
+    assertExists(() -> fileSystem.replaceFile("first", "second", "third"));
     assertThat(readFile("first") + readFile("second") + readFile("third")).isEqualTo("123");
   }
 
@@ -182,18 +184,21 @@ public abstract class FileSystemContract {
     fileSystem.createDirectory("directory");
     fileSystem.createDirectory("empty");
     writeFile("directory/file", "a");
-    assertThatIOException().isThrownBy(() -> fileSystem.open("directory", OpenMode.READ));
-    assertThatIOException().isThrownBy(() -> fileSystem.list("directory/file"));
+    assertThatIOException().isThrownBy(() -> fileSystem.openFile("directory", OpenMode.READ));
+    assertThatIOException().isThrownBy(() -> fileSystem.listDirectory("directory/file"));
     assertThatIOException().isThrownBy(() -> fileSystem.readSymlink("directory/file"));
     assertThatIOException().isThrownBy(() -> fileSystem.deleteFile("empty"));
     assertThatIOException().isThrownBy(() -> fileSystem.deleteDirectory("directory/file"));
-    assertThatIOException().isThrownBy(() -> fileSystem.replace("empty", "directory/file", "old"));
-    assertThatIOException().isThrownBy(() -> fileSystem.rename("directory", "directory/child"));
+    assertThatIOException()
+        .isThrownBy(() -> fileSystem.replaceFile("empty", "directory/file", "old"));
+    assertThatIOException().isThrownBy(() -> fileSystem.renamePath("directory", "directory/child"));
     assertThatThrownBy(() -> fileSystem.deleteDirectory("directory"))
         .isInstanceOf(DirectoryNotEmptyException.class);
     fileSystem.deleteFile("directory/file");
     fileSystem.deleteDirectory("directory");
-    assertThat(fileSystem.list("")).extracting(DirectoryEntry::name).containsExactly("empty");
+    assertThat(fileSystem.listDirectory(""))
+        .extracting(DirectoryEntry::name)
+        .containsExactly("empty");
   }
 
   @Test
@@ -201,10 +206,10 @@ public abstract class FileSystemContract {
     fileSystem.createDirectory("staging");
     writeFile("staging/new", "new");
     writeFile("file", "old");
-    fileSystem.replace("staging/new", "file", "staging/old");
+    fileSystem.replaceFile("staging/new", "file", "staging/old");
     assertThat(readFile("file")).isEqualTo("new");
     assertThat(readFile("staging/old")).isEqualTo("old");
-    assertThat(fileSystem.stat("staging/new")).isNull();
+    assertThat(fileSystem.statPath("staging/new")).isNull();
   }
 
   @Test
@@ -214,25 +219,27 @@ public abstract class FileSystemContract {
     fileSystem.createSymlink("link", "directory");
     fileSystem.createSymlink("file-link", "directory/file");
     assertThat(fileSystem.readSymlink("file-link")).isEqualTo("directory/file");
-    assertThat(fileSystem.stat("link/file")).isNull();
-    assertThatIOException().isThrownBy(() -> fileSystem.list("link"));
-    assertThatIOException().isThrownBy(() -> fileSystem.open("file-link", OpenMode.READ));
-    assertThatIOException().isThrownBy(() -> fileSystem.open("link/new", OpenMode.CREATE_NEW));
+    assertThat(fileSystem.statPath("link/file")).isNull();
+    assertThatIOException().isThrownBy(() -> fileSystem.listDirectory("link"));
+    assertThatIOException().isThrownBy(() -> fileSystem.openFile("file-link", OpenMode.READ));
+    assertThatIOException().isThrownBy(() -> fileSystem.openFile("link/new", OpenMode.CREATE_NEW));
     assertThatIOException().isThrownBy(() -> fileSystem.createDirectory("link/new"));
-    assertThatIOException().isThrownBy(() -> fileSystem.rename("file-link", "link/new"));
-    assertMissing(() -> fileSystem.open("link/file", OpenMode.READ_WRITE));
+    assertThatIOException().isThrownBy(() -> fileSystem.renamePath("file-link", "link/new"));
+    assertMissing(() -> fileSystem.openFile("link/file", OpenMode.READ_WRITE));
     assertMissing(() -> fileSystem.deleteFile("link/file"));
     fileSystem.deleteFile("file-link");
     fileSystem.deleteFile("link");
-    assertThat(fileSystem.list("directory")).extracting(DirectoryEntry::name).containsOnly("file");
+    assertThat(fileSystem.listDirectory("directory"))
+        .extracting(DirectoryEntry::name)
+        .containsOnly("file");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"..", "../a", "a/../b", "/a", "a/", "a//b", "./b", "b\0c"})
   void malformedPathsAreRejected(String path) throws IOException {
     fileSystem.createDirectory("a");
-    assertThatIOException().isThrownBy(() -> fileSystem.stat(path));
-    assertThatIOException().isThrownBy(() -> fileSystem.open(path, OpenMode.CREATE_NEW));
+    assertThatIOException().isThrownBy(() -> fileSystem.statPath(path));
+    assertThatIOException().isThrownBy(() -> fileSystem.openFile(path, OpenMode.CREATE_NEW));
     assertThatIOException().isThrownBy(() -> fileSystem.createDirectory(path));
   }
 
@@ -240,13 +247,13 @@ public abstract class FileSystemContract {
   void syncSkipsMissingPathsAndLinksInSmallAndLargeBatches() throws IOException {
     fileSystem.createSymlink("link", "missing");
     List<String> paths = new ArrayList<>(List.of("", "link", "missing", "missing/child"));
-    fileSystem.sync(paths);
+    fileSystem.syncPaths(paths);
     for (int index = 0; index < 300; index++) {
       writeFile("file" + index, "a");
       paths.add("file" + index);
     }
-    fileSystem.sync(paths);
-    assertThat(fileSystem.list("")).hasSize(301);
+    fileSystem.syncPaths(paths);
+    assertThat(fileSystem.listDirectory("")).hasSize(301);
   }
 
   @Test
@@ -264,7 +271,7 @@ public abstract class FileSystemContract {
     FileOperations.writeAtomically(fileSystem, "a/b/file", "first".getBytes(UTF_8));
     FileOperations.writeAtomically(fileSystem, "a/b/file", "second".getBytes(UTF_8));
     assertThat(readFile("a/b/file")).isEqualTo("second");
-    assertThat(fileSystem.list("a/b")).hasSize(1);
+    assertThat(fileSystem.listDirectory("a/b")).hasSize(1);
     assertExists(() -> FileOperations.ensureDirectory(fileSystem, "a/b/file"));
   }
 
@@ -280,7 +287,7 @@ public abstract class FileSystemContract {
     try (Watcher watcher = startWatcher("", "directory", "directory")) {
       writeFile("directory/file", "a");
       waitForEvent(Kind.CHANGED, "directory/file");
-      fileSystem.rename("directory/file", "moved");
+      fileSystem.renamePath("directory/file", "moved");
       waitForEvent(Kind.REMOVED, "directory/file");
       waitForEvent(Kind.CHANGED, "moved");
       fileSystem.createSymlink("link", "moved");
@@ -295,7 +302,7 @@ public abstract class FileSystemContract {
   void watcherReportsTheNewPathOfAMovedDirectoryOnceRegistered() throws IOException {
     FileOperations.ensureDirectory(fileSystem, "old/child");
     try (Watcher watcher = startWatcher("", "old", "old/child")) {
-      fileSystem.rename("old", "new");
+      fileSystem.renamePath("old", "new");
       waitForEvent(Kind.REMOVED, "old");
       waitForEvent(Kind.CHANGED, "new");
       writeFile("new/child/unwatched", "a");
@@ -307,7 +314,7 @@ public abstract class FileSystemContract {
   }
 
   protected Watcher startWatcher(String... directories) throws IOException {
-    Watcher watcher = fileSystem.watch(getScheduler(), events::addAll);
+    Watcher watcher = fileSystem.createWatcher(getScheduler(), events::addAll);
     for (String directory : directories) {
       watcher.addDirectory(directory);
     }
@@ -319,8 +326,8 @@ public abstract class FileSystemContract {
   }
 
   protected void writeFile(String path, String content) throws IOException {
-    try (FileHandle file = fileSystem.open(path, OpenMode.CREATE_NEW)) {
-      file.write(0, ByteBuffer.wrap(content.getBytes(UTF_8)));
+    try (FileHandle file = fileSystem.openFile(path, OpenMode.CREATE_NEW)) {
+      file.writeBytes(0, ByteBuffer.wrap(content.getBytes(UTF_8)));
     }
   }
 

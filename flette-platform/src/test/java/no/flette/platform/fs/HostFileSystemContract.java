@@ -59,11 +59,13 @@ abstract class HostFileSystemContract extends FileSystemContract {
   void replacedRootIsVisible() throws IOException {
     writeFile("old", "a");
     Files.move(root, root.resolveSibling("moved"));
-    assertThat(fileSystem.stat("")).isNull();
-    assertThat(fileSystem.stat("old")).isNull();
+    assertThat(fileSystem.statPath("")).isNull();
+    assertThat(fileSystem.statPath("old")).isNull();
     Files.createDirectory(root);
     writeFile("new", "a");
-    assertThat(fileSystem.list("")).extracting(DirectoryEntry::name).containsExactly("new");
+    assertThat(fileSystem.listDirectory(""))
+        .extracting(DirectoryEntry::name)
+        .containsExactly("new");
   }
 
   @Test
@@ -87,10 +89,10 @@ abstract class HostFileSystemContract extends FileSystemContract {
     writeFile("target", "old");
     Files.setPosixFilePermissions(
         root.resolve("target"), PosixFilePermissions.fromString("rw-rw----"));
-    try (FileHandle file = fileSystem.open("source", OpenMode.CREATE_NEW)) {
+    try (FileHandle file = fileSystem.openFile("source", OpenMode.CREATE_NEW)) {
       file.setAttributes(0, true);
     }
-    fileSystem.replace("source", "target", "displaced");
+    fileSystem.replaceFile("source", "target", "displaced");
     assertThat(Files.getPosixFilePermissions(root.resolve("target")))
         .isEqualTo(PosixFilePermissions.fromString("rwxrwx---"));
   }
@@ -99,19 +101,19 @@ abstract class HostFileSystemContract extends FileSystemContract {
   @DisabledOnOs(OS.WINDOWS)
   void fifoNeverBlocks() throws Exception {
     runShell("mkfifo fifo");
-    assertThat(fileSystem.stat("fifo").type()).isEqualTo(FileStat.Type.OTHER);
+    assertThat(fileSystem.statPath("fifo").type()).isEqualTo(FileStat.Type.OTHER);
     assertThatIOException()
-        .isThrownBy(() -> fileSystem.open("fifo", OpenMode.READ))
+        .isThrownBy(() -> fileSystem.openFile("fifo", OpenMode.READ))
         .withMessageContaining("Not a regular file");
     assertThat(fileSystem.isOpenForWriting("fifo")).isFalse();
-    fileSystem.sync(List.of("fifo"));
+    fileSystem.syncPaths(List.of("fifo"));
   }
 
   @Test
   @DisabledOnOs({OS.WINDOWS, OS.MAC})
   void invalidUtf8NameIsListedWithoutMetadata() throws Exception {
     runShell("touch \"$(printf 'a\\377')\"");
-    assertThat(fileSystem.list("")).containsExactly(new DirectoryEntry("a\ufffd", null));
+    assertThat(fileSystem.listDirectory("")).containsExactly(new DirectoryEntry("a\ufffd", null));
   }
 
   void runShell(String command) throws Exception {

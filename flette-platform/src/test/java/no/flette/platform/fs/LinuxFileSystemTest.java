@@ -19,14 +19,14 @@ import org.junit.jupiter.api.condition.OS;
 class LinuxFileSystemTest extends HostFileSystemContract {
   @Override
   FileSystem openFileSystem(Path root) throws IOException {
-    return FileSystems.open(root);
+    return FileSystems.openRoot(root);
   }
 
   @Test
   void rootMayBeReachedThroughALinkAndCreatedLater() throws IOException {
     Path link = Files.createSymbolicLink(root.resolveSibling("link"), root);
-    FileSystem later = FileSystems.open(link.resolve("later"));
-    assertThat(later.stat("")).isNull();
+    FileSystem later = FileSystems.openRoot(link.resolve("later"));
+    assertThat(later.statPath("")).isNull();
     fileSystem.createDirectory("later");
     later.createDirectory("child");
     assertThat(root.resolve("later/child")).isDirectory();
@@ -34,13 +34,13 @@ class LinuxFileSystemTest extends HostFileSystemContract {
 
   @Test
   void detectsMountPoints() throws IOException {
-    assertThat(FileSystems.open(Path.of("/")).stat("proc").isMountPoint()).isTrue();
+    assertThat(FileSystems.openRoot(Path.of("/")).statPath("proc").isMountPoint()).isTrue();
   }
 
   @Test
   void overlongPathIsAnErrorAndNeverAbsent() {
     assertThatIOException()
-        .isThrownBy(() -> fileSystem.stat("directory/".repeat(500) + "file"))
+        .isThrownBy(() -> fileSystem.statPath("directory/".repeat(500) + "file"))
         .withMessageContaining("exceed the limit of 4095");
   }
 
@@ -49,7 +49,7 @@ class LinuxFileSystemTest extends HostFileSystemContract {
     for (int index = 0; index < 1000; index++) {
       writeFile("x".repeat(200) + index, "");
     }
-    assertThat(fileSystem.list("")).hasSize(1000).doesNotHaveDuplicates();
+    assertThat(fileSystem.listDirectory("")).hasSize(1000).doesNotHaveDuplicates();
   }
 
   @Test
@@ -77,7 +77,7 @@ class LinuxFileSystemTest extends HostFileSystemContract {
       }
       writer.get();
     }
-    assertThat(fileSystem.stat("file").size()).isEqualTo(5000);
+    assertThat(fileSystem.statPath("file").size()).isEqualTo(5000);
   }
 
   @Test
@@ -99,7 +99,7 @@ class LinuxFileSystemTest extends HostFileSystemContract {
     fileSystem.createDirectory("directory");
     try (Watcher watcher = startWatcher("", "directory")) {
       for (int index = 0; index < 100; index++) {
-        fileSystem.rename("directory", "moved" + index);
+        fileSystem.renamePath("directory", "moved" + index);
         fileSystem.createDirectory("directory");
         watcher.addDirectory("directory");
         writeFile("directory/file" + index, "a");
@@ -130,13 +130,13 @@ class LinuxFileSystemTest extends HostFileSystemContract {
     int queueLimit = Integer.parseInt(Files.readAllLines(limitFile).getFirst());
     writeFile("first", "");
     var batcher = new EventBatcher(getScheduler(), events::addAll);
-    try (Watcher watcher = InotifyWatcher.start(new LinuxRoot(root.toString()), batcher)) {
+    try (Watcher watcher = InotifyWatcher.startWatcher(new LinuxRoot(root.toString()), batcher)) {
       watcher.addDirectory("");
       // Blocks the reader thread after its first read. Each iteration queues four events.
       synchronized (batcher) {
         for (int index = 0; index < queueLimit / 4 + 2000; index++) {
-          fileSystem.rename("first", "second");
-          fileSystem.rename("second", "first");
+          fileSystem.renamePath("first", "second");
+          fileSystem.renamePath("second", "first");
         }
       }
       waitForEvent(Kind.OVERFLOW, "");

@@ -45,21 +45,21 @@ class MacFileSystemOnLinuxTest extends HostFileSystemContract {
     hasRenameFlags = false;
     writeFile("source", "new");
     writeFile("target", "old");
-    assertThatThrownBy(() -> fileSystem.rename("source", "target"))
+    assertThatThrownBy(() -> fileSystem.renamePath("source", "target"))
         .isInstanceOf(FileAlreadyExistsException.class);
-    fileSystem.replace("source", "target", "displaced");
+    fileSystem.replaceFile("source", "target", "displaced");
     assertThat(readFile("target")).isEqualTo("new");
     assertThat(readFile("displaced")).isEqualTo("old");
   }
 
   @Test
   void movedOpenFileIsNotConfusedWithItsSuccessor() throws IOException {
-    try (FileHandle file = fileSystem.open("file", OpenMode.CREATE_NEW)) {
-      fileSystem.rename("file", "moved");
+    try (FileHandle file = fileSystem.openFile("file", OpenMode.CREATE_NEW)) {
+      fileSystem.renamePath("file", "moved");
       writeFile("file", "successor");
-      file.write(0, ByteBuffer.allocate(3));
-      assertThat(file.stat().size()).isEqualTo(3);
-      assertThat(file.stat().inode()).isEqualTo(fileSystem.stat("moved").inode());
+      file.writeBytes(0, ByteBuffer.allocate(3));
+      assertThat(file.getStat().size()).isEqualTo(3);
+      assertThat(file.getStat().inode()).isEqualTo(fileSystem.statPath("moved").inode());
     }
   }
 }

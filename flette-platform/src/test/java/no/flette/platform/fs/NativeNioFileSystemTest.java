@@ -9,7 +9,7 @@ import org.junit.jupiter.api.condition.OS;
 class NativeNioFileSystemTest extends HostFileSystemContract {
   @Override
   FileSystem openFileSystem(Path root) throws IOException {
-    return FileSystems.open(root);
+    return FileSystems.openRoot(root);
   }
 
   @Override

@@ -36,7 +36,7 @@ final class SyncMethodBenchmark {
 
   private SyncMethodBenchmark(Path directory, Method method) throws IOException {
     Files.createDirectories(directory);
-    this.fileSystem = FileSystems.open(directory);
+    this.fileSystem = FileSystems.openRoot(directory);
     this.root = new LinuxRoot(directory.toRealPath().toString());
     this.method = method;
   }
@@ -98,16 +98,16 @@ final class SyncMethodBenchmark {
     for (int index = 0; index < batchSize; index++) {
       int size = (int) Math.min(CONTENT.length, 4096 * Math.exp(1.2 * random.nextGaussian()));
       paths.add(directory + "/" + index);
-      try (FileHandle file = fileSystem.open(paths.getLast(), OpenMode.CREATE_NEW)) {
-        file.write(0, ByteBuffer.wrap(CONTENT, 0, size));
+      try (FileHandle file = fileSystem.openFile(paths.getLast(), OpenMode.CREATE_NEW)) {
+        file.writeBytes(0, ByteBuffer.wrap(CONTENT, 0, size));
         file.setAttributes(0, false);
       }
     }
     syncBatch(paths);
     long totalBytes = 0;
     for (String path : paths) {
-      fileSystem.rename(path, path + ".dwg");
-      totalBytes += fileSystem.stat(path + ".dwg").size();
+      fileSystem.renamePath(path, path + ".dwg");
+      totalBytes += fileSystem.statPath(path + ".dwg").size();
     }
     return totalBytes;
   }
@@ -119,13 +119,13 @@ final class SyncMethodBenchmark {
     switch (method) {
       case FSYNC, WRITEBACK_FSYNC -> callOnEach(Syscall.FSYNC, paths);
       case SYNCFS, WRITEBACK_SYNCFS -> callOnEach(Syscall.SYNCFS, List.of(""));
-      case PRODUCTION -> fileSystem.sync(paths);
+      case PRODUCTION -> fileSystem.syncPaths(paths);
     }
   }
 
   private void callOnEach(Syscall syscall, List<String> paths) throws IOException {
     for (String path : paths) {
-      try (Descriptor file = root.open(path, Descriptor.READ_FLAGS)) {
+      try (Descriptor file = root.openPath(path, Descriptor.READ_FLAGS)) {
         file.checkResult(syscall.invoke(file.number(), 0, 0, WRITE));
       }
     }

@@ -32,11 +32,11 @@ class WindowsHostTest {
   void illegalNamesAreAbsentAndCannotBeCreated(@TempDir Path root) throws IOException {
     var fileSystem = new NioFileSystem(root.toRealPath(), new WindowsHost());
     fileSystem.createDirectory("directory");
-    assertThat(fileSystem.stat("directory").type()).isEqualTo(FileStat.Type.DIRECTORY);
+    assertThat(fileSystem.statPath("directory").type()).isEqualTo(FileStat.Type.DIRECTORY);
     for (String path : new String[] {"directory/NUL", "..\\file", "file:stream", "directory."}) {
-      assertThat(fileSystem.stat(path)).isNull();
+      assertThat(fileSystem.statPath(path)).isNull();
       assertThatIOException()
-          .isThrownBy(() -> fileSystem.open(path, OpenMode.CREATE_NEW))
+          .isThrownBy(() -> fileSystem.openFile(path, OpenMode.CREATE_NEW))
           .withMessageContaining("Windows");
     }
   }

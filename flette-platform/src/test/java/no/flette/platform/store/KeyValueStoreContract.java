@@ -22,7 +22,7 @@ public abstract class KeyValueStoreContract {
 
   @BeforeEach
   protected void openStore() throws IOException {
-    store = getFactory().open("store");
+    store = getFactory().openStore("store");
   }
 
   @AfterEach
@@ -35,14 +35,14 @@ public abstract class KeyValueStoreContract {
     for (String key : List.of("ff", "80", "7f00", "7f", "00", "")) {
       putHex(key, "");
     }
-    store.commit();
+    store.commitWrites();
     for (int pass = 0; pass < 2; pass++) {
       assertThat(scanHex("", "ff", 10)).containsExactly("=", "00=", "7f=", "7f00=", "80=");
       assertThat(scanHex("7f", "ffff", 2)).containsExactly("7f=", "7f00=");
       assertThat(scanHex("7f", "7f", 10)).isEmpty();
       assertThat(scanHex("", "ff", 0)).isEmpty();
-      assertThat(store.get(new byte[0])).isEmpty();
-      assertThat(store.get(new byte[] {1})).isNull();
+      assertThat(store.getValue(new byte[0])).isEmpty();
+      assertThat(store.getValue(new byte[] {1})).isNull();
       reopenStore();
     }
   }
@@ -50,12 +50,12 @@ public abstract class KeyValueStoreContract {
   @Test
   void closeKeepsCommitsAndDiscardsTheOpenTransaction() throws IOException {
     putHex("01", "aa");
-    store.commit();
-    store.sync();
+    store.commitWrites();
+    store.syncCommits();
     putHex("02", "bb");
-    store.commit();
+    store.commitWrites();
     putHex("03", "cc");
-    store.delete(new byte[] {1});
+    store.deleteKey(new byte[] {1});
     assertThat(scanHex("", "ff", 10)).containsExactly("02=bb", "03=cc");
     reopenStore();
     assertThat(scanHex("", "ff", 10)).containsExactly("01=aa", "02=bb");
@@ -64,9 +64,9 @@ public abstract class KeyValueStoreContract {
   @Test
   void storesAreIndependent() throws IOException {
     putHex("01", "aa");
-    store.commit();
-    try (KeyValueStore other = getFactory().open("other")) {
-      assertThat(other.get(new byte[] {1})).isNull();
+    store.commitWrites();
+    try (KeyValueStore other = getFactory().openStore("other")) {
+      assertThat(other.getValue(new byte[] {1})).isNull();
     }
   }
 
@@ -74,11 +74,11 @@ public abstract class KeyValueStoreContract {
   void arraysAreNotSharedWithTheCaller() {
     byte[] key = {1};
     byte[] value = {2};
-    store.put(key, value);
+    store.putValue(key, value);
     key[0] = 9;
     value[0] = 9;
-    store.get(new byte[] {1})[0] = 9;
-    store.scan(new byte[0], new byte[] {2}, 1).getFirst().value()[0] = 9;
+    store.getValue(new byte[] {1})[0] = 9;
+    store.scanRows(new byte[0], new byte[] {2}, 1).getFirst().value()[0] = 9;
     assertThat(scanHex("", "ff", 10)).containsExactly("01=02");
   }
 
@@ -90,7 +90,7 @@ public abstract class KeyValueStoreContract {
     for (int step = 1; step <= 50_000; step++) {
       String key = HEX.toHexDigits((short) (random.nextInt(4000) * 16));
       if (random.nextInt(3) == 0) {
-        store.delete(HEX.parseHex(key));
+        store.deleteKey(HEX.parseHex(key));
         expected.remove(key);
       } else {
         String value = HEX.toHexDigits(step).repeat(random.nextInt(200));
@@ -98,7 +98,7 @@ public abstract class KeyValueStoreContract {
         expected.put(key, value);
       }
       String probe = HEX.toHexDigits((short) (random.nextInt(4000) * 16));
-      byte[] actual = store.get(HEX.parseHex(probe));
+      byte[] actual = store.getValue(HEX.parseHex(probe));
       assertThat(actual == null ? null : HEX.formatHex(actual)).isEqualTo(expected.get(probe));
       if (step % 20 == 0) {
         assertThat(scanHex(probe, "ff", 8))
@@ -107,7 +107,7 @@ public abstract class KeyValueStoreContract {
                     .limit(8)
                     .map(Object::toString)
                     .toList());
-        store.commit();
+        store.commitWrites();
       }
       if (step % 20_000 == 0) {
         reopenStore();
@@ -121,11 +121,11 @@ public abstract class KeyValueStoreContract {
   }
 
   protected void putHex(String key, String value) {
-    store.put(HEX.parseHex(key), HEX.parseHex(value));
+    store.putValue(HEX.parseHex(key), HEX.parseHex(value));
   }
 
   protected List<String> scanHex(String fromKey, String toKey, int limit) {
-    return store.scan(HEX.parseHex(fromKey), HEX.parseHex(toKey), limit).stream()
+    return store.scanRows(HEX.parseHex(fromKey), HEX.parseHex(toKey), limit).stream()
         .map(row -> HEX.formatHex(row.key()) + "=" + HEX.formatHex(row.value()))
         .toList();
   }

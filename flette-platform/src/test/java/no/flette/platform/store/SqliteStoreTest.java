@@ -25,7 +25,7 @@ class SqliteStoreTest extends KeyValueStoreContract {
 
   @Test
   void tornOrCorruptRecordEndsRecovery() throws IOException {
-    byte[] log = concatenate(encodeCommit(1), encodeCommit(2), encodeCommit(3));
+    byte[] log = concatenateParts(encodeCommit(1), encodeCommit(2), encodeCommit(3));
     assertThat(recoverLogs("torn", Arrays.copyOf(log, log.length - 1), new byte[0])).isEqualTo(2);
     log[log.length / 2] ^= 1;
     assertThat(recoverLogs("corrupt", log, new byte[0])).isEqualTo(1);
@@ -33,7 +33,7 @@ class SqliteStoreTest extends KeyValueStoreContract {
 
   @Test
   void recoveryJoinsBothLogsInEitherOrder() throws IOException {
-    byte[] older = concatenate(encodeCommit(1), encodeCommit(2));
+    byte[] older = concatenateParts(encodeCommit(1), encodeCommit(2));
     assertThat(recoverLogs("forward", older, encodeCommit(3))).isEqualTo(3);
     assertThat(recoverLogs("backward", encodeCommit(3), older)).isEqualTo(3);
   }
@@ -41,20 +41,20 @@ class SqliteStoreTest extends KeyValueStoreContract {
   @Test
   void commitsAfterAGapAreDroppedPermanently() throws IOException {
     assertThat(recoverLogs("gap", encodeCommit(1), encodeCommit(3))).isEqualTo(1);
-    try (KeyValueStore reopened = getFactory().open("gap")) {
-      reopened.put(new byte[] {2}, new byte[0]);
-      reopened.commit();
+    try (KeyValueStore reopened = getFactory().openStore("gap")) {
+      reopened.putValue(new byte[] {2}, new byte[0]);
+      reopened.commitWrites();
     }
-    try (KeyValueStore reopened = getFactory().open("gap")) {
-      assertThat(reopened.get(new byte[] {3})).isNull();
+    try (KeyValueStore reopened = getFactory().openStore("gap")) {
+      assertThat(reopened.getValue(new byte[] {3})).isNull();
     }
   }
 
   @Test
   void logsStayBoundedUnderConstantWrites() throws IOException {
     for (int index = 0; index < 1500; index++) {
-      store.put(new byte[] {(byte) (index % 50)}, new byte[64 << 10]);
-      store.commit();
+      store.putValue(new byte[] {(byte) (index % 50)}, new byte[64 << 10]);
+      store.commitWrites();
       for (String suffix : new String[] {"-wal", "-log0", "-log1"}) {
         assertThat(Files.size(getStoreDirectory().resolve("store.db" + suffix)))
             .isLessThan(17 << 20);
@@ -64,48 +64,48 @@ class SqliteStoreTest extends KeyValueStoreContract {
 
   @Test
   void releasingMemoryFlushesOnlyCommittedWrites() throws IOException {
-    try (KeyValueStore idle = getFactory().open("idle")) {
-      idle.put(new byte[] {1}, new byte[100 << 10]);
-      idle.commit();
+    try (KeyValueStore idle = getFactory().openStore("idle")) {
+      idle.putValue(new byte[] {1}, new byte[100 << 10]);
+      idle.commitWrites();
       idle.releaseMemory();
-      assertThat(idle.get(new byte[] {1})).hasSize(100 << 10);
-      idle.put(new byte[] {2}, new byte[100 << 10]);
+      assertThat(idle.getValue(new byte[] {1})).hasSize(100 << 10);
+      idle.putValue(new byte[] {2}, new byte[100 << 10]);
       idle.releaseMemory();
     }
     assertThat(getStoreDirectory().resolve("idle.db-log0")).isEmptyFile();
-    try (KeyValueStore reopened = getFactory().open("idle")) {
-      assertThat(reopened.get(new byte[] {1})).hasSize(100 << 10);
-      assertThat(reopened.get(new byte[] {2})).isNull();
+    try (KeyValueStore reopened = getFactory().openStore("idle")) {
+      assertThat(reopened.getValue(new byte[] {1})).hasSize(100 << 10);
+      assertThat(reopened.getValue(new byte[] {2})).isNull();
     }
   }
 
   @Test
   void idleStoreIsCompactedAndKeepsItsRows() throws IOException {
     KeyValueStore.Factory factory = SqliteStore.createCompactingFactory(getStoreDirectory());
-    try (KeyValueStore sparse = factory.open("sparse")) {
+    try (KeyValueStore sparse = factory.openStore("sparse")) {
       for (int valueBytes : new int[] {400, 100}) {
         for (int index = 0; index < 20_000; index++) {
-          sparse.put(
+          sparse.putValue(
               ByteBuffer.allocate(Integer.BYTES).putInt(index).array(), new byte[valueBytes]);
         }
-        sparse.commit();
+        sparse.commitWrites();
       }
     }
-    try (KeyValueStore idle = factory.open("sparse")) {
+    try (KeyValueStore idle = factory.openStore("sparse")) {
       idle.releaseMemory();
-      assertThat(idle.scan(new byte[0], new byte[] {1}, Integer.MAX_VALUE)).hasSize(20_000);
+      assertThat(idle.scanRows(new byte[0], new byte[] {1}, Integer.MAX_VALUE)).hasSize(20_000);
     }
 
     assertThat(Files.size(getStoreDirectory().resolve("sparse.db"))).isLessThan(20_000 * 120);
-    try (KeyValueStore reopened = factory.open("sparse")) {
-      assertThat(reopened.scan(new byte[0], new byte[] {1}, Integer.MAX_VALUE)).hasSize(20_000);
+    try (KeyValueStore reopened = factory.openStore("sparse")) {
+      assertThat(reopened.scanRows(new byte[0], new byte[] {1}, Integer.MAX_VALUE)).hasSize(20_000);
     }
   }
 
   @Test
   void rejectsSecondOpenUnknownVersionAndForeignFile() throws Exception {
     assertThatIOException()
-        .isThrownBy(() -> getFactory().open("store"))
+        .isThrownBy(() -> getFactory().openStore("store"))
         .withMessageContaining("already open");
     Path newer = getStoreDirectory().resolve("newer.db");
     try (var connection = DriverManager.getConnection("jdbc:sqlite:" + newer.toUri());
@@ -113,11 +113,11 @@ class SqliteStoreTest extends KeyValueStoreContract {
       statement.execute("PRAGMA user_version = 99");
     }
     assertThatIOException()
-        .isThrownBy(() -> getFactory().open("newer"))
+        .isThrownBy(() -> getFactory().openStore("newer"))
         .withMessageContainingAll("newer.db", "format version 99");
     Files.writeString(getStoreDirectory().resolve("text.db"), "text".repeat(1000));
     assertThatIOException()
-        .isThrownBy(() -> getFactory().open("text"))
+        .isThrownBy(() -> getFactory().openStore("text"))
         .withMessageContainingAll("text.db", "not a database");
   }
 
@@ -143,10 +143,10 @@ class SqliteStoreTest extends KeyValueStoreContract {
       writer.destroyForcibly().waitFor();
     }
     assertThat(temporary).isEmptyDirectory();
-    try (KeyValueStore recovered = getFactory().open("killed")) {
-      int commitCount = ByteBuffer.wrap(recovered.get(new byte[] {-1})).getInt();
+    try (KeyValueStore recovered = getFactory().openStore("killed")) {
+      int commitCount = ByteBuffer.wrap(recovered.getValue(new byte[] {-1})).getInt();
       assertThat(commitCount).isGreaterThanOrEqualTo(reportedCount);
-      assertThat(recovered.scan(new byte[0], new byte[] {-1}, Integer.MAX_VALUE))
+      assertThat(recovered.scanRows(new byte[0], new byte[] {-1}, Integer.MAX_VALUE))
           .hasSize(commitCount);
     }
   }
@@ -154,12 +154,12 @@ class SqliteStoreTest extends KeyValueStoreContract {
   /** Commits a row and a counter, then prints one byte, until it is killed. */
   static final class CommitWriter {
     public static void main(String[] arguments) throws IOException {
-      KeyValueStore store = SqliteStore.createFactory(Path.of(arguments[0])).open("killed");
+      KeyValueStore store = SqliteStore.createFactory(Path.of(arguments[0])).openStore("killed");
       for (int count = 1; !System.out.checkError(); count++) {
         byte[] encodedCount = ByteBuffer.allocate(4).putInt(count).array();
-        store.put(encodedCount, new byte[200]);
-        store.put(new byte[] {-1}, encodedCount);
-        store.commit();
+        store.putValue(encodedCount, new byte[200]);
+        store.putValue(new byte[] {-1}, encodedCount);
+        store.commitWrites();
         System.out.print('.');
       }
     }
@@ -174,21 +174,21 @@ class SqliteStoreTest extends KeyValueStoreContract {
   private int recoverLogs(String name, byte[] firstLog, byte[] secondLog) throws IOException {
     Files.write(getStoreDirectory().resolve(name + ".db-log0"), firstLog);
     Files.write(getStoreDirectory().resolve(name + ".db-log1"), secondLog);
-    try (KeyValueStore recovered = getFactory().open(name)) {
-      return recovered.scan(new byte[0], new byte[] {-1}, 10).size();
+    try (KeyValueStore recovered = getFactory().openStore(name)) {
+      return recovered.scanRows(new byte[0], new byte[] {-1}, 10).size();
     }
   }
 
   private static byte[] encodeCommit(int commitNumber) {
     var record = new CommitRecord();
     record.addWrite(new byte[] {(byte) commitNumber}, new byte[] {1});
-    ByteBuffer bytes = record.encode(commitNumber);
+    ByteBuffer bytes = record.encodeRecord(commitNumber);
     byte[] encoded = new byte[bytes.remaining()];
     bytes.get(encoded);
     return encoded;
   }
 
-  private static byte[] concatenate(byte[]... parts) {
+  private static byte[] concatenateParts(byte[]... parts) {
     var output = new ByteArrayOutputStream();
     Arrays.stream(parts).forEach(output::writeBytes);
     return output.toByteArray();

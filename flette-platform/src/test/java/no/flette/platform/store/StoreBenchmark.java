@@ -24,26 +24,30 @@ final class StoreBenchmark {
     int rowCount = Integer.parseInt(arguments[1]);
     var random = new Random(1);
     long startNanos = System.nanoTime();
-    try (KeyValueStore store = SqliteStore.createFactory(Path.of(arguments[0])).open("index")) {
+    try (KeyValueStore store =
+        SqliteStore.createFactory(Path.of(arguments[0])).openStore("index")) {
       System.out.printf("open: %.0f ms%n", (System.nanoTime() - startNanos) / 1e6);
-      measureRate(store, "ordered put", rowCount, index -> store.put(encodeKey(index), VALUE));
+      measureRate(store, "ordered put", rowCount, index -> store.putValue(encodeKey(index), VALUE));
       measureRate(
-          store, "ordered get", rowCount, i -> Objects.requireNonNull(store.get(encodeKey(i))));
+          store,
+          "ordered get",
+          rowCount,
+          i -> Objects.requireNonNull(store.getValue(encodeKey(i))));
       measureRate(
           store,
           "random get",
           rowCount / 4,
-          _ -> Objects.requireNonNull(store.get(encodeKey(random.nextInt(rowCount)))));
+          _ -> Objects.requireNonNull(store.getValue(encodeKey(random.nextInt(rowCount)))));
       measureRate(
           store,
           "scan of 100 rows",
           rowCount / 100,
-          index -> store.scan(encodeKey(index * 100), new byte[] {-1}, 100).getLast());
+          index -> store.scanRows(encodeKey(index * 100), new byte[] {-1}, 100).getLast());
       measureRate(
           store,
           "random put",
           rowCount / 4,
-          _ -> store.put(encodeKey(random.nextInt(rowCount)), createValue(random)));
+          _ -> store.putValue(encodeKey(random.nextInt(rowCount)), createValue(random)));
     }
   }
 
@@ -56,7 +60,7 @@ final class StoreBenchmark {
         operation.accept(commit * ROWS_PER_COMMIT + row);
       }
       long commitStartNanos = System.nanoTime();
-      store.commit();
+      store.commitWrites();
       LockSupport.parkNanos(store.getBackpressure().toNanos());
       commitNanos[commit] = System.nanoTime() - commitStartNanos;
     }

@@ -8,7 +8,8 @@ import java.time.Duration;
  * @param repairAfter how long a peer is unreachable before its shares are rebuilt on substitutes
  * @param scrubInterval the time between the starts of two passes that verify every stored share
  * @param backgroundBytesPerSecond the limit on rebuilt bytes, and separately on scrubbed bytes
- * @param reservedBytes the free space below which writes are refused; it keeps room for the index
+ * @param reservedBytes the free space below which writes are refused; it reserves space for the
+ *     index
  */
 public record ServerConfig(
     Duration repairAfter,

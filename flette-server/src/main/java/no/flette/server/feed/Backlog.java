@@ -32,7 +32,10 @@ public final class Backlog {
     Backlog backlog = new Backlog(commits, folderId);
     for (Dot last : commits.listLastDots(folderId)) {
       backlog.addHead(
-          DotSet.ofRange(last.replicaId(), 1, last.counter()).minus(known).listIntervals(), 1);
+          DotSet.ofRange(last.replicaId(), 1, last.counter())
+              .computeDifference(known)
+              .listIntervals(),
+          1);
     }
     return backlog;
   }

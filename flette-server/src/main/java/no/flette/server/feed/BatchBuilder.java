@@ -12,7 +12,7 @@ public final class BatchBuilder {
   private final FeedBatch.Builder batch = FeedBatch.newBuilder();
   private int size;
 
-  public FeedBatch build() {
+  public FeedBatch buildBatch() {
     return batch.build();
   }
 

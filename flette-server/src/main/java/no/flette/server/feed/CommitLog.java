@@ -122,7 +122,7 @@ public final class CommitLog {
             .setHeader(header.bytes())
             .setIsSubstitute(isNewPin)
             .build();
-    scheduler.observe(
+    scheduler.observeFuture(
         store.putCommit(commit.folder(), record),
         _ -> finishWrite(write, null),
         failure -> finishWrite(write, failure));

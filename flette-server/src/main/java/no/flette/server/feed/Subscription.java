@@ -134,7 +134,7 @@ public final class Subscription {
     if (queue.size() >= MAX_QUEUED_COUNT / 2) {
       scheduleSend();
     } else if (deferralTimer == null) {
-      deferralTimer = scheduler.schedule(MAX_DEFERRAL, this::scheduleSend);
+      deferralTimer = scheduler.scheduleTask(MAX_DEFERRAL, this::scheduleSend);
     }
   }
 
@@ -159,7 +159,7 @@ public final class Subscription {
       return;
     }
     if (channel.getUnsentBytes() > MAX_UNSENT_BYTES) {
-      scheduler.schedule(DRAIN_POLL_INTERVAL, this::sendBatch);
+      scheduler.scheduleTask(DRAIN_POLL_INTERVAL, this::sendBatch);
       return;
     }
     if (!isLive && commits.listFolderLog(folderId, logSequence + 1, 1).isEmpty()) {
@@ -204,7 +204,7 @@ public final class Subscription {
     if (!isBacklogPaused) {
       backlog.fillBatch(batch);
     }
-    return batch.build();
+    return batch.buildBatch();
   }
 
   private void collectFromLog(BatchBuilder batch) {

@@ -61,7 +61,7 @@ final class CheckpointImporter {
   private CompletableFuture<Void> importCheckpoint(int peer, CheckpointStatus status) {
     SignedCheckpoint checkpoint;
     try {
-      checkpoint = Checkpoints.parse(status.getCheckpoint());
+      checkpoint = Checkpoints.parseCheckpoint(status.getCheckpoint());
     } catch (FormatException failure) {
       return CompletableFuture.failedFuture(failure);
     }
@@ -98,11 +98,12 @@ final class CheckpointImporter {
         .thenCompose(response -> {
           ByteString header = response.getCheckpointHeader();
           try {
-            Checkpoints.verify(checkpoint, peers.getMembership());
+            Checkpoints.verifyCheckpoint(checkpoint, peers.getMembership());
             long ageMillis =
                 checkRange(
                     "checkpoint age in milliseconds", status.getAgeMillis(), 0, MAX_AGE_MILLIS);
-            return isNeeded(ParsedCheckpoint.parse(checkpoint, header), status.getIsBase())
+            return isNeeded(
+                    ParsedCheckpoint.parseCheckpoint(checkpoint, header), status.getIsBase())
                 ? checkpointLog.admitCheckpoint(checkpoint, header, ageMillis, status.getIsBase())
                 : CompletableFuture.completedFuture(null);
           } catch (IOException failure) {
@@ -118,6 +119,6 @@ final class CheckpointImporter {
     return !checkpoints.isBelowBase(parsed)
         && (isBase
             || checkpoints.listCheckpoints(folderId).stream()
-                .noneMatch(stored -> policy.replaces(stored.parsed(), parsed)));
+                .noneMatch(stored -> policy.replacesCheckpoint(stored.parsed(), parsed)));
   }
 }

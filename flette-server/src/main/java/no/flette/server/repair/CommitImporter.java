@@ -55,7 +55,7 @@ final class CommitImporter {
     List<CommitKey> keys = new ArrayList<>();
     for (LogPage.Entry entry : page.getEntriesList()) {
       CommitKey key = CommitKey.of(entry.getKey());
-      if (checkpoints.getBaseVector(key.folderId()).contains(key.getLastDot())
+      if (checkpoints.getBaseVector(key.folderId()).containsDot(key.getLastDot())
           || commits.isStoredAsHolder(key, entry.getHolders())) {
         continue;
       }
@@ -79,7 +79,7 @@ final class CommitImporter {
         .sendRequest(peer, Request.newBuilder().setGetSegments(request))
         .thenCompose(response -> {
           Membership membership = peers.getMembership();
-          return scheduler.offload(
+          return scheduler.offloadWork(
               Lane.BULK, () -> verifySegments(response.getSegments(), keys, membership));
         })
         .thenCompose(segments ->
@@ -101,7 +101,7 @@ final class CommitImporter {
       if (!CommitKey.of(commit).equals(expectedKey)) {
         throw new FormatException("received " + CommitKey.of(commit) + "; expected " + expectedKey);
       }
-      ParsedHeader header = ParsedHeader.parse(entry.getHeader());
+      ParsedHeader header = ParsedHeader.parseHeader(entry.getHeader());
       header.checkCommit(commit);
       result.add(new VerifiedSegment(commit, header));
     }

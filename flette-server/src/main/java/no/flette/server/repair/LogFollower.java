@@ -66,7 +66,7 @@ final class LogFollower {
 
   void markBehind() {
     isBehind = true;
-    resume();
+    resumeFollowing();
   }
 
   /** Returns whether some entries were not yet filtered with the servers that are available now. */
@@ -76,7 +76,7 @@ final class LogFollower {
   }
 
   /** Starts the next step, if there is one and none is running. */
-  void resume() {
+  void resumeFollowing() {
     if (isRunning || !peers.isReachable(peer)) {
       return;
     }
@@ -116,7 +116,7 @@ final class LogFollower {
             // A lost disk may have held a commit as a substitute, which no peer can know.
             .setIsUnfiltered(!isRescan && recovery.needsUnfilteredLog(peer))
             .setAvailableServers(state.getAvailableServers());
-    scheduler.observe(
+    scheduler.observeFuture(
         peers
             .sendRequest(peer, Request.newBuilder().setReadLog(request))
             .thenCompose(response ->
@@ -152,10 +152,10 @@ final class LogFollower {
     if (!state.equals(next.build())) {
       state = next.build();
       index.putMessage(Table.PEER_CURSOR.encodeKey(peer), state);
-      index.commit();
+      index.commitWrites();
     }
     if (isRescan) {
-      scheduler.schedule(RESCAN_PAGE_DELAY, this::finishStep);
+      scheduler.scheduleTask(RESCAN_PAGE_DELAY, this::finishStep);
       return;
     }
     if (page.getIsComplete()) {
@@ -173,12 +173,12 @@ final class LogFollower {
       LOGGER.warn("Importing the log of server {} failed: {}", peer, failure.toString());
     }
     isBehind = true;
-    scheduler.schedule(RETRY_DELAY, this::finishStep);
+    scheduler.scheduleTask(RETRY_DELAY, this::finishStep);
   }
 
   private void finishStep() {
     isRunning = false;
-    resume();
+    resumeFollowing();
   }
 
   private static boolean containsServer(ByteString servers, byte number) {

@@ -53,7 +53,7 @@ public final class LogNotifier {
     hasUnreportedCommit = isThrottled;
     if (!isThrottled) {
       isThrottled = true;
-      scheduler.schedule(STEADY_STATE_INTERVAL, this::endThrottling);
+      scheduler.scheduleTask(STEADY_STATE_INTERVAL, this::endThrottling);
       reportChange();
     }
   }
@@ -61,7 +61,7 @@ public final class LogNotifier {
   void reportChange() {
     if (!isScheduled) {
       isScheduled = true;
-      scheduler.schedule(DELAY, this::notifyPeers);
+      scheduler.scheduleTask(DELAY, this::notifyPeers);
     }
   }
 

@@ -50,7 +50,7 @@ public final class Peers {
   private @Nullable Listener listener;
 
   /**
-   * Creates no link before {@link #start}.
+   * Creates no link before {@link #startLinks}.
    *
    * @param linkEnvironment must outlive {@code scheduler}, so that the links can close
    */
@@ -75,7 +75,7 @@ public final class Peers {
     peers.values().forEach(peer -> peer.link.setEnabled(false));
   }
 
-  void start(Listener newListener) {
+  void startLinks(Listener newListener) {
     listener = newListener;
     membership.addListener(membershipListener);
     applyMembership();
@@ -86,7 +86,7 @@ public final class Peers {
   }
 
   public Membership getMembership() {
-    return membership.get();
+    return membership.getMembership();
   }
 
   public List<Integer> listNumbers() {
@@ -105,7 +105,7 @@ public final class Peers {
   /** Returns the servers, this one included, that are neither missing nor draining. */
   public ServerSet getAvailableServers() {
     return new ServerSet(
-        membership.get().listServers().stream()
+        membership.getMembership().listServers().stream()
             .filter(server -> !server.isDraining())
             .map(ServerInfo::number)
             .filter(number -> !peers.containsKey(number) || !peers.get(number).isMissing)
@@ -118,20 +118,20 @@ public final class Peers {
       return CompletableFuture.failedFuture(new IOException("no server has number " + number));
     }
     CompletableFuture<Response> result = new CompletableFuture<>();
-    scheduler.observe(
+    scheduler.observeFuture(
         peer.link.sendRequest(request.build()), result::complete, result::completeExceptionally);
     return result;
   }
 
   private void applyMembership() {
     for (int number : listNumbers()) {
-      if (membership.get().findServer(number).isEmpty()) {
+      if (membership.getMembership().findServer(number).isEmpty()) {
         Peer removed = Objects.requireNonNull(peers.remove(number));
         removed.link.setEnabled(false);
         removed.cancelTimer();
       }
     }
-    for (ServerInfo server : membership.get().listServers()) {
+    for (ServerInfo server : membership.getMembership().listServers()) {
       if (server.number() != self.number() && !peers.containsKey(server.number())) {
         Peer peer = new Peer(server.number());
         peers.put(server.number(), peer);
@@ -150,7 +150,7 @@ public final class Peers {
       if (!hasMajority || peer.link.isUp()) {
         peer.cancelTimer();
       } else if (peer.timer == null && !peer.isMissing) {
-        peer.timer = scheduler.schedule(repairAfter, peer::markMissing);
+        peer.timer = scheduler.scheduleTask(repairAfter, peer::markMissing);
       }
     }
     listener.onPeersChange();

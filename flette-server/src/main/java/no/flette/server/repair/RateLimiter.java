@@ -30,7 +30,7 @@ public final class RateLimiter {
     nextStartNanos =
         nowNanos + delayNanos + Duration.ofSeconds(bytes).dividedBy(bytesPerSecond).toNanos();
     CompletableFuture<Void> result = new CompletableFuture<>();
-    scheduler.schedule(Duration.ofNanos(delayNanos), () -> result.complete(null));
+    scheduler.scheduleTask(Duration.ofNanos(delayNanos), () -> result.complete(null));
     return result;
   }
 }

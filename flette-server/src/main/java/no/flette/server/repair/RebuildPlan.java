@@ -23,12 +23,13 @@ record RebuildPlan(List<Integer> sources, List<PackRange> ranges) {
       for (RebuildPlan plan : plans) {
         List<PackRange> held =
             plan.sources().size() < maxSourceCount
-                ? PackRanges.subtract(plan.ranges(), peer.getValue())
+                ? PackRanges.subtractRanges(plan.ranges(), peer.getValue())
                 : List.of();
         List<Integer> sources = new ArrayList<>(plan.sources());
         sources.add(peer.getKey());
         refined.add(new RebuildPlan(sources, held));
-        refined.add(new RebuildPlan(plan.sources(), PackRanges.subtract(plan.ranges(), held)));
+        refined.add(
+            new RebuildPlan(plan.sources(), PackRanges.subtractRanges(plan.ranges(), held)));
       }
       plans = refined.stream().filter(plan -> !plan.ranges().isEmpty()).toList();
     }

@@ -128,7 +128,8 @@ public final class Rebuilder {
               reads.stream().map(read -> read.getNow(Shares.getDefaultInstance())).toList();
           int requiredCount =
               Math.min(VERIFYING_COUNT, isLast ? countCompleted(reads) : reads.size());
-          return scheduler.offload(lane, () -> computeShares(self, plan, answers, requiredCount));
+          return scheduler.offloadWork(
+              lane, () -> computeShares(self, plan, answers, requiredCount));
         })
         .thenCompose(shares -> store.putShares(lane, purpose, folderId, shares));
   }
@@ -151,12 +152,12 @@ public final class Rebuilder {
           }
         };
     Scheduler.Timer timer =
-        scheduler.schedule(
+        scheduler.scheduleTask(
             INTERACTIVE_READ_TIMEOUT,
             () -> {
               checkCount.run();
-              reads.forEach(
-                  read -> scheduler.observe(read, _ -> checkCount.run(), _ -> checkCount.run()));
+              reads.forEach(read ->
+                  scheduler.observeFuture(read, _ -> checkCount.run(), _ -> checkCount.run()));
             });
     return result.whenComplete((_, _) -> timer.cancel());
   }

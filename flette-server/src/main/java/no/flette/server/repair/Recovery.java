@@ -71,8 +71,8 @@ public final class Recovery {
     listeners.remove(listener);
   }
 
-  void start() {
-    scheduler.schedule(
+  void startRecovery() {
+    scheduler.scheduleTask(
         CONNECT_TIMEOUT,
         () -> {
           isConnecting = false;
@@ -109,7 +109,7 @@ public final class Recovery {
     LOGGER.info("Caught up with {} of {} peers", evidence.size(), numbers.size());
     if (!isIntact()) {
       store.getIndex().putKey(Table.INTACT.encodeKey());
-      store.getIndex().commit();
+      store.getIndex().commitWrites();
       store.syncIndex();
     }
     isRecovering = false;

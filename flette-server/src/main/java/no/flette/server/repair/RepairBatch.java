@@ -31,7 +31,7 @@ final class RepairBatch {
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
   private static final int MAX_TRANSFER_RANGE_COUNT = 256;
 
-  /** No task joins a batch of this size, so that a more urgent one soon gets its turn. */
+  /** No task joins a batch of this size, so that a more urgent one runs soon. */
   private static final long TARGET_BATCH_BYTES = 64 << 20;
 
   private record Source(FolderId folderId, WritePurpose purpose, ServerSet holders) {}
@@ -59,8 +59,8 @@ final class RepairBatch {
     int transferBytes = (int) Math.min(MAX_TRANSFER_BYTES, rateLimiter.getBytesPerSecond());
     selectTasks(candidates)
         .forEach((source, ranges) ->
-            PackRanges.partition(
-                    PackRanges.coalesce(ranges), transferBytes, MAX_TRANSFER_RANGE_COUNT)
+            PackRanges.partitionRanges(
+                    PackRanges.coalesceRanges(ranges), transferBytes, MAX_TRANSFER_RANGE_COUNT)
                 .forEach(part -> transfers.add(new Transfer(source, part))));
     startTransfers();
     return result;
@@ -107,7 +107,7 @@ final class RepairBatch {
   private void startTransfer(Transfer transfer) {
     Source source = transfer.source();
     runningCount++;
-    scheduler.observe(
+    scheduler.observeFuture(
         rateLimiter
             .acquireBytes(PackRanges.sumLengths(transfer.ranges()))
             .thenCompose(_ ->

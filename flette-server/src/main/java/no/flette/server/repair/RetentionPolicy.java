@@ -25,8 +25,8 @@ public record RetentionPolicy(long retentionMillis) {
    * Returns whether thinning drops {@code older} in favor of {@code newer}. The slots use the
    * signed times, so all servers keep the same checkpoints in any order of arrival.
    */
-  public boolean replaces(ParsedCheckpoint newer, ParsedCheckpoint older) {
-    return getSlot(newer) == getSlot(older) && newer.supersedes(older);
+  public boolean replacesCheckpoint(ParsedCheckpoint newer, ParsedCheckpoint older) {
+    return getSlot(newer) == getSlot(older) && newer.supersedesCheckpoint(older);
   }
 
   /** Returns how long a device can still download a checkpoint after another has replaced it. */

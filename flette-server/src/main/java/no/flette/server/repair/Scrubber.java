@@ -44,7 +44,7 @@ final class Scrubber {
     this.interval = interval;
   }
 
-  void start() {
+  void startScrubbing() {
     ScrubRow stored = store.getIndex().getMessage(Table.SCRUB.encodeKey(), ScrubRow.parser());
     passStartMillis = stored == null ? clock.getWallMillis() : stored.getPassStartMillis();
     if (stored == null) {
@@ -60,7 +60,7 @@ final class Scrubber {
   private void schedulePass() {
     long elapsedMillis =
         Math.clamp(clock.getWallMillis() - passStartMillis, 0, interval.toMillis());
-    scheduler.schedule(
+    scheduler.scheduleTask(
         interval.minusMillis(elapsedMillis),
         () -> {
           passStartMillis = clock.getWallMillis();
@@ -80,7 +80,7 @@ final class Scrubber {
     }
     Extent extent = extents.getFirst();
     byte[] nextKey = Index.getSuccessor(extent.encodeKey(Table.EXTENT));
-    scheduler.observe(
+    scheduler.observeFuture(
         rateLimiter
             .acquireBytes(Math.max(MIN_COST_BYTES, extent.getRange().length()))
             .thenCompose(
@@ -99,6 +99,6 @@ final class Scrubber {
             .setNextKey(ByteString.copyFrom(nextKey))
             .build();
     store.getIndex().putMessage(Table.SCRUB.encodeKey(), row);
-    store.getIndex().commit();
+    store.getIndex().commitWrites();
   }
 }

@@ -42,10 +42,10 @@ final class SegmentRepairer {
     this.retryTimer =
         new RetryTimer(
             scheduler,
-            SelfHealing.RETRY_DELAYS,
+            RepairServices.RETRY_DELAYS,
             () -> {
               isRetryDue = true;
-              resume();
+              resumeRepairs();
             });
   }
 
@@ -55,7 +55,7 @@ final class SegmentRepairer {
   }
 
   /** Starts the next step, if there is one and none is running. */
-  void resume() {
+  void resumeRepairs() {
     if (isRunning || store.getIndex().isReadOnly()) {
       return;
     }
@@ -74,7 +74,7 @@ final class SegmentRepairer {
     if (rank == RepairQueue.UNRANKED) {
       runStep(rankTasks(batch));
     } else if (rank == RepairQueue.DEFERRED) {
-      retryTimer.schedule();
+      retryTimer.scheduleRetry();
     } else {
       runStep(
           new RepairBatch(scheduler, store, rebuilder, rateLimiter)
@@ -85,11 +85,11 @@ final class SegmentRepairer {
 
   private void runStep(CompletableFuture<Void> step) {
     isRunning = true;
-    scheduler.observe(
+    scheduler.observeFuture(
         step,
         _ -> {
           isRunning = false;
-          resume();
+          resumeRepairs();
         });
   }
 
@@ -105,16 +105,16 @@ final class SegmentRepairer {
         pins.add(pin);
       }
     }
-    store.getIndex().commit();
+    store.getIndex().commitWrites();
     if (pins.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    return SegmentCensus.findHolders(peers, pins)
+    return HolderQuery.findHolders(peers, pins)
         .thenAccept(holders -> {
           for (int index = 0; index < pins.size(); index++) {
             queue.setRank(pinnedTasks.get(index), holders.get(index).numbers().size() + 1L);
           }
-          store.getIndex().commit();
+          store.getIndex().commitWrites();
         });
   }
 
@@ -126,6 +126,6 @@ final class SegmentRepairer {
         queue.setRank(task, RepairQueue.DEFERRED);
       }
     }
-    store.getIndex().commit();
+    store.getIndex().commitWrites();
   }
 }

@@ -55,13 +55,13 @@ final class SourceProbe {
             .setFolderId(folderId.value())
             .setCheckRanges(CheckRanges.newBuilder().addAllRanges(WireTypes.toRangeProtos(ranges)));
     for (int peer : candidates) {
-      scheduler.observe(
+      scheduler.observeFuture(
           peers.sendRequest(peer, request),
           response -> probe.addAnswer(peer, response),
           _ -> probe.finishPeer());
     }
     Scheduler.Timer timer =
-        scheduler.schedule(
+        scheduler.scheduleTask(
             lane == Lane.BULK ? BULK_TIMEOUT : INTERACTIVE_TIMEOUT, probe::lowerTarget);
     probe.checkCompletion();
     return probe.result.whenComplete((_, _) -> timer.cancel());

@@ -35,7 +35,7 @@ final class TableSweep {
     this.index = index;
     this.prefix = table.encodeKey();
     this.step = step;
-    this.retryTimer = new RetryTimer(scheduler, SelfHealing.RETRY_DELAYS, this::startPass);
+    this.retryTimer = new RetryTimer(scheduler, RepairServices.RETRY_DELAYS, this::startPass);
   }
 
   /** Schedules a pass with the shortest delay. */
@@ -47,7 +47,7 @@ final class TableSweep {
 
   private void schedulePass() {
     if (needsPass && !isRunning && hasRows(prefix)) {
-      retryTimer.schedule();
+      retryTimer.scheduleRetry();
     }
   }
 
@@ -62,7 +62,7 @@ final class TableSweep {
       schedulePass();
       return;
     }
-    scheduler.observe(
+    scheduler.observeFuture(
         step.apply(fromKey),
         progress -> {
           needsPass |= progress.hasPendingWork();

@@ -46,7 +46,7 @@ final class Trimmer {
     if (candidates.isEmpty()) {
       return CompletableFuture.completedFuture(new Progress(lastKey, false));
     }
-    return SegmentCensus.findHolders(peers, candidates)
+    return HolderQuery.findHolders(peers, candidates)
         .thenApply(holders -> {
           boolean hasPendingWork = false;
           for (int index = 0; index < candidates.size(); index++) {

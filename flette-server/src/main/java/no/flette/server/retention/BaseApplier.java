@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Applies one folder's base: pins its groups, then truncates the log, then drops older checkpoints.
  * A live range is therefore never without a reference. An interrupted pass is repeated.
  */
-final class BaseApplier implements Job.Step {
+final class BaseApplier implements BackgroundJob.Step {
   private final Scheduler scheduler;
   private final FolderId folderId;
   private final Peers peers;
@@ -59,7 +59,7 @@ final class BaseApplier implements Job.Step {
       BasePinsRow progress = Objects.requireNonNull(store.getGroups().findProgress(base));
       if (!progress.getIsTruncated()) {
         truncateLog(base, progress);
-        return Job.continueAfter(Job.BATCH_PAUSE_MILLIS);
+        return BackgroundJob.continueAfter(BackgroundJob.BATCH_PAUSE_MILLIS);
       }
     }
     for (StoredCheckpoint stored : checkpoints.listCheckpoints(folderId)) {
@@ -68,11 +68,11 @@ final class BaseApplier implements Job.Step {
           checkpoints.dropCheckpoint(stored);
           pinListener.run();
         }
-        store.getIndex().commit();
-        return Job.continueAfter(Job.BATCH_PAUSE_MILLIS);
+        store.getIndex().commitWrites();
+        return BackgroundJob.continueAfter(BackgroundJob.BATCH_PAUSE_MILLIS);
       }
     }
-    return Job.continueAfter(Job.IDLE);
+    return BackgroundJob.continueAfter(BackgroundJob.IDLE);
   }
 
   private CompletableFuture<Long> pinGroups(StoredCheckpoint base) {
@@ -86,7 +86,7 @@ final class BaseApplier implements Job.Step {
             pinner = null;
             pinListener.run();
           }
-          return Job.BATCH_PAUSE_MILLIS;
+          return BackgroundJob.BATCH_PAUSE_MILLIS;
         });
   }
 
@@ -103,6 +103,6 @@ final class BaseApplier implements Job.Step {
       store.getGroups().saveProgress(base, progress.toBuilder().setIsTruncated(true).build());
       pinListener.run();
     }
-    store.getIndex().commit();
+    store.getIndex().commitWrites();
   }
 }

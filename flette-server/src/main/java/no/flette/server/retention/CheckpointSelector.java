@@ -19,7 +19,7 @@ import no.flette.server.store.StoredCheckpoint;
  * every available server has confirmed its share, so any 3 servers can always serve what is
  * dropped.
  */
-final class CheckpointSelector implements Job.Step {
+final class CheckpointSelector implements BackgroundJob.Step {
   private record Replacement(StoredCheckpoint older, StoredCheckpoint newer) {}
 
   private final FolderId folderId;
@@ -45,20 +45,20 @@ final class CheckpointSelector implements Job.Step {
                 listReplacements(policy).stream()
                     .mapToLong(replacement -> getThinningDelay(policy, replacement)))
             .min()
-            .orElse(Job.IDLE);
+            .orElse(BackgroundJob.IDLE);
     return delayMillis > 0
-        ? Job.continueAfter(delayMillis)
-        : CheckpointCensus.takeCensus(peers, checkpointLog, folderId)
+        ? BackgroundJob.continueAfter(delayMillis)
+        : CheckpointReports.takeCensus(peers, checkpointLog, folderId)
             .thenCompose(this::applyCensus);
   }
 
-  private CompletableFuture<Long> applyCensus(CheckpointCensus census) {
+  private CompletableFuture<Long> applyCensus(CheckpointReports reports) {
     RetentionPolicy policy = RetentionPolicy.of(peers.getMembership(), folderId);
     Set<Integer> unconfirmedServers = new TreeSet<>();
     for (StoredCheckpoint candidate : listCandidates().reversed()) {
       if (getAdoptionDelay(policy, candidate) <= 0) {
-        List<Integer> unconfirmed = census.listUnconfirmedServers(candidate);
-        if (unconfirmed.isEmpty() && census.isOlderThan(candidate, policy.retentionMillis())) {
+        List<Integer> unconfirmed = reports.listUnconfirmedServers(candidate);
+        if (unconfirmed.isEmpty() && reports.isOlderThan(candidate, policy.retentionMillis())) {
           return checkpointLog.adoptBase(candidate).thenApply(_ -> 0L);
         }
         unconfirmedServers.addAll(unconfirmed);
@@ -67,7 +67,7 @@ final class CheckpointSelector implements Job.Step {
     List<StoredCheckpoint> replaced = new ArrayList<>();
     for (Replacement replacement : listReplacements(policy)) {
       if (getThinningDelay(policy, replacement) <= 0 && !replaced.contains(replacement.older())) {
-        List<Integer> unconfirmed = census.listUnconfirmedServers(replacement.newer());
+        List<Integer> unconfirmed = reports.listUnconfirmedServers(replacement.newer());
         if (unconfirmed.isEmpty()) {
           replaced.add(replacement.older());
         }
@@ -80,7 +80,7 @@ final class CheckpointSelector implements Job.Step {
             new IOException(
                 "a checkpoint of folder %s is too young on most servers, or is incomplete on servers %s"
                     .formatted(folderId, unconfirmedServers)))
-        : Job.continueAfter(0);
+        : BackgroundJob.continueAfter(0);
   }
 
   /** Returns the checkpoints that can become the base once they are old enough, oldest first. */
@@ -99,8 +99,8 @@ final class CheckpointSelector implements Job.Step {
   /** Of two concurrent checkpoints all servers choose the same, so their bases form one chain. */
   private boolean yieldsTo(StoredCheckpoint stored, StoredCheckpoint other) {
     return stored.getId().word0() < other.getId().word0()
-        && !stored.supersedes(other)
-        && !other.supersedes(stored)
+        && !stored.supersedesCheckpoint(other)
+        && !other.supersedesCheckpoint(stored)
         && checkpointLog.hasPages(other);
   }
 
@@ -110,7 +110,7 @@ final class CheckpointSelector implements Job.Step {
         .filter(older -> !older.isBase())
         .flatMap(older ->
             all.stream()
-                .filter(newer -> policy.replaces(newer.parsed(), older.parsed()))
+                .filter(newer -> policy.replacesCheckpoint(newer.parsed(), older.parsed()))
                 .map(newer -> new Replacement(older, newer)))
         .toList();
   }

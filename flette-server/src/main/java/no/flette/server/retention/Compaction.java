@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Compacts the volume with the largest share of garbage while the store has too much of it. */
-final class Compaction implements Job.Step {
+final class Compaction implements BackgroundJob.Step {
   private static final Logger LOGGER = LoggerFactory.getLogger(Compaction.class);
   private static final double MAX_GARBAGE_RATIO = 0.06;
   private static final double MAX_GARBAGE_RATIO_WHEN_FULL = 0.01;
@@ -65,7 +65,7 @@ final class Compaction implements Job.Step {
     LOGGER.warn("Compacting volume {} failed: {}", Long.toHexString(volumeId), failure.toString());
     failedVolumeIds.add(volumeId);
     volumeId = 0;
-    return Job.BATCH_PAUSE_MILLIS;
+    return BackgroundJob.BATCH_PAUSE_MILLIS;
   }
 
   private CompletableFuture<Long> selectVolume(boolean isFull) {
@@ -94,9 +94,9 @@ final class Compaction implements Job.Step {
     activeSizes =
         candidates.stream()
             .collect(Collectors.toMap(VolumeIndex.Usage::volumeId, VolumeIndex.Usage::size));
-    long delayMillis = failedVolumeIds.isEmpty() ? Job.IDLE : FAILED_VOLUME_DELAY_MILLIS;
+    long delayMillis = failedVolumeIds.isEmpty() ? BackgroundJob.IDLE : FAILED_VOLUME_DELAY_MILLIS;
     failedVolumeIds.clear();
-    return Job.continueAfter(candidates.isEmpty() ? delayMillis : GROWTH_CHECK_MILLIS);
+    return BackgroundJob.continueAfter(candidates.isEmpty() ? delayMillis : GROWTH_CHECK_MILLIS);
   }
 
   private CompletableFuture<Long> startVolume(long id) {

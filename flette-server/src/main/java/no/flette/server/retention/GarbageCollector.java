@@ -10,7 +10,7 @@ import no.flette.server.config.ServerConfig;
 import no.flette.server.feed.CheckpointLog;
 import no.flette.server.repair.Peers;
 import no.flette.server.repair.RateLimiter;
-import no.flette.server.repair.SelfHealing;
+import no.flette.server.repair.RepairServices;
 import no.flette.server.store.Index;
 import no.flette.server.store.ShareStore;
 import no.flette.server.store.VolumeCompactor;
@@ -22,8 +22,8 @@ public final class GarbageCollector {
   private final Peers peers;
   private final ShareStore store;
   private final CheckpointLog checkpointLog;
-  private final SelfHealing healing;
-  private final Job compaction;
+  private final RepairServices repairServices;
+  private final BackgroundJob compaction;
   private final Map<FolderId, FolderJobs> folders = new LinkedHashMap<>();
 
   public GarbageCollector(
@@ -32,25 +32,26 @@ public final class GarbageCollector {
       Peers peers,
       ShareStore store,
       CheckpointLog checkpointLog,
-      SelfHealing healing,
+      RepairServices repairServices,
       ServerConfig config) {
     this.scheduler = scheduler;
     this.clock = clock;
     this.peers = peers;
     this.store = store;
     this.checkpointLog = checkpointLog;
-    this.healing = healing;
+    this.repairServices = repairServices;
     VolumeCompactor compactor = store.createCompactor(scheduler);
     RateLimiter rateLimiter = new RateLimiter(scheduler, clock, config.backgroundBytesPerSecond());
-    compaction = new Job(scheduler, store.getIndex(), new Compaction(compactor, rateLimiter));
-    compactor.setGarbageListener(compaction::wake);
+    compaction =
+        new BackgroundJob(scheduler, store.getIndex(), new Compaction(compactor, rateLimiter));
+    compactor.setGarbageListener(compaction::requestRun);
   }
 
-  /** Must precede {@link SelfHealing#start}, whose first event wakes every job. */
-  public void start() {
-    store.getReferences().setListener(folderId -> getJobs(folderId).collection.wake());
+  /** Must precede {@link RepairServices#startServices}, whose first event wakes every job. */
+  public void startCollection() {
+    store.getReferences().setListener(folderId -> getJobs(folderId).collection.requestRun());
     checkpointLog.addListener(folderId -> getJobs(folderId).wakeCheckpointJobs());
-    healing.addPeerListener(this::wakeAllJobs);
+    repairServices.addPeerListener(this::wakeAllJobs);
   }
 
   /** Extends the grace period of the folder's orphans, because a device is still uploading. */
@@ -59,12 +60,12 @@ public final class GarbageCollector {
   }
 
   private void wakeAllJobs() {
-    compaction.wake();
+    compaction.requestRun();
     for (FolderInfo folder : peers.getMembership().listFolders()) {
       FolderJobs jobs = getJobs(folder.id());
       jobs.wakeCheckpointJobs();
-      jobs.collection.wake();
-      jobs.preparedCollection.wake();
+      jobs.collection.requestRun();
+      jobs.preparedCollection.requestRun();
     }
   }
 
@@ -74,24 +75,25 @@ public final class GarbageCollector {
 
   private final class FolderJobs {
     private final RangeCollector rangeCollector;
-    private final Job collection;
-    private final Job preparedCollection;
-    private final Job selection;
-    private final Job application;
+    private final BackgroundJob collection;
+    private final BackgroundJob preparedCollection;
+    private final BackgroundJob selection;
+    private final BackgroundJob application;
 
     FolderJobs(FolderId folderId) {
       Index index = store.getIndex();
-      rangeCollector = new RangeCollector(clock, folderId, peers, store, healing.getRecovery());
-      collection = new Job(scheduler, index, rangeCollector);
+      rangeCollector =
+          new RangeCollector(clock, folderId, peers, store, repairServices.getRecovery());
+      collection = new BackgroundJob(scheduler, index, rangeCollector);
       preparedCollection =
-          new Job(scheduler, index, new PreparedCollector(clock, folderId, peers, store));
+          new BackgroundJob(scheduler, index, new PreparedCollector(clock, folderId, peers, store));
       selection =
-          new Job(
+          new BackgroundJob(
               scheduler,
               index,
               new CheckpointSelector(folderId, peers, store.getCheckpoints(), checkpointLog));
       application =
-          new Job(
+          new BackgroundJob(
               scheduler,
               index,
               new BaseApplier(
@@ -99,13 +101,13 @@ public final class GarbageCollector {
     }
 
     void wakeCheckpointJobs() {
-      selection.wake();
-      application.wake();
+      selection.requestRun();
+      application.requestRun();
     }
 
     private void handlePinChange() {
-      healing.handlePinChange();
-      collection.wake();
+      repairServices.handlePinChange();
+      collection.requestRun();
     }
   }
 }

@@ -57,7 +57,7 @@ final class GroupPinner {
         rangeCount += parts.element().ranges().size();
         pinPart(parts.remove(), partNumber++);
       }
-      store.getIndex().commit();
+      store.getIndex().commitWrites();
       return CompletableFuture.completedFuture(false);
     }
     if (pageIndex < base.parsed().referencePages().size()) {
@@ -72,7 +72,7 @@ final class GroupPinner {
                 .setAvailableServers(WireTypes.toProto(available))
                 .setIsTruncated(previous != null && previous.getIsTruncated())
                 .build());
-    store.getIndex().commit();
+    store.getIndex().commitWrites();
     return CompletableFuture.completedFuture(true);
   }
 
@@ -84,7 +84,7 @@ final class GroupPinner {
         .thenAccept(groups -> {
           pageIndex++;
           for (PageCodec.ReferenceGroup group : groups) {
-            PackRanges.partition(group.ranges(), PART_BYTES, PART_RANGE_COUNT)
+            PackRanges.partitionRanges(group.ranges(), PART_BYTES, PART_RANGE_COUNT)
                 .forEach(
                     ranges -> parts.add(new PageCodec.ReferenceGroup(group.holders(), ranges)));
           }

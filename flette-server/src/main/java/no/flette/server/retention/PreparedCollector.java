@@ -27,7 +27,7 @@ import no.flette.server.store.Table;
  * may get it back and send a persisted commit. A commit that any server accepted, or that a reader
  * merged, stays valid, so release needs evidence that none exists.
  */
-final class PreparedCollector implements Job.Step {
+final class PreparedCollector implements BackgroundJob.Step {
   private static final int BATCH_COUNT = 64;
 
   private final Clock clock;
@@ -53,10 +53,12 @@ final class PreparedCollector implements Job.Step {
         store.getCommits().getPrepared().listSegments(prefix, nextKey, BATCH_COUNT);
     if (segments.isEmpty()) {
       long delayMillis =
-          nextDeadline == Long.MAX_VALUE ? Job.IDLE : nextDeadline - clock.getWallMillis();
+          nextDeadline == Long.MAX_VALUE
+              ? BackgroundJob.IDLE
+              : nextDeadline - clock.getWallMillis();
       nextKey = prefix;
       nextDeadline = Long.MAX_VALUE;
-      return Job.continueAfter(delayMillis);
+      return BackgroundJob.continueAfter(delayMillis);
     }
     Membership membership = peers.getMembership();
     Set<String> revokedOwners =
@@ -73,14 +75,14 @@ final class PreparedCollector implements Job.Step {
           return releaseUncommitted(segment.header())
               .thenApply(_ -> {
                 nextKey = followingKey;
-                return Job.BATCH_PAUSE_MILLIS;
+                return BackgroundJob.BATCH_PAUSE_MILLIS;
               });
         }
         nextDeadline = Math.min(nextDeadline, deadline);
       }
       nextKey = followingKey;
     }
-    return Job.continueAfter(Job.BATCH_PAUSE_MILLIS);
+    return BackgroundJob.continueAfter(BackgroundJob.BATCH_PAUSE_MILLIS);
   }
 
   /** Fails unless every server answers. A segment that stays goes when the base covers it. */
@@ -97,10 +99,10 @@ final class PreparedCollector implements Job.Step {
               responses.stream()
                       .anyMatch(response -> response.getCommits().getAnnouncementsCount() > 0)
                   || store.getCheckpoints().listCheckpoints(folderId).stream()
-                      .anyMatch(stored -> stored.parsed().vector().contains(header.firstDot()));
+                      .anyMatch(stored -> stored.parsed().vector().containsDot(header.firstDot()));
           if (!isCommitted) {
             store.getCommits().releasePrepared(folderId, header);
-            store.getIndex().commit();
+            store.getIndex().commitWrites();
           }
         });
   }

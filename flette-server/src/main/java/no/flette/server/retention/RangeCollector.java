@@ -11,7 +11,7 @@ import no.flette.server.store.ReferenceIndex;
 import no.flette.server.store.ShareStore;
 
 /** Frees the ranges of one folder that nothing on this server references. */
-final class RangeCollector implements Job.Step {
+final class RangeCollector implements BackgroundJob.Step {
   private static final int BATCH_PACK_COUNT = 64;
 
   private final Clock clock;
@@ -46,15 +46,15 @@ final class RangeCollector implements Job.Step {
     for (int count = 0; count < BATCH_PACK_COUNT && delayMillis <= 0; count++) {
       delayMillis = store.getReferences().collectReleasedPack(folderId) ? 0 : collectOrphan();
     }
-    store.getIndex().commit();
-    return Job.continueAfter(Math.max(delayMillis, Job.BATCH_PAUSE_MILLIS));
+    store.getIndex().commitWrites();
+    return BackgroundJob.continueAfter(Math.max(delayMillis, BackgroundJob.BATCH_PAUSE_MILLIS));
   }
 
   /** Collects the oldest orphan if it is due or wholly referenced; otherwise returns the delay. */
   private long collectOrphan() {
     ReferenceIndex.Orphan orphan = store.getReferences().findFirstOrphan(folderId);
     if (orphan == null) {
-      return Job.IDLE;
+      return BackgroundJob.IDLE;
     }
     long nowMillis = clock.getWallMillis();
     lastUploadMillis = Math.min(lastUploadMillis, nowMillis);

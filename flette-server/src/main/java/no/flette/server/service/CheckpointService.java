@@ -43,12 +43,12 @@ final class CheckpointService {
 
   CompletableFuture<Response> putCheckpoint(FolderId folderId, PutCheckpoint request)
       throws IOException {
-    SignedCheckpoint checkpoint = Checkpoints.parse(request.getCheckpoint());
+    SignedCheckpoint checkpoint = Checkpoints.parseCheckpoint(request.getCheckpoint());
     if (!checkpoint.folder().equals(folderId)) {
       throw new FormatException(
           "the checkpoint belongs to folder " + checkpoint.folder() + "; expected " + folderId);
     }
-    ParsedCheckpoint parsed = ParsedCheckpoint.parse(checkpoint, request.getHeader());
+    ParsedCheckpoint parsed = ParsedCheckpoint.parseCheckpoint(checkpoint, request.getHeader());
     if (checkpoints.findCheckpoint(folderId, checkpoint.id()) == null) {
       checkNewCheckpoint(parsed);
     }
@@ -97,9 +97,9 @@ final class CheckpointService {
 
   private void checkNewCheckpoint(ParsedCheckpoint parsed) throws RemoteException {
     SignedCheckpoint checkpoint = parsed.checkpoint();
-    Membership membership = context.membership().get();
+    Membership membership = context.membership().getMembership();
     try {
-      Checkpoints.verify(checkpoint, membership);
+      Checkpoints.verifyCheckpoint(checkpoint, membership);
     } catch (IOException e) {
       throw new RemoteException(Failure.Code.FORBIDDEN, String.valueOf(e.getMessage()));
     }

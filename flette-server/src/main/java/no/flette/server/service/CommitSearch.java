@@ -38,7 +38,7 @@ final class CommitSearch {
             context,
             new CommitFilter(request.getTokensList()),
             new CommitKey(folderId, request.getAfterReplicaId(), request.getAfterCounter()));
-    search.page.setIsRecovering(context.healing().getRecovery().isRecovering());
+    search.page.setIsRecovering(context.repairServices().getRecovery().isRecovering());
     search.scanSlice();
     return search.result;
   }

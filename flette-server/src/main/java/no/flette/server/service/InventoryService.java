@@ -54,7 +54,7 @@ final class InventoryService {
       CommitKey key = CommitKey.of(row);
       ServerSet listed = WireTypes.toServerSet(row.getHolders());
       DotSet baseVector = context.store().getCheckpoints().getBaseVector(key.folderId());
-      if (!baseVector.contains(key.getLastDot())
+      if (!baseVector.containsDot(key.getLastDot())
           && (request.getIsUnfiltered()
               || Holders.shouldHold(peerNumber, key.folderId(), listed, available))) {
         page.addEntries(
@@ -65,8 +65,8 @@ final class InventoryService {
     return page.setCursor(createCursor(isComplete ? commits.getHead() : rows.getLast()))
         .setIsComplete(isComplete)
         .setCheckpointDigest(context.store().getCheckpoints().getDigest())
-        .setIsRecovering(context.healing().getRecovery().isRecovering())
-        .setIsIntact(context.healing().getRecovery().isIntact())
+        .setIsRecovering(context.repairServices().getRecovery().isRecovering())
+        .setIsIntact(context.repairServices().getRecovery().isIntact())
         .build();
   }
 

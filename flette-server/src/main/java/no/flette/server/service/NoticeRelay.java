@@ -25,7 +25,7 @@ public final class NoticeRelay {
     subscriptionsByChannel.remove(channel);
   }
 
-  void forward(RpcChannel source, String device, FolderId folderId, Notice notice) {
+  void forwardNotice(RpcChannel source, String device, FolderId folderId, Notice notice) {
     if (notice.getSerializedSize() > MAX_NOTICE_BYTES) {
       return;
     }

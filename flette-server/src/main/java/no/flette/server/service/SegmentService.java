@@ -64,7 +64,7 @@ final class SegmentService {
 
   CompletableFuture<Response> prepareSegment(FolderId folderId, Prepare request)
       throws IOException {
-    ParsedHeader header = ParsedHeader.parse(request.getHeader());
+    ParsedHeader header = ParsedHeader.parseHeader(request.getHeader());
     List<ShareData> shares = ShareService.parseShares(request.getSharesList());
     if (isCoveredByBase(folderId, header.getDots())) {
       return CompletableFuture.completedFuture(ShareService.createMissingResponse(List.of()));
@@ -87,7 +87,7 @@ final class SegmentService {
     List<PackRange> missing =
         store
             .getExtents()
-            .findMissingRanges(folderId, PackRanges.subtract(header.references(), supplied));
+            .findMissingRanges(folderId, PackRanges.subtractRanges(header.references(), supplied));
     boolean isPinned =
         stored != null
             ? store.getCommits().isPinned(stored.commit())
@@ -111,7 +111,7 @@ final class SegmentService {
   }
 
   CompletableFuture<Response> putCommit(FolderId folderId, PutCommit request) throws IOException {
-    SignedCommit commit = Commits.parse(request.getCommit());
+    SignedCommit commit = Commits.parseCommit(request.getCommit());
     if (!commit.folder().equals(folderId)) {
       throw new FormatException(
           "the commit belongs to folder " + commit.folder() + "; expected " + folderId);
@@ -131,7 +131,7 @@ final class SegmentService {
               .formatted(commit.getDots(), stored.commit().getDots()));
     }
     ParsedHeader header =
-        ParsedHeader.parse(
+        ParsedHeader.parseHeader(
             stored != null
                 ? store.getCommits().getHeader(stored.getKey())
                 : getPreparedHeader(commit));
@@ -187,7 +187,7 @@ final class SegmentService {
     DotSet dots = WireTypes.fromProto(request.getDots());
     BatchBuilder batch = new BatchBuilder();
     Backlog.findContaining(store.getCommits(), folderId, dots).fillBatch(batch);
-    return Response.newBuilder().setCommits(batch.build()).build();
+    return Response.newBuilder().setCommits(batch.buildBatch()).build();
   }
 
   private boolean isCoveredByBase(FolderId folderId, DotSet dots) {
@@ -219,9 +219,9 @@ final class SegmentService {
 
   /** A commit that one server accepted stays valid, so servers may pass on a former writer's. */
   private void authorizeCommit(SignedCommit commit) throws RemoteException {
-    Membership membership = context.membership().get();
+    Membership membership = context.membership().getMembership();
     try {
-      Commits.verify(commit, membership);
+      Commits.verifyCommit(commit, membership);
     } catch (IOException e) {
       throw new RemoteException(Failure.Code.FORBIDDEN, String.valueOf(e.getMessage()));
     }

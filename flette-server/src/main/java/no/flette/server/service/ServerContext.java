@@ -9,7 +9,7 @@ import no.flette.platform.Scheduler;
 import no.flette.server.config.ServerConfig;
 import no.flette.server.feed.CheckpointLog;
 import no.flette.server.feed.CommitLog;
-import no.flette.server.repair.SelfHealing;
+import no.flette.server.repair.RepairServices;
 import no.flette.server.retention.GarbageCollector;
 import no.flette.server.store.ShareStore;
 
@@ -23,17 +23,17 @@ public record ServerContext(
     ShareStore store,
     CommitLog commitLog,
     CheckpointLog checkpointLog,
-    SelfHealing healing,
+    RepairServices repairServices,
     GarbageCollector collector,
     NoticeRelay notices) {
   public CompletableFuture<ServerStatus> readStatus() {
     ServerStatus.Builder status =
         ServerStatus.newBuilder()
-            .setIsRecovering(healing.getRecovery().isRecovering())
+            .setIsRecovering(repairServices.getRecovery().isRecovering())
             .setShareBytes(store.getExtents().getShareBytes())
             .setCommitCount(store.getCommits().getCommitCount())
-            .setPendingRepairCount(healing.countPendingRepairs())
-            .setReplacedServers(WireTypes.toProto(healing.getReplacedServers()));
+            .setPendingRepairCount(repairServices.countPendingRepairs())
+            .setReplacedServers(WireTypes.toProto(repairServices.getReplacedServers()));
     return store
         .readUsableBytes()
         .thenApply(usableBytes ->

@@ -66,7 +66,7 @@ public final class Session implements RpcChannel.Handler {
     this.inventory = new InventoryService(context);
     context.membership().addListener(membershipListener);
     context.notices().addChannel(channel, subscriptions::containsKey);
-    context.healing().getRecovery().addListener(recoveryListener);
+    context.repairServices().getRecovery().addListener(recoveryListener);
   }
 
   @Override
@@ -86,8 +86,8 @@ public final class Session implements RpcChannel.Handler {
     FolderId folderId = new FolderId(notification.getFolderId());
     if (notification.hasNotice()
         && peer instanceof DeviceInfo device
-        && context.membership().get().canWrite(device.name(), folderId)) {
-      context.notices().forward(channel, device.name(), folderId, notification.getNotice());
+        && context.membership().getMembership().canWrite(device.name(), folderId)) {
+      context.notices().forwardNotice(channel, device.name(), folderId, notification.getNotice());
     }
     Subscription subscription = subscriptions.get(folderId);
     if (subscription != null && notification.hasFeedCredit()) {
@@ -100,10 +100,10 @@ public final class Session implements RpcChannel.Handler {
   public void onClose(IOException cause) {
     context.membership().removeListener(membershipListener);
     context.notices().removeChannel(channel);
-    context.healing().getRecovery().removeListener(recoveryListener);
-    context.healing().getNotifier().removeChannel(channel);
+    context.repairServices().getRecovery().removeListener(recoveryListener);
+    context.repairServices().getNotifier().removeChannel(channel);
     if (hasReceivedCommit) {
-      context.healing().getNotifier().reportWriterDisconnect();
+      context.repairServices().getNotifier().reportWriterDisconnect();
     }
     recovered.completeExceptionally(cause);
     subscriptions.values().forEach(subscription -> subscription.close(cause));
@@ -119,7 +119,7 @@ public final class Session implements RpcChannel.Handler {
     if (!(peer instanceof DeviceInfo device)) {
       return;
     }
-    Membership membership = context.membership().get();
+    Membership membership = context.membership().getMembership();
     FolderId folderId = new FolderId(request.getFolderId());
     boolean isAllowed =
         switch (request.getBodyCase()) {
@@ -185,7 +185,7 @@ public final class Session implements RpcChannel.Handler {
     DotSet known = WireTypes.fromProto(request.getKnown());
     if (!request.getKnownCheckpointId().isEmpty()) {
       known =
-          known.union(
+          known.computeUnion(
               checkpoints
                   .requireCheckpoint(folderId, request.getKnownCheckpointId())
                   .parsed()
@@ -223,7 +223,7 @@ public final class Session implements RpcChannel.Handler {
   private Response readLog(ReadLog request) throws FormatException {
     LogPage page = inventory.readLog(((ServerInfo) peer).number(), request);
     if (page.getIsComplete()) {
-      context.healing().getNotifier().addChannel(channel);
+      context.repairServices().getNotifier().addChannel(channel);
     }
     return Response.newBuilder().setLogPage(page).build();
   }
@@ -239,7 +239,7 @@ public final class Session implements RpcChannel.Handler {
   private void closeForbiddenFeeds() {
     for (FolderId folderId : List.copyOf(subscriptions.keySet())) {
       if (peer instanceof DeviceInfo device
-          && !context.membership().get().canRead(device.name(), folderId)) {
+          && !context.membership().getMembership().canRead(device.name(), folderId)) {
         IOException cause =
             new RemoteException(
                 Failure.Code.FORBIDDEN, "access to folder " + folderId + " was revoked");

@@ -69,7 +69,7 @@ final class ShareService {
     List<PackRange> ranges = parseTransferRanges(request.getRangesList());
     context.collector().recordUpload(folderId);
     return context
-        .healing()
+        .repairServices()
         .getRebuilder()
         .rebuildRanges(
             chooseLane(ranges),

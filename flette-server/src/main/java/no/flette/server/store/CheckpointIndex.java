@@ -42,7 +42,7 @@ public final class CheckpointIndex {
       try {
         addToMemory(parseRecord(index.parseRow(row, CheckpointRow.parser()).getRecord()));
       } catch (FormatException _) {
-        throw index.invalidate(row.key());
+        throw index.invalidateIndex(row.key());
       }
     }
   }
@@ -83,7 +83,7 @@ public final class CheckpointIndex {
   /** Returns whether a base supersedes {@code checkpoint}. */
   public boolean isBelowBase(ParsedCheckpoint checkpoint) {
     return listCheckpoints(checkpoint.checkpoint().folder()).stream()
-        .anyMatch(other -> other.isBase() && other.parsed().supersedes(checkpoint));
+        .anyMatch(other -> other.isBase() && other.parsed().supersedesCheckpoint(checkpoint));
   }
 
   /** Returns whether {@code key} names the pages of a checkpoint that is not a base. */
@@ -94,7 +94,7 @@ public final class CheckpointIndex {
 
   public boolean isSuperseded(StoredCheckpoint stored) {
     return listCheckpoints(stored.getFolderId()).stream()
-        .anyMatch(other -> other.supersedes(stored));
+        .anyMatch(other -> other.supersedesCheckpoint(stored));
   }
 
   /** Returns a value that changes with the set of checkpoints and with their base flags. */
@@ -112,7 +112,7 @@ public final class CheckpointIndex {
     index.deleteKey(stored.encodeKey(Table.CHECKPOINT));
     index.deleteKey(stored.encodeKey(Table.BASE_PINS));
     references.releaseRanges(getPageOwner(stored), stored.parsed().listPageRanges());
-    index.commit();
+    index.commitWrites();
     removeFromMemory(stored);
   }
 
@@ -150,7 +150,7 @@ public final class CheckpointIndex {
             .sorted(Comparator.comparingLong(StoredCheckpoint::arrivalMillis))
             .toList());
     if (stored.isBase()) {
-      baseVectors.merge(stored.getFolderId(), stored.parsed().vector(), DotSet::union);
+      baseVectors.merge(stored.getFolderId(), stored.parsed().vector(), DotSet::computeUnion);
     }
     digest ^= computeDigest(stored);
   }
@@ -175,7 +175,8 @@ public final class CheckpointIndex {
 
   private static StoredCheckpoint parseRecord(CheckpointRecord record) throws FormatException {
     return new StoredCheckpoint(
-        ParsedCheckpoint.parse(Checkpoints.parse(record.getCheckpoint()), record.getHeader()),
+        ParsedCheckpoint.parseCheckpoint(
+            Checkpoints.parseCheckpoint(record.getCheckpoint()), record.getHeader()),
         record.getArrivalMillis(),
         record.getIsBase());
   }

@@ -150,7 +150,7 @@ public final class CommitIndex {
         commits.add(
             Commit.parseFrom(index.parseRow(row, CommitRow.parser()).getCommit().getPayload()));
       } catch (InvalidProtocolBufferException _) {
-        throw index.invalidate(row.key());
+        throw index.invalidateIndex(row.key());
       }
     }
     return commits;
@@ -225,9 +225,9 @@ public final class CommitIndex {
   /** Returns the references of a stored commit. */
   public List<PackRange> getReferences(CommitKey key) {
     try {
-      return ParsedHeader.parse(getHeader(key)).references();
+      return ParsedHeader.parseHeader(getHeader(key)).references();
     } catch (FormatException e) {
-      throw index.invalidate(key.encodeKey(Table.HEADER));
+      throw index.invalidateIndex(key.encodeKey(Table.HEADER));
     }
   }
 
@@ -301,7 +301,7 @@ public final class CommitIndex {
     head =
         LogRow.newBuilder()
             .setSequence(head.getSequence() + 1)
-            .setDigest(Hash.compute(chained).word0())
+            .setDigest(Hash.computeHash(chained).word0())
             .setPreviousDigest(head.getDigest())
             .setFolderId(commit.folder().value())
             .setReplicaId(key.replicaId())
@@ -325,12 +325,12 @@ public final class CommitIndex {
 
   private StoredCommit parseCommit(byte[] key, @Nullable CommitRow row) {
     if (row == null) {
-      throw index.invalidate(key);
+      throw index.invalidateIndex(key);
     }
     try {
-      return new StoredCommit(Commits.parse(row.getCommit()), row.getSequence());
+      return new StoredCommit(Commits.parseCommit(row.getCommit()), row.getSequence());
     } catch (FormatException e) {
-      throw index.invalidate(key);
+      throw index.invalidateIndex(key);
     }
   }
 }

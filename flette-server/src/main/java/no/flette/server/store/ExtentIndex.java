@@ -29,14 +29,14 @@ public final class ExtentIndex {
   /** Returns the coalesced parts of {@code ranges} that are absent or known to be damaged. */
   public List<PackRange> findMissingRanges(FolderId folderId, Collection<PackRange> ranges) {
     List<PackRange> intact = new ArrayList<>();
-    for (PackRange range : PackRanges.coalesce(ranges)) {
+    for (PackRange range : PackRanges.coalesceRanges(ranges)) {
       for (Extent extent : findExtents(folderId, range)) {
         if (!extent.row().getIsDamaged()) {
           intact.add(extent.getRange());
         }
       }
     }
-    return PackRanges.subtract(ranges, intact);
+    return PackRanges.subtractRanges(ranges, intact);
   }
 
   /**
@@ -101,7 +101,7 @@ public final class ExtentIndex {
         kept.add(old.getRange());
       }
     }
-    putParts(extent, PackRanges.subtract(List.of(extent.getRange()), kept));
+    putParts(extent, PackRanges.subtractRanges(List.of(extent.getRange()), kept));
   }
 
   /** Points the parts of {@code copy} that are still indexed to it. */
@@ -109,7 +109,8 @@ public final class ExtentIndex {
     List<PackRange> whole = List.of(copy.getRange());
     List<PackRange> present =
         findExtents(copy.folderId(), copy.getRange()).stream().map(Extent::getRange).toList();
-    for (PackRange range : PackRanges.subtract(whole, PackRanges.subtract(whole, present))) {
+    for (PackRange range :
+        PackRanges.subtractRanges(whole, PackRanges.subtractRanges(whole, present))) {
       insertExtent(copy.withRange(range), true);
     }
   }
@@ -129,9 +130,9 @@ public final class ExtentIndex {
           && current.row().getDataPosition() == extent.row().getDataPosition()
           && !current.row().getIsDamaged()) {
         List<PackRange> whole = List.of(current.getRange());
-        List<PackRange> intact = PackRanges.subtract(whole, List.of(range));
+        List<PackRange> intact = PackRanges.subtractRanges(whole, List.of(range));
         removePart(current, range);
-        putParts(current.withDamage(true), PackRanges.subtract(whole, intact));
+        putParts(current.withDamage(true), PackRanges.subtractRanges(whole, intact));
       }
     }
   }
@@ -143,7 +144,7 @@ public final class ExtentIndex {
     }
     volumes.removeLocation(extent.getLocation());
     index.addToLong(Table.SHARE_BYTES.encodeKey(), -extent.row().getLength());
-    putParts(extent, PackRanges.subtract(List.of(extent.getRange()), List.of(range)));
+    putParts(extent, PackRanges.subtractRanges(List.of(extent.getRange()), List.of(range)));
   }
 
   private void putParts(Extent extent, List<PackRange> parts) {

@@ -67,7 +67,7 @@ final class ExtentReader implements AutoCloseable {
     int length = Math.min(record.getLength(), endBlock * RecordFormat.BLOCK_BYTES) - alignedStart;
     ByteBuffer data = ByteBuffer.allocate(length);
     FileHandle volume = openVolume(extent.row().getVolumeId());
-    volume.read(extent.row().getDataPosition() + alignedStart, data.array(), 0, length);
+    volume.readBytes(extent.row().getDataPosition() + alignedStart, data.array(), 0, length);
     int damageCount = damages.size();
     for (int offset = 0; offset < length; offset += RecordFormat.BLOCK_BYTES) {
       int expected = record.getBlockChecksums((alignedStart + offset) / RecordFormat.BLOCK_BYTES);
@@ -90,7 +90,7 @@ final class ExtentReader implements AutoCloseable {
   private FileHandle openVolume(long volumeId) throws IOException {
     FileHandle volume = volumes.get(volumeId);
     if (volume == null) {
-      volume = fileSystem.open(Volumes.getPath(volumeId), FileSystem.OpenMode.READ);
+      volume = fileSystem.openFile(Volumes.getPath(volumeId), FileSystem.OpenMode.READ);
       volumes.put(volumeId, volume);
     }
     return volume;

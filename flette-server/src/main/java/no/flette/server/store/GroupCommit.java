@@ -78,8 +78,8 @@ final class GroupCommit {
       batch.addAll(appends.element().entries());
       batchWaiters.add(appends.remove().result());
     }
-    scheduler.observe(
-        scheduler.offload(lane, () -> writer.appendBatch(purpose, batch)),
+    scheduler.observeFuture(
+        scheduler.offloadWork(lane, () -> writer.appendBatch(purpose, batch)),
         records -> completeBatch(records, batchWaiters),
         failure -> failBatch(failure, batchWaiters));
   }

@@ -100,7 +100,7 @@ public final class GroupIndex {
               WireTypes.toHash(row.getCheckpointId()),
               WireTypes.toServerSet(row.getHolders()));
     } catch (FormatException _) {
-      throw index.invalidate(key.encodeKey(Table.GROUP));
+      throw index.invalidateIndex(key.encodeKey(Table.GROUP));
     }
   }
 
@@ -110,7 +110,7 @@ public final class GroupIndex {
       return WireTypes.fromRangeProtos(
           index.requireMessage(rowKey, GroupRow.parser()).getRangesList());
     } catch (FormatException _) {
-      throw index.invalidate(rowKey);
+      throw index.invalidateIndex(rowKey);
     }
   }
 }

@@ -34,10 +34,10 @@ public final class Index {
 
   Index(KeyValueStore.Factory stores) throws IOException {
     this.stores = stores;
-    this.store = stores.open(STORE_NAME);
+    this.store = stores.openStore(STORE_NAME);
   }
 
-  /** Returns whether a commit has failed. Writes are then ignored until {@link #reopen}. */
+  /** Returns whether a commit has failed. Writes are then ignored until {@link #reopenStore}. */
   public boolean isReadOnly() {
     return failure != null;
   }
@@ -49,9 +49,9 @@ public final class Index {
   }
 
   /** Returns to the last successful commit. The caller replays the volumes. */
-  void reopen() throws IOException {
+  void reopenStore() throws IOException {
     store.close();
-    store = stores.open(STORE_NAME);
+    store = stores.openStore(STORE_NAME);
     failure = null;
     generation++;
   }
@@ -66,11 +66,11 @@ public final class Index {
   }
 
   public boolean containsKey(byte[] key) {
-    return store.get(key) != null;
+    return store.getValue(key) != null;
   }
 
   public <T> @Nullable T getMessage(byte[] key, Parser<T> parser) {
-    byte[] value = store.get(key);
+    byte[] value = store.getValue(key);
     return value == null ? null : parseRow(new Row(key, value), parser);
   }
 
@@ -78,14 +78,14 @@ public final class Index {
   <T> T requireMessage(byte[] key, Parser<T> parser) {
     T message = getMessage(key, parser);
     if (message == null) {
-      throw invalidate(key);
+      throw invalidateIndex(key);
     }
     return message;
   }
 
   /** Returns 0 if {@code key} is absent. */
   public long getLong(byte[] key) {
-    byte[] value = store.get(key);
+    byte[] value = store.getValue(key);
     return value == null ? 0 : parseLong(new Row(key, value));
   }
 
@@ -104,7 +104,7 @@ public final class Index {
 
   public void deleteKey(byte[] key) {
     if (failure == null) {
-      store.delete(key);
+      store.deleteKey(key);
     }
   }
 
@@ -112,7 +112,7 @@ public final class Index {
   public List<Row> scanPrefix(byte[] prefix, byte[] fromKey, int limit) {
     byte[] toKey = Arrays.copyOf(prefix, MAX_KEY_BYTES + 1);
     Arrays.fill(toKey, prefix.length, toKey.length, (byte) 0xff);
-    return store.scan(fromKey, toKey, limit);
+    return store.scanRows(fromKey, toKey, limit);
   }
 
   /** Returns the smallest key that is greater than {@code key}. */
@@ -124,7 +124,7 @@ public final class Index {
     try {
       return parser.parseFrom(row.value(), 0, verifyRow(row));
     } catch (InvalidProtocolBufferException e) {
-      throw invalidate(row.key());
+      throw invalidateIndex(row.key());
     }
   }
 
@@ -133,12 +133,12 @@ public final class Index {
   }
 
   /** Ends the current transaction without waiting for the disk. A failure keeps reads working. */
-  public void commit() {
+  public void commitWrites() {
     if (failure != null) {
       return;
     }
     try {
-      store.commit();
+      store.commitWrites();
     } catch (UncheckedIOException e) {
       failure = e.getCause();
       LOGGER.error("The index is read-only until the disk has space: {}", e.getMessage());
@@ -152,21 +152,21 @@ public final class Index {
   }
 
   /** Deletes every row. {@link Table#FORMAT} goes first, so an interrupted call is repeated. */
-  void clear() throws IOException {
+  void clearRows() throws IOException {
     deleteKey(Table.FORMAT.encodeKey());
     List<Row> rows;
     do {
       rows = scanPrefix(new byte[0], new byte[0], CLEAR_BATCH_ROWS);
       rows.forEach(row -> deleteKey(row.key()));
-      commit();
+      commitWrites();
       requireWritable();
     } while (!rows.isEmpty());
   }
 
   /** Marks the index for a rebuild and returns the exception that stops the server. */
-  UncheckedIOException invalidate(byte[] key) {
+  UncheckedIOException invalidateIndex(byte[] key) {
     deleteKey(Table.FORMAT.encodeKey());
-    commit();
+    commitWrites();
     return new UncheckedIOException(
         new IOException(
             "index row %s is corrupt or missing; the next start rebuilds the index from the volumes"
@@ -185,14 +185,14 @@ public final class Index {
     if (failure != null) {
       return;
     }
-    store.put(key, RowChecksums.appendChecksum(key, payload));
+    store.putValue(key, RowChecksums.appendChecksum(key, payload));
   }
 
   /** Returns the length of the payload. */
   private int verifyRow(Row row) {
     int length = RowChecksums.findPayloadLength(row.key(), row.value());
     if (length < 0) {
-      throw invalidate(row.key());
+      throw invalidateIndex(row.key());
     }
     return length;
   }

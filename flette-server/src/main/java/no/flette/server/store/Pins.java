@@ -80,6 +80,6 @@ public final class Pins {
     } else {
       commits.releaseSubstitute(key.toCommitKey());
     }
-    index.commit();
+    index.commitWrites();
   }
 }

@@ -43,10 +43,10 @@ public final class PreparedIndex {
         segments.add(
             new Segment(
                 new FolderId(Table.readWord(row.key(), 0)),
-                ParsedHeader.parse(record.getHeader()),
+                ParsedHeader.parseHeader(record.getHeader()),
                 record));
       } catch (FormatException _) {
-        throw index.invalidate(row.key());
+        throw index.invalidateIndex(row.key());
       }
     }
     return segments;

@@ -51,9 +51,9 @@ final class RecordIndexer {
     if (index.getLong(Table.FORMAT.encodeKey()) != format
         || isIndexAhead(Lane.BULK)
         || isIndexAhead(Lane.INTERACTIVE)) {
-      index.clear();
+      index.clearRows();
       index.putLong(Table.FORMAT.encodeKey(), format);
-      index.commit();
+      index.commitWrites();
     }
     this.tables = IndexTables.createTables(index, clock, serverNumber);
     index.setFailureListener(tables::loadCachedRows);
@@ -103,13 +103,13 @@ final class RecordIndexer {
 
   private void replayVolume(Lane lane, long volumeId, long start) throws IOException {
     String path = Volumes.getPath(volumeId);
-    try (FileHandle file = fileSystem.open(path, FileSystem.OpenMode.READ)) {
-      long size = file.stat().size();
+    try (FileHandle file = fileSystem.openFile(path, FileSystem.OpenMode.READ)) {
+      long size = file.getStat().size();
       if (start > 0 && size == start) {
         return;
       }
       // After a process crash, the tail can be readable without being durable.
-      fileSystem.sync(List.of(path, Volumes.DIRECTORY));
+      fileSystem.syncPaths(List.of(path, Volumes.DIRECTORY));
       VolumeScanner scanner = new VolumeScanner(file, volumeId, serverNumber, start);
       long recordCount = 0;
       for (StoredRecord record; (record = scanner.readNextRecord()) != null; ) {
@@ -145,13 +145,13 @@ final class RecordIndexer {
     if (metadata.hasShare()) {
       tables.extents().moveExtent(createExtent(record));
     } else if (metadata.hasCommit()) {
-      CommitKey key = CommitKey.of(Commits.parse(metadata.getCommit().getCommit()));
+      CommitKey key = CommitKey.of(Commits.parseCommit(metadata.getCommit().getCommit()));
       if (index.containsKey(key.encodeKey(Table.COMMIT))
           && tables.commits().isSubstitute(key) == metadata.getCommit().getIsSubstitute()) {
         tables.commits().moveCommit(key, record.getLocation());
       }
     } else if (metadata.hasPrepare()) {
-      Hash segmentId = Hash.compute(metadata.getPrepare().getHeader().toByteArray());
+      Hash segmentId = Hash.computeHash(metadata.getPrepare().getHeader().toByteArray());
       if (tables.commits().getPrepared().findRecord(folderId, segmentId) != null) {
         tables
             .commits()
@@ -161,7 +161,8 @@ final class RecordIndexer {
     } else if (tables
             .checkpoints()
             .findCheckpoint(
-                folderId, Checkpoints.parse(metadata.getCheckpoint().getCheckpoint()).id())
+                folderId,
+                Checkpoints.parseCheckpoint(metadata.getCheckpoint().getCheckpoint()).id())
         != null) {
       indexMetadata(record);
     }
@@ -183,7 +184,7 @@ final class RecordIndexer {
 
   private void indexPrepare(FolderId folderId, PrepareRecord record, Location location)
       throws IOException {
-    ParsedHeader header = ParsedHeader.parse(record.getHeader());
+    ParsedHeader header = ParsedHeader.parseHeader(record.getHeader());
     if (!tables.checkpoints().getBaseVector(folderId).containsAll(header.getDots())) {
       tables.commits().insertPrepared(folderId, header, record, location);
     }
@@ -192,14 +193,14 @@ final class RecordIndexer {
   private void indexAbort(FolderId folderId, Hash segmentId) throws IOException {
     PrepareRecord record = tables.commits().getPrepared().findRecord(folderId, segmentId);
     if (record != null) {
-      tables.commits().releasePrepared(folderId, ParsedHeader.parse(record.getHeader()));
+      tables.commits().releasePrepared(folderId, ParsedHeader.parseHeader(record.getHeader()));
     }
   }
 
   private void indexCommit(FolderId folderId, CommitRecord record, Location location)
       throws IOException {
-    SignedCommit commit = Commits.parse(record.getCommit());
-    ParsedHeader header = ParsedHeader.parse(record.getHeader());
+    SignedCommit commit = Commits.parseCommit(record.getCommit());
+    ParsedHeader header = ParsedHeader.parseHeader(record.getHeader());
     if (!tables.checkpoints().getBaseVector(folderId).containsAll(commit.getDots())
         && tables.commits().insertCommit(commit, header, record, location)
         && tables.commits().isPinned(commit)) {
@@ -240,7 +241,7 @@ final class RecordIndexer {
     if (indexed.getVolumeId() == 0) {
       return false;
     }
-    FileStat stat = fileSystem.stat(Volumes.getPath(indexed.getVolumeId()));
+    FileStat stat = fileSystem.statPath(Volumes.getPath(indexed.getVolumeId()));
     return stat == null || stat.size() < indexed.getPosition();
   }
 
@@ -254,7 +255,7 @@ final class RecordIndexer {
     index.putMessage(
         encodePositionKey(lane),
         VolumePosition.newBuilder().setVolumeId(volumeId).setPosition(position).build());
-    index.commit();
+    index.commitWrites();
     index.requireWritable();
   }
 

@@ -131,7 +131,7 @@ public final class ReferenceIndex {
     byte[] fromKey = prefix;
     while (!unreferenced.isEmpty()) {
       List<Row> rows = index.scanPrefix(prefix, fromKey, SCAN_ROW_COUNT);
-      unreferenced = PackRanges.subtract(unreferenced, parseRanges(packId, rows));
+      unreferenced = PackRanges.subtractRanges(unreferenced, parseRanges(packId, rows));
       if (rows.size() < SCAN_ROW_COUNT) {
         break;
       }

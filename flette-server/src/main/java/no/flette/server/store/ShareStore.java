@@ -57,17 +57,17 @@ public final class ShareStore implements Closeable {
   private boolean isClosed;
 
   /** Opens or creates the store and indexes what the last run had not. Blocking. */
-  public static ShareStore open(
+  public static ShareStore openStore(
       Environment environment,
       FileSystem fileSystem,
       KeyValueStore.Factory stores,
       int serverNumber,
       long reservedBytes)
       throws IOException {
-    if (fileSystem.stat(Volumes.DIRECTORY) == null) {
+    if (fileSystem.statPath(Volumes.DIRECTORY) == null) {
       fileSystem.createDirectory(Volumes.DIRECTORY);
     }
-    fileSystem.sync(List.of(""));
+    fileSystem.syncPaths(List.of(""));
     Index index = new Index(stores);
     try {
       return new ShareStore(environment, fileSystem, index, serverNumber, reservedBytes);
@@ -186,7 +186,7 @@ public final class ShareStore implements Closeable {
     List<List<Extent>> extents = findExtents(folderId, ranges);
     ExtentReader reader = new ExtentReader(fileSystem);
     return scheduler
-        .offload(
+        .offloadWork(
             lane,
             () -> {
               try (reader) {
@@ -211,7 +211,7 @@ public final class ShareStore implements Closeable {
   }
 
   public CompletableFuture<Long> readUsableBytes() {
-    return scheduler.offload(Lane.BULK, fileSystem::getUsableBytes);
+    return scheduler.offloadWork(Lane.BULK, fileSystem::getUsableBytes);
   }
 
   /** Starts making the index durable. A failure costs only a longer replay. */
@@ -219,11 +219,11 @@ public final class ShareStore implements Closeable {
     unsyncedBytes = 0;
     unsyncedRecordCount = 0;
     KeyValueStore keyValueStore = index.getStore();
-    scheduler.observe(
-        scheduler.offload(
+    scheduler.observeFuture(
+        scheduler.offloadWork(
             Lane.BULK,
             () -> {
-              keyValueStore.sync();
+              keyValueStore.syncCommits();
               return true;
             }),
         _ -> {},
@@ -247,7 +247,7 @@ public final class ShareStore implements Closeable {
     if (!damages.isEmpty()) {
       LOGGER.warn("{} ranges are damaged, first {}", damages.size(), damages.getFirst().range());
       damages.forEach(damage -> getExtents().markDamaged(damage.extent(), damage.range()));
-      index.commit();
+      index.commitWrites();
       scheduler.execute(damageListener);
     }
   }
@@ -278,7 +278,7 @@ public final class ShareStore implements Closeable {
     DiskFullException.requireSpace(fileSystem, reservedBytes + 1);
     if (bulkQueue.isIdle() && interactiveQueue.isIdle()) {
       try {
-        index.reopen();
+        index.reopenStore();
         indexer.replayVolumes();
       } catch (IOException failure) {
         scheduler.execute(() -> {
@@ -300,7 +300,8 @@ public final class ShareStore implements Closeable {
     List<Entry> entries = new ArrayList<>();
     for (ShareData share : shares) {
       List<PackRange> missing = getExtents().findMissingRanges(folderId, List.of(share.range()));
-      for (List<PackRange> batch : PackRanges.partition(missing, RecordFormat.MAX_DATA_BYTES, 1)) {
+      for (List<PackRange> batch :
+          PackRanges.partitionRanges(missing, RecordFormat.MAX_DATA_BYTES, 1)) {
         PackRange range = batch.getFirst();
         int start = range.offset() - share.range().offset();
         entries.add(

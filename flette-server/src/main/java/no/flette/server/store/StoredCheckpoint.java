@@ -19,8 +19,8 @@ public record StoredCheckpoint(ParsedCheckpoint parsed, long arrivalMillis, bool
     return parsed.checkpoint().folder();
   }
 
-  public boolean supersedes(StoredCheckpoint other) {
-    return parsed.supersedes(other.parsed);
+  public boolean supersedesCheckpoint(StoredCheckpoint other) {
+    return parsed.supersedesCheckpoint(other.parsed);
   }
 
   byte[] encodeKey(Table table) {

@@ -70,7 +70,7 @@ public final class VolumeCompactor {
 
   /** Returns whether the free space is less than a volume above the reserve. */
   public CompletableFuture<Boolean> isNearlyFull() {
-    return scheduler.offload(
+    return scheduler.offloadWork(
         Lane.BULK, () -> fileSystem.getUsableBytes() < reservedBytes + getTargetVolumeBytes());
   }
 
@@ -130,19 +130,19 @@ public final class VolumeCompactor {
     }
     KeyValueStore keyValueStore = index.getStore();
     return scheduler
-        .offload(
+        .offloadWork(
             Lane.BULK,
             () -> {
-              keyValueStore.sync();
-              if (fileSystem.stat(path) != null) {
+              keyValueStore.syncCommits();
+              if (fileSystem.statPath(path) != null) {
                 fileSystem.deleteFile(path);
               }
-              fileSystem.sync(List.of(Volumes.DIRECTORY));
+              fileSystem.syncPaths(List.of(Volumes.DIRECTORY));
               return true;
             })
         .thenRun(() -> {
           volumes.removeVolume(volumeId);
-          index.commit();
+          index.commitWrites();
         });
   }
 

@@ -30,7 +30,7 @@ final class VolumeScanner {
     this.file = file;
     this.volumeId = volumeId;
     this.serverNumber = serverNumber;
-    this.size = file.stat().size();
+    this.size = file.getStat().size();
     this.position = position;
   }
 
@@ -52,7 +52,7 @@ final class VolumeScanner {
     ShareRecord share = record.metadata().getShare();
     PackRange range = Extent.getRecordRange(share);
     ByteBuffer data = ByteBuffer.allocate(range.length());
-    int readBytes = file.read(record.dataPosition(), data.array(), 0, range.length());
+    int readBytes = file.readBytes(record.dataPosition(), data.array(), 0, range.length());
     List<PackRange> blocks = new ArrayList<>();
     for (int block = 0; block < share.getBlockChecksumsCount(); block++) {
       int offset = block * RecordFormat.BLOCK_BYTES;
@@ -62,7 +62,7 @@ final class VolumeScanner {
         blocks.add(new PackRange(range.packId(), range.offset() + offset, length));
       }
     }
-    return PackRanges.coalesce(blocks);
+    return PackRanges.coalesceRanges(blocks);
   }
 
   private @Nullable StoredRecord readRecord() throws IOException {
@@ -109,7 +109,7 @@ final class VolumeScanner {
   /** Bytes past the end of the volume are zero. */
   private ByteBuffer readBytes(long start, int length) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(length);
-    file.read(start, bytes.array(), 0, length);
+    file.readBytes(start, bytes.array(), 0, length);
     return bytes;
   }
 }

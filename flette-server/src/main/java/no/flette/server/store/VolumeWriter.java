@@ -60,9 +60,9 @@ final class VolumeWriter {
     try {
       FileHandle file = volume != null && !startsVolume ? volume : createVolume();
       List<StoredRecord> records = writeEntries(file, entries);
-      file.sync();
+      file.syncFile();
       if (durableSize == 0) {
-        fileSystem.sync(List.of(Volumes.DIRECTORY));
+        fileSystem.syncPaths(List.of(Volumes.DIRECTORY));
       }
       durableSize = writtenSize;
       return records;
@@ -86,7 +86,7 @@ final class VolumeWriter {
     volumeId = Volumes.createNextId(volumeId, lane, random.nextInt());
     durableSize = 0;
     writtenSize = 0;
-    volume = fileSystem.open(Volumes.getPath(volumeId), FileSystem.OpenMode.CREATE_NEW);
+    volume = fileSystem.openFile(Volumes.getPath(volumeId), FileSystem.OpenMode.CREATE_NEW);
     return volume;
   }
 
@@ -121,7 +121,7 @@ final class VolumeWriter {
   private void writeBytes(FileHandle file, ByteBuffer bytes) throws IOException {
     int length = bytes.remaining();
     if (length > 0) {
-      file.write(writtenSize, bytes);
+      file.writeBytes(writtenSize, bytes);
       writtenSize += length;
     }
   }
@@ -137,7 +137,7 @@ final class VolumeWriter {
       if (durableSize == 0) {
         fileSystem.deleteFile(Volumes.getPath(volumeId));
       } else {
-        file.truncate(durableSize);
+        file.truncateFile(durableSize);
       }
     } catch (IOException cleanupFailure) {
       failure.addSuppressed(cleanupFailure);

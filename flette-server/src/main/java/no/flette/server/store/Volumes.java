@@ -45,7 +45,7 @@ final class Volumes {
 
   /** Returns the IDs of the volumes of {@code lane}, oldest first. */
   static List<Long> listIds(FileSystem fileSystem, Lane lane) throws IOException {
-    return fileSystem.list(DIRECTORY).stream()
+    return fileSystem.listDirectory(DIRECTORY).stream()
         .map(DirectoryEntry::name)
         .filter(NAME.asMatchPredicate())
         .map(name -> HexFormat.fromHexDigitsToLong(name, 0, 16))

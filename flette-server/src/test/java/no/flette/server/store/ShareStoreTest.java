@@ -58,7 +58,7 @@ class ShareStoreTest {
               .map(range -> putRange(random.nextBoolean() ? Lane.BULK : Lane.INTERACTIVE, range))
               .toList();
       for (var write : writes) {
-        world.await(write);
+        world.awaitResult(write);
       }
       ranges.forEach(range -> stored.set(range.offset(), range.getEnd()));
     }
@@ -80,7 +80,7 @@ class ShareStoreTest {
   @Test
   void corruptionCostsOneBlockAndARewriteRepairsIt() throws IOException {
     PackRange whole = new PackRange(PACK_ID, 0, 100_000);
-    world.await(putRange(Lane.BULK, whole));
+    world.awaitResult(putRange(Lane.BULK, whole));
     Path volume = getOnlyVolume();
     byte[] bytes = Files.readAllBytes(volume);
     bytes[bytes.length - whole.length() + 20_000] ^= 1;
@@ -90,7 +90,7 @@ class ShareStoreTest {
     PackRange block = new PackRange(PACK_ID, RecordFormat.BLOCK_BYTES, RecordFormat.BLOCK_BYTES);
     assertThat(store.getExtents().findMissingRanges(FOLDER_ID, List.of(whole)))
         .containsExactly(block);
-    world.await(putRange(Lane.INTERACTIVE, whole));
+    world.awaitResult(putRange(Lane.INTERACTIVE, whole));
 
     assertThat(readRange(whole).equals(getBytes(whole))).isTrue();
     store.close();
@@ -102,10 +102,10 @@ class ShareStoreTest {
   void everyTruncationKeepsTheEarlierRecord() throws IOException {
     PackRange first = new PackRange(PACK_ID, 0, 10);
     PackRange second = new PackRange(PACK_ID, 10, 10);
-    world.await(putRange(Lane.BULK, first));
+    world.awaitResult(putRange(Lane.BULK, first));
     Path volume = getOnlyVolume();
     long firstEnd = Files.size(volume);
-    world.await(putRange(Lane.BULK, second));
+    world.awaitResult(putRange(Lane.BULK, second));
     byte[] bytes = Files.readAllBytes(volume);
 
     for (int size = bytes.length - 1; size >= firstEnd; size--) {
@@ -120,9 +120,9 @@ class ShareStoreTest {
 
   private void openStore(String indexName) throws IOException {
     store =
-        ShareStore.open(
+        ShareStore.openStore(
             world.addNode("run" + openCount++).getEnvironment(),
-            FileSystems.open(directory),
+            FileSystems.openRoot(directory),
             SqliteStore.createFactory(directory.resolve(indexName)),
             3,
             0);
@@ -144,7 +144,7 @@ class ShareStoreTest {
   }
 
   private ByteString readRange(PackRange range) throws IOException {
-    return world.await(store.readShares(Lane.BULK, FOLDER_ID, List.of(range))).getFirst();
+    return world.awaitResult(store.readShares(Lane.BULK, FOLDER_ID, List.of(range))).getFirst();
   }
 
   private ByteString getBytes(PackRange range) {

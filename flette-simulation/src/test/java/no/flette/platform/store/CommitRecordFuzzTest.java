@@ -21,7 +21,7 @@ class CommitRecordFuzzTest {
       CommitRecord record = new CommitRecord();
       record.addWrite(new byte[] {number}, new byte[] {number, 7});
       record.addWrite(new byte[] {0}, null);
-      log = log.concat(ByteString.copyFrom(record.encode(number)));
+      log = log.concat(ByteString.copyFrom(record.encodeRecord(number)));
     }
     Fuzzer.fuzzDecoder(
         List.of(log.toByteArray()),

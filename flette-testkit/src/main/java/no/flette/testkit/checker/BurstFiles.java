@@ -40,7 +40,7 @@ final class BurstFiles {
         Files.write(file, Contents.generateBytes(id, Contents.HEADER_BYTES + size));
       }
     }
-    record.append(new Event.BurstWritten(clock.getMillis(), burst.name()));
+    record.appendEvent(new Event.BurstWritten(clock.getMillis(), burst.name()));
   }
 
   /** Verifies the files that arrived since the last call, and returns whether all are present. */
@@ -79,7 +79,8 @@ final class BurstFiles {
 
   private void recordDamage(String file, String description) throws IOException {
     if (damageEventCount++ < MAX_DAMAGE_EVENT_COUNT) {
-      record.append(new BurstDamaged(clock.getMillis(), burst.name() + "/" + file, description));
+      record.appendEvent(
+          new BurstDamaged(clock.getMillis(), burst.name() + "/" + file, description));
     }
   }
 

@@ -131,7 +131,7 @@ final class Checker {
               .orElse(history.listEvents(Event.class).getLast().timeMillis());
       if (!device.equals(burst.device())) {
         report.addBurstDelivery(
-            Delivery.measure(
+            Delivery.measureDelivery(
                 history,
                 reachability,
                 acknowledgedMillis,

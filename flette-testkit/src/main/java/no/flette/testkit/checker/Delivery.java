@@ -16,7 +16,7 @@ record Delivery(
     Supplier<String> describeChange) {
   static final long LIMIT_MILLIS = 60_000;
 
-  static Delivery measure(
+  static Delivery measureDelivery(
       NodeHistory device,
       Reachability reachability,
       long acknowledgedMillis,

@@ -167,7 +167,7 @@ final class DeviceRecorder {
   }
 
   private void runOperation(OperationStarted operation) throws IOException, InterruptedException {
-    record.append(operation);
+    record.appendEvent(operation);
     lastPath = FileNames.getOriginalPath(operation.path());
     if (operation.kind() == OperationKind.RESOLVE) {
       resolveConflict(operation);
@@ -189,7 +189,7 @@ final class DeviceRecorder {
     if (lockFile != null) {
       Files.delete(lockFile);
     }
-    record.append(
+    record.appendEvent(
         new OperationEnded(clock.getMillis(), operation.id(), editor.written, editor.displaced));
     if (editor.displaced.stream().anyMatch(content -> FileNames.isCopy(content.file()))) {
       // Bounds the interval in which DeviceView.isDuplicateRemoval accepts a surviving version.
@@ -212,7 +212,7 @@ final class DeviceRecorder {
       return;
     }
     List<FileContent> written = List.of(new FileContent(path, operation.target()));
-    record.append(new OperationEnded(clock.getMillis(), operation.id(), written, shown));
+    record.appendEvent(new OperationEnded(clock.getMillis(), operation.id(), written, shown));
   }
 
   private void runBurst(Burst burst) throws IOException, InterruptedException {
@@ -228,7 +228,7 @@ final class DeviceRecorder {
       while (!files.verifyNewFiles()) {
         Thread.sleep(SCAN_DELAY_MILLIS);
       }
-      record.append(new Event.BurstShown(clock.getMillis(), burst.name()));
+      record.appendEvent(new Event.BurstShown(clock.getMillis(), burst.name()));
     }
   }
 
@@ -257,7 +257,7 @@ final class DeviceRecorder {
       synchronized (treeLock) {
         scanner.clearCache();
         scanTree();
-        record.append(new Event.Finished(clock.getMillis(), client.listConflicts()));
+        record.appendEvent(new Event.Finished(clock.getMillis(), client.listConflicts()));
       }
     }
     completion.complete(null);
@@ -276,7 +276,7 @@ final class DeviceRecorder {
       return false;
     }
     Collection<FolderStatus> folders = status.get().folders().values();
-    record.append(
+    record.appendEvent(
         condition == WaitCondition.SYNCED
             ? new Event.Synced(
                 startMillis,
@@ -299,7 +299,7 @@ final class DeviceRecorder {
         conflicts.stream().filter(item -> !listedConflicts.contains(item)).toList();
     listedConflicts = Set.copyOf(conflicts);
     if (!added.isEmpty()) {
-      record.append(new Event.ConflictsListed(clock.getMillis(), added));
+      record.appendEvent(new Event.ConflictsListed(clock.getMillis(), added));
     }
   }
 
@@ -311,7 +311,7 @@ final class DeviceRecorder {
       shownFiles.forEach(changed::remove);
       List<String> removed =
           shownFiles.keySet().stream().filter(file -> !files.containsKey(file)).toList();
-      record.append(new Event.Scanned(startMillis, clock.getMillis(), changed, removed));
+      record.appendEvent(new Event.Scanned(startMillis, clock.getMillis(), changed, removed));
       shownFiles = files;
       return files;
     }

@@ -36,7 +36,7 @@ final class Editor {
 
   Editor(Path root, OperationStarted operation) throws IOException {
     this.root = root;
-    this.fileSystem = FileSystems.open(root);
+    this.fileSystem = FileSystems.openRoot(root);
     this.operation = operation;
   }
 
@@ -67,7 +67,7 @@ final class Editor {
       case DELETE_DIRECTORY -> deleteDirectory();
       case RESOLVE -> throw new IllegalArgumentException("RESOLVE is not a file operation");
     }
-    fileSystem.sync(List.of(PathKeys.getParent(path), PathKeys.getParent(operation.target())));
+    fileSystem.syncPaths(List.of(PathKeys.getParent(path), PathKeys.getParent(operation.target())));
   }
 
   private byte[] generateBytes() {
@@ -99,10 +99,10 @@ final class Editor {
     while (written.isEmpty()) {
       try {
         if (Files.exists(root.resolve(path))) {
-          fileSystem.replace(temporaryFile, path, getDisplacedName(path));
+          fileSystem.replaceFile(temporaryFile, path, getDisplacedName(path));
           discardDisplacedFile(path);
         } else {
-          fileSystem.rename(temporaryFile, path);
+          fileSystem.renamePath(temporaryFile, path);
         }
         written.add(new FileContent(path, operation.id()));
       } catch (NoSuchFileException | FileAlreadyExistsException error) {
@@ -163,7 +163,7 @@ final class Editor {
     for (String name : scanDirectory(operation.path()).keySet()) {
       deleteFile(operation.path() + "/" + name);
     }
-    fileSystem.sync(List.of(operation.path()));
+    fileSystem.syncPaths(List.of(operation.path()));
     try {
       Files.deleteIfExists(root.resolve(operation.path()));
     } catch (DirectoryNotEmptyException _) {
@@ -177,7 +177,7 @@ final class Editor {
 
   private boolean moveIfPresent(String source, String target) throws IOException {
     try {
-      fileSystem.rename(source, target);
+      fileSystem.renamePath(source, target);
       return true;
     } catch (NoSuchFileException _) {
       return false;

@@ -40,7 +40,7 @@ final class HistoryRecorder {
     }
     List<HistoryEntry> files =
         history.versions().stream().filter(entry -> entry.kind().equals("file")).toList();
-    record.append(
+    record.appendEvent(
         new Event.HistoryListed(
             startMillis, clock.getMillis(), path, files.stream().map(HistoryEntry::size).toList()));
     List<HistoryEntry> deadFiles = files.stream().filter(entry -> !entry.isLive()).toList();
@@ -61,7 +61,7 @@ final class HistoryRecorder {
     } finally {
       Directories.deleteRecursively(directory);
     }
-    record.append(
+    record.appendEvent(
         new Event.VersionRestored(
             startMillis, clock.getMillis(), entry.path(), entry.size(), contentId, error));
   }

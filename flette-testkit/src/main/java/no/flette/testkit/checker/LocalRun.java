@@ -37,7 +37,7 @@ final class LocalRun {
           machine.getNode(server).wipeStorage();
         }
         for (String server : wipedServers) {
-          machine.getNode(server).start();
+          machine.getNode(server).startDaemon();
         }
       }
       machine.runNodes(List.of(plan.getReader()));

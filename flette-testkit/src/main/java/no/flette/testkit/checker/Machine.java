@@ -32,7 +32,7 @@ final class Machine implements Closeable {
     this.clock = clock;
     this.recordDirectory = Files.createDirectories(recordDirectory);
     this.cluster =
-        ProcessCluster.open(
+        ProcessCluster.openCluster(
             directory.getClusterDirectory(), plan.serverCount(), plan.deviceCount() + 1);
     this.nodes =
         Stream.concat(cluster.getServers().stream(), cluster.getDevices().stream()).toList();
@@ -63,7 +63,7 @@ final class Machine implements Closeable {
   @Override
   public void close() throws IOException {
     // Killing first ends the recorders' requests, which an interrupt does not.
-    nodes.forEach(ClusterNode::kill);
+    nodes.forEach(ClusterNode::killDaemon);
     tasks.close();
     cluster.close();
     for (Closeable resource : resources) {
@@ -93,7 +93,7 @@ final class Machine implements Closeable {
     node.setJavaOptions(proxy.writeHostsFile(node.getHome().directory().resolve("hosts")));
     RecordFile record = new RecordFile(recordDirectory, node.getName());
     resources.add(record);
-    record.append(new Event.RecorderStarted(clock.getMillis()));
+    record.appendEvent(new Event.RecorderStarted(clock.getMillis()));
     DiskFiller filler = new DiskFiller(node.getHome().directory());
     NodeSupervisor supervisor = new NodeSupervisor(plan, node, record, clock, filler);
     supervisorsByNode.put(node.getName(), supervisor);

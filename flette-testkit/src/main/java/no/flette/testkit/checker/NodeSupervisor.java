@@ -35,17 +35,17 @@ final class NodeSupervisor {
   }
 
   void startNode() throws IOException {
-    node.start();
+    node.startDaemon();
     if (node instanceof ClusterDevice device) {
       // A pause survives a power loss.
       device.getClient().setPaused(false);
     }
-    record.append(new Event.NodeUp(clock.getMillis()));
+    record.appendEvent(new Event.NodeUp(clock.getMillis()));
   }
 
   void killNode() throws IOException {
-    record.append(new Event.NodeDown(clock.getMillis(), Fault.Kind.KILL));
-    node.kill();
+    record.appendEvent(new Event.NodeDown(clock.getMillis(), Fault.Kind.KILL));
+    node.killDaemon();
   }
 
   /** Repeats {@code flette grid verify} in the node's home until it succeeds, or a timeout. */
@@ -55,7 +55,7 @@ final class NodeSupervisor {
     do {
       result = node.runFlette("grid", "verify");
     } while (result.exitCode() != 0 && !deadline.getRemaining().isZero());
-    record.append(
+    record.appendEvent(
         new Event.GridVerified(
             clock.getMillis(), result.exitCode() == 0, result.output() + result.errorOutput()));
   }
@@ -80,7 +80,7 @@ final class NodeSupervisor {
   private void superviseUntil(long timeMillis) throws IOException, InterruptedException {
     do {
       clock.sleepUntil(Math.min(timeMillis, clock.getMillis() + HEARTBEAT_INTERVAL_MILLIS));
-      record.append(new Event.Heartbeat(clock.getMillis()));
+      record.appendEvent(new Event.Heartbeat(clock.getMillis()));
       recordClockJump();
       if (recordCrash()) {
         startNode();
@@ -94,8 +94,9 @@ final class NodeSupervisor {
       node.checkNotCrashed();
       return false;
     } catch (IOException crash) {
-      record.append(new Event.NodeCrashed(clock.getMillis(), String.valueOf(crash.getMessage())));
-      node.kill();
+      record.appendEvent(
+          new Event.NodeCrashed(clock.getMillis(), String.valueOf(crash.getMessage())));
+      node.killDaemon();
       return true;
     }
   }
@@ -104,7 +105,7 @@ final class NodeSupervisor {
     long newSkewMillis = clock.measureSkewMillis();
     if (Math.abs(newSkewMillis - skewMillis) >= MIN_CLOCK_JUMP_MILLIS) {
       skewMillis = newSkewMillis;
-      record.append(new Event.ClockJumped(clock.getMillis(), skewMillis));
+      record.appendEvent(new Event.ClockJumped(clock.getMillis(), skewMillis));
     }
   }
 
@@ -119,7 +120,7 @@ final class NodeSupervisor {
     }
     filler.freeDisk();
     try {
-      node.start();
+      node.startDaemon();
     } catch (IOException _) {
       // This start began on the full disk.
       recordCrash();
@@ -131,13 +132,13 @@ final class NodeSupervisor {
       rollBackStorage(fault.endMillis());
       return;
     }
-    record.append(new Event.NodeDown(clock.getMillis(), fault.kind()));
+    record.appendEvent(new Event.NodeDown(clock.getMillis(), fault.kind()));
     switch (fault.kind()) {
       case SUSPEND -> node.suspendProcess();
       case PAUSE -> ((ClusterDevice) node).getClient().setPaused(true);
       case WIPE -> node.wipeStorage();
       case FULL_DISK -> fillDiskUntil(fault.endMillis());
-      default -> node.kill();
+      default -> node.killDaemon();
     }
     clock.sleepUntil(fault.endMillis());
     if (fault.kind() == Fault.Kind.SUSPEND) {
@@ -158,7 +159,7 @@ final class NodeSupervisor {
     }
     startNode();
     superviseUntil(restoreMillis);
-    record.append(new Event.NodeDown(clock.getMillis(), Fault.Kind.ROLLBACK));
+    record.appendEvent(new Event.NodeDown(clock.getMillis(), Fault.Kind.ROLLBACK));
     node.wipeStorage();
     Files.move(backup, storage);
     startNode();

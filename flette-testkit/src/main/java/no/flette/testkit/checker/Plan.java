@@ -37,12 +37,12 @@ record Plan(
   /** An import of {@code fileCount} files into the directory {@code name}. */
   record Burst(String name, String device, long startMillis, int fileCount) {}
 
-  static Plan read(Path directory) throws IOException {
-    return Json.parse(Files.readString(directory.resolve(FILE_NAME)), Plan.class);
+  static Plan readPlan(Path directory) throws IOException {
+    return Json.parseValue(Files.readString(directory.resolve(FILE_NAME)), Plan.class);
   }
 
-  void write(Path directory) throws IOException {
-    Files.writeString(directory.resolve(FILE_NAME), Json.format(this));
+  void writePlan(Path directory) throws IOException {
+    Files.writeString(directory.resolve(FILE_NAME), Json.formatValue(this));
   }
 
   List<String> listServers() {

@@ -20,7 +20,7 @@ import java.util.zip.CRC32C;
 
 /**
  * The append-only record of one node. Each line is {@code CRC32C TYPE JSON} and is synced before
- * {@link #append} returns, so a power loss can damage only the last line. Thread-safe.
+ * {@link #appendEvent} returns, so a power loss can damage only the last line. Thread-safe.
  */
 final class RecordFile implements Closeable {
   private static final Gson GSON = new Gson();
@@ -64,7 +64,7 @@ final class RecordFile implements Closeable {
     return previousEvents;
   }
 
-  synchronized void append(Event event) throws IOException {
+  synchronized void appendEvent(Event event) throws IOException {
     String body = event.getClass().getSimpleName() + " " + GSON.toJson(event);
     ByteBuffer line = UTF_8.encode(computeChecksum(body) + " " + body + "\n");
     while (line.hasRemaining()) {

@@ -24,7 +24,7 @@ record RunDirectory(Path path) {
   }
 
   Plan readPlan() throws IOException {
-    return Plan.read(path);
+    return Plan.readPlan(path);
   }
 
   /** Creates a cluster whose servers are reached through each node's {@link PartitionProxy}. */
@@ -48,6 +48,6 @@ record RunDirectory(Path path) {
       new ServerSettings(new Address(listenHost, plan.getServerPort(index)), repairAfter)
           .writeSettings(layout.getServer(index).home());
     }
-    plan.write(path);
+    plan.writePlan(path);
   }
 }

@@ -122,7 +122,7 @@ final class VersionChecks {
       return;
     }
     report.addDelivery(
-        Delivery.measure(
+        Delivery.measureDelivery(
             view.history,
             reachability,
             operation.acknowledgedMillis(),

@@ -49,7 +49,7 @@ public sealed class ClusterNode permits ClusterDevice {
   }
 
   /** Starts the daemon unless it is started, and waits until it is ready. */
-  public void start() throws IOException {
+  public void startDaemon() throws IOException {
     spawnProcess();
     node.waitUntilReady(requireProcess().toHandle());
   }
@@ -62,7 +62,7 @@ public sealed class ClusterNode permits ClusterDevice {
   }
 
   /** Sends SIGKILL and waits for the exit. Has no effect on a node that is not started. */
-  public synchronized void kill() {
+  public synchronized void killDaemon() {
     if (process != null) {
       process.destroyForcibly().onExit().join();
       process = null;
@@ -70,11 +70,11 @@ public sealed class ClusterNode permits ClusterDevice {
   }
 
   /** Sends SIGTERM and returns the exit code. */
-  public int stop() {
+  public int stopDaemon() {
     Process stopping = requireProcess();
     stopping.destroy();
     int exitCode = stopping.onExit().join().exitValue();
-    kill();
+    killDaemon();
     return exitCode;
   }
 
@@ -90,7 +90,7 @@ public sealed class ClusterNode permits ClusterDevice {
 
   /** Kills the node and deletes a server's data or a device's index. The working copy stays. */
   public synchronized void wipeStorage() throws IOException {
-    kill();
+    killDaemon();
     Directories.deleteRecursively(getStorageDirectory());
   }
 

@@ -34,20 +34,20 @@ public final class ProcessCluster implements Closeable {
   }
 
   /** Creates the homes of a cluster on free ports, with every folder on every device. */
-  public static ProcessCluster create(
+  public static ProcessCluster createCluster(
       Path directory, int serverCount, int deviceCount, String... folderNames) throws IOException {
-    return create(
+    return createCluster(
         directory, ClusterSpec.createLocal(serverCount, deviceCount, List.of(folderNames)));
   }
 
   /** Creates the homes in a new or empty {@code directory}. Starts nothing. */
-  public static ProcessCluster create(Path directory, ClusterSpec spec) throws IOException {
+  public static ProcessCluster createCluster(Path directory, ClusterSpec spec) throws IOException {
     ClusterInitializer.createCluster(new ClusterLayout(directory), spec);
-    return open(directory, spec.serverCount(), spec.deviceCount());
+    return openCluster(directory, spec.serverCount(), spec.deviceCount());
   }
 
   /** Uses the homes that exist in {@code directory}. Starts nothing. */
-  public static ProcessCluster open(Path directory, int serverCount, int deviceCount) {
+  public static ProcessCluster openCluster(Path directory, int serverCount, int deviceCount) {
     ProcessCluster cluster =
         new ProcessCluster(new ClusterLayout(directory), serverCount, deviceCount);
     Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
@@ -79,7 +79,7 @@ public final class ProcessCluster implements Closeable {
       node.spawnProcess();
     }
     for (ClusterNode node : nodes) {
-      node.start();
+      node.startDaemon();
     }
   }
 
@@ -136,7 +136,7 @@ public final class ProcessCluster implements Closeable {
   }
 
   private void killNodes() {
-    listNodes().forEach(ClusterNode::kill);
+    listNodes().forEach(ClusterNode::killDaemon);
   }
 
   private List<ClusterNode> listNodes() {

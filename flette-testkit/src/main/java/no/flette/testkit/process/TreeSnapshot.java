@@ -32,7 +32,7 @@ public record TreeSnapshot(SortedMap<String, String> descriptionsByPath) {
   private static final int MAX_REPORTED_DIFFERENCES = 20;
 
   /** Reads every byte under {@code root}, in parallel. The tree must not change meanwhile. */
-  public static TreeSnapshot read(Path root) throws IOException {
+  public static TreeSnapshot readTree(Path root) throws IOException {
     List<Path> paths = new ArrayList<>();
     collectPaths(root, root.resolve(".flette"), paths);
     try {
@@ -61,7 +61,7 @@ public record TreeSnapshot(SortedMap<String, String> descriptionsByPath) {
 
   /** Fails with the first differences unless the tree under {@code root} equals this snapshot. */
   public void verifyTree(Path root) throws IOException {
-    List<String> differences = listDifferences(read(root));
+    List<String> differences = listDifferences(readTree(root));
     if (!differences.isEmpty()) {
       throw new IOException(
           differences.stream()

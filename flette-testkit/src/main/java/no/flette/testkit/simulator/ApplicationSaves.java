@@ -21,11 +21,11 @@ final class ApplicationSaves {
   }
 
   private final RunContext context;
-  private final Workstation station;
+  private final Workstation workstation;
 
-  ApplicationSaves(RunContext context, Workstation station) {
+  ApplicationSaves(RunContext context, Workstation workstation) {
     this.context = context;
-    this.station = station;
+    this.workstation = workstation;
   }
 
   void saveThroughTemporaryFile(String path, int contentId, OldFile oldFile) throws IOException {
@@ -34,49 +34,49 @@ final class ApplicationSaves {
     Action finish =
         () -> {
           requireApplicationFile(temporary);
-          if (station.editor.isDirectory(path)) {
-            station.disk.deleteFile(temporary);
+          if (workstation.editor.isDirectory(path)) {
+            workstation.disk.deleteFile(temporary);
           } else {
-            station.editor.moveOver(temporary, path, contentId);
+            workstation.editor.moveOver(temporary, path, contentId);
           }
-          station.setBusy(path, false);
+          workstation.setBusy(path, false);
         };
-    station.continueLater(
+    workstation.continueLater(
         0.5,
         () -> {
           removeOldFile(path, oldFile);
-          station.continueLater(2, finish);
+          workstation.continueLater(2, finish);
         });
   }
 
   /** Truncates the file, and writes it in two halves through one handle. */
   void saveSlowlyInPlace(String path, int contentId) throws IOException {
-    ShownVersion seen = station.reader.findVersion(path);
+    ShownVersion seen = workstation.reader.findVersion(path);
     if (seen != null && (seen.type() != FileStat.Type.FILE || seen.role() != Role.MAIN)) {
       return;
     }
-    context.world.trace(station.name + " starts writing c" + contentId + " to " + path);
-    station.setBusy(path, true);
-    station.writeHandleSequences.put(path, Long.MAX_VALUE);
+    context.world.traceMessage(workstation.name + " starts writing c" + contentId + " to " + path);
+    workstation.setBusy(path, true);
+    workstation.writeHandleSequences.put(path, Long.MAX_VALUE);
     // The truncation destroys the old version before the new one exists.
-    Write truncation = seen == null ? null : station.editor.recordDelete(seen);
+    Write truncation = seen == null ? null : workstation.editor.recordDelete(seen);
     byte[] bytes = context.contents.getBytes(contentId);
     int half = bytes.length / 2;
     FileHandle file =
-        station.disk.open(path, seen == null ? OpenMode.CREATE_NEW : OpenMode.READ_WRITE);
-    file.truncate(0);
-    file.write(0, ByteBuffer.wrap(bytes, 0, half));
-    station.continueLater(
+        workstation.disk.openFile(path, seen == null ? OpenMode.CREATE_NEW : OpenMode.READ_WRITE);
+    file.truncateFile(0);
+    file.writeBytes(0, ByteBuffer.wrap(bytes, 0, half));
+    workstation.continueLater(
         4,
         () -> {
-          file.write(half, ByteBuffer.wrap(bytes, half, bytes.length - half));
+          file.writeBytes(half, ByteBuffer.wrap(bytes, half, bytes.length - half));
           file.close();
           if (truncation != null) {
             context.history.removeWrite(truncation);
           }
-          station.editor.recordSave(path, contentId, seen);
-          station.setBusy(path, false);
-          station.writeHandleSequences.put(path, context.history.advanceSequence());
+          workstation.editor.recordSave(path, contentId, seen);
+          workstation.setBusy(path, false);
+          workstation.writeHandleSequences.put(path, context.history.advanceSequence());
         });
   }
 
@@ -90,55 +90,56 @@ final class ApplicationSaves {
             + path.substring(nameStart)
             + WorkingCopyReader.LOCK_SUFFIX;
     beginSequence(path, lock, new byte[] {1});
-    station.continueLater(10, () -> saveOrClose(document, lock));
+    workstation.continueLater(10, () -> saveOrClose(document, lock));
   }
 
   private void saveOrClose(ShownVersion loaded, String lock) throws IOException {
     String path = loaded.diskPath();
-    ShownVersion current = station.reader.findVersion(path);
+    ShownVersion current = workstation.reader.findVersion(path);
     if (current == null || current.key().contentId() != loaded.key().contentId()) {
       throw new Violation(
           Invariant.P3_CONCURRENT_KEPT,
-          station.name + " replaced open " + loaded.key() + " with " + current);
+          workstation.name + " replaced open " + loaded.key() + " with " + current);
     }
     if (context.drawChance(0.5)) {
-      station.editor.writeInPlace(path, station.user.createContent(path));
-      ShownVersion saved = Objects.requireNonNull(station.reader.findVersion(path));
-      station.continueLater(5, () -> saveOrClose(saved, lock));
+      workstation.editor.writeInPlace(path, workstation.user.createContent(path));
+      ShownVersion saved = Objects.requireNonNull(workstation.reader.findVersion(path));
+      workstation.continueLater(5, () -> saveOrClose(saved, lock));
     } else {
-      context.world.trace(station.name + " closes " + path);
+      context.world.traceMessage(workstation.name + " closes " + path);
       requireApplicationFile(lock);
-      station.disk.deleteFile(lock);
-      station.setBusy(path, false);
+      workstation.disk.deleteFile(lock);
+      workstation.setBusy(path, false);
     }
   }
 
   private void removeOldFile(String path, OldFile oldFile) throws IOException {
-    ShownVersion old = station.reader.findVersion(path);
+    ShownVersion old = workstation.reader.findVersion(path);
     if (old == null || oldFile == OldFile.OVERWRITTEN) {
       return;
     }
     String backup = path + ".bak";
     if (oldFile == OldFile.RENAMED_TO_BACKUP
-        && !station.isBusy(backup)
-        && station.editor.isObservableMove(old.key().contentId(), backup)) {
-      station.editor.renameFile(old, backup);
+        && !workstation.isBusy(backup)
+        && workstation.editor.isObservableMove(old.key().contentId(), backup)) {
+      workstation.editor.renameFile(old, backup);
     } else {
-      station.editor.deleteEntry(path);
+      workstation.editor.deleteEntry(path);
     }
   }
 
   private void beginSequence(String path, String applicationPath, byte[] bytes) throws IOException {
-    context.world.trace(station.name + " creates " + applicationPath);
-    station.setBusy(path, true);
+    context.world.traceMessage(workstation.name + " creates " + applicationPath);
+    workstation.setBusy(path, true);
     context.applicationPaths.add(applicationPath);
-    station.disk.writeFile(applicationPath, bytes);
+    workstation.disk.writeFile(applicationPath, bytes);
   }
 
   private void requireApplicationFile(String path) throws IOException {
-    if (station.disk.stat(path) == null) {
+    if (workstation.disk.statPath(path) == null) {
       throw new Violation(
-          Invariant.I8_LOCAL_BYTES_KEPT, station.name + " removed the application's file " + path);
+          Invariant.I8_LOCAL_BYTES_KEPT,
+          workstation.name + " removed the application's file " + path);
     }
   }
 }

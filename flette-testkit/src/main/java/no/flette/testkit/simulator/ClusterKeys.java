@@ -16,7 +16,7 @@ import no.flette.platform.net.Address;
 
 /** Keys and memberships that all simulated clusters share, because generating them is slow. */
 final class ClusterKeys {
-  static final Administrator ADMINISTRATOR = Administrator.generate(new SplittableRandom(0));
+  static final Administrator ADMINISTRATOR = Administrator.generateKeys(new SplittableRandom(0));
 
   private static final int SERVER_PORT = 7000;
   private static final Map<String, Identity> IDENTITIES = new ConcurrentHashMap<>();
@@ -36,7 +36,7 @@ final class ClusterKeys {
 
   static Identity getIdentity(String nodeName) {
     return IDENTITIES.computeIfAbsent(
-        nodeName, _ -> Identity.generate(new SplittableRandom(nodeName.hashCode())));
+        nodeName, _ -> Identity.generateIdentity(new SplittableRandom(nodeName.hashCode())));
   }
 
   /** Returns a membership with one folder that every device can write. */

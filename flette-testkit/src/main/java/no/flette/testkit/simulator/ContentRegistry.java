@@ -36,13 +36,13 @@ final class ContentRegistry {
     if (random.nextInt(4) != 0) {
       random.nextBytes(bytes);
     }
-    return register(bytes);
+    return registerContent(bytes);
   }
 
   /** Creates a content that differs from {@code baseId} only in its first bytes. */
   int deriveContent(int baseId) {
     byte[] base = contents.get(baseId);
-    return register(Arrays.copyOf(base, Math.max(MIN_BYTES, base.length)));
+    return registerContent(Arrays.copyOf(base, Math.max(MIN_BYTES, base.length)));
   }
 
   byte[] getBytes(int contentId) {
@@ -58,7 +58,7 @@ final class ContentRegistry {
     return text.startsWith(prefix) ? Integer.parseInt(text.substring(prefix.length())) : UNKNOWN;
   }
 
-  private int register(byte[] bytes) {
+  private int registerContent(byte[] bytes) {
     ByteBuffer.wrap(bytes).putInt(contents.size());
     contents.add(bytes);
     return contents.size() - 1;

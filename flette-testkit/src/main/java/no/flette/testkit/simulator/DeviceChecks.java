@@ -20,31 +20,32 @@ import no.flette.testkit.simulator.WorkingCopyReader.ShownVersion;
 /** Collects what one device claims and shows, and submits it to the oracle. */
 final class DeviceChecks {
   private final RunContext context;
-  private final Workstation station;
+  private final Workstation workstation;
 
-  DeviceChecks(RunContext context, Workstation station) {
+  DeviceChecks(RunContext context, Workstation workstation) {
     this.context = context;
-    this.station = station;
+    this.workstation = workstation;
   }
 
   /** Calls {@code awaitSynced} or {@code awaitAcknowledged}, and checks the claim on completion. */
   void startWait(boolean isSynced, Runnable onCompletion) {
-    station.runOnDevice(() -> {
+    workstation.runOnDevice(() -> {
       long callSequence = context.history.advanceSequence();
-      String label = station.name + (isSynced ? " awaitSynced@" : " awaitAcknowledged@");
-      context.world.trace(label + callSequence + " starts");
-      DeviceApi api = station.device.getProgram();
+      String label = workstation.name + (isSynced ? " awaitSynced@" : " awaitAcknowledged@");
+      context.world.traceMessage(label + callSequence + " starts");
+      DeviceApi api = workstation.device.getProgram();
       CompletableFuture<Void> wait = isSynced ? api.awaitSynced() : api.awaitAcknowledged();
       Consumer<List<BlockedPath>> complete =
           unreadable -> {
-            context.world.trace(label + callSequence + " completes; unreadable " + unreadable);
+            context.world.traceMessage(
+                label + callSequence + " completes; unreadable " + unreadable);
             RunContext.runAction(() -> completeWait(callSequence, isSynced, unreadable));
           };
-      station
+      workstation
           .device
           .getEnvironment()
           .scheduler()
-          .observe(
+          .observeFuture(
               wait,
               _ -> {
                 complete.accept(List.of());
@@ -54,7 +55,7 @@ final class DeviceChecks {
                 if (error instanceof UnreadableChangesException failure) {
                   complete.accept(failure.getPaths());
                 } else {
-                  context.world.trace(label + callSequence + " fails: " + error);
+                  context.world.traceMessage(label + callSequence + " fails: " + error);
                 }
               });
     });
@@ -62,38 +63,38 @@ final class DeviceChecks {
 
   /** Runs the checks that hold at every instant. */
   void checkSafety() throws IOException {
-    if (!station.isAccessible()) {
+    if (!workstation.isAccessible()) {
       return;
     }
     // Listing the versions checks that a user saved each of them.
     listIdleVersions();
-    List<Integer> contentIds = station.reader.listAllContentIds();
+    List<Integer> contentIds = workstation.reader.listAllContentIds();
     context.oracle.checkLocalBytesKept(
-        station.name,
-        context.wire.getLastPublishedSequence(station.name),
+        workstation.name,
+        context.wire.getLastPublishedSequence(workstation.name),
         key -> contentIds.contains(key.contentId()) || isKnownElsewhere(key));
-    if (station.device.isRunning()) {
-      if (station.hasEstablishedIndex && station.device.isAdopting()) {
+    if (workstation.device.isRunning()) {
+      if (workstation.hasEstablishedIndex && workstation.device.isAdopting()) {
         throw new Violation(
-            Invariant.P2_REPLACED, station.name + " discarded the bases in its index");
+            Invariant.P2_REPLACED, workstation.name + " discarded the bases in its index");
       }
-      for (DeviceApi.Conflict conflict : station.device.listConflicts()) {
-        context.oracle.checkConflictIsConcurrent(station.name, identifyBySize(conflict));
+      for (DeviceApi.Conflict conflict : workstation.device.listConflicts()) {
+        context.oracle.checkConflictIsConcurrent(workstation.name, identifyBySize(conflict));
       }
     }
   }
 
   /** Checks a device that has nothing left to do, and returns what all devices must agree on. */
   Set<String> checkConverged() throws IOException {
-    if (!station.device.isRunning()) {
-      throw new Violation(Invariant.P5_VISIBLE, station.name + " is not running");
+    if (!workstation.device.isRunning()) {
+      throw new Violation(Invariant.P5_VISIBLE, workstation.name + " is not running");
     }
-    DeviceApi.FolderStatus status = station.device.getFolderStatus();
+    DeviceApi.FolderStatus status = workstation.device.getFolderStatus();
     if (status.queuedCount() + status.downloadCount() + status.blockedCount() > 0) {
-      throw new Violation(Invariant.P5_VISIBLE, station.name + " is not idle: " + status);
+      throw new Violation(Invariant.P5_VISIBLE, workstation.name + " is not idle: " + status);
     }
     List<ShownVersion> shown = new ArrayList<>(listIdleVersions());
-    context.oracle.checkConverged(station.name, WorkingCopyReader.collectKeys(shown));
+    context.oracle.checkConverged(workstation.name, WorkingCopyReader.collectKeys(shown));
     checkOrphans(status, WorkingCopyReader.collectKeys(shown));
     Set<String> summary = new TreeSet<>();
     shown.replaceAll(file -> isRepublishedCopy(file) ? file.toOrdinaryFile() : file);
@@ -101,10 +102,10 @@ final class DeviceChecks {
     for (ShownVersion version : shown) {
       VersionKey published = new VersionKey(version.publishedPath(), version.key().contentId());
       if (!summary.add(published.toString()) || version.role() == Role.INCOMING_COPY) {
-        throw new Violation(Invariant.P2_REPLACED, station.name + " has surplus " + version);
+        throw new Violation(Invariant.P2_REPLACED, workstation.name + " has surplus " + version);
       }
     }
-    for (Map.Entry<String, FileStat> entry : station.device.listEntries().entrySet()) {
+    for (Map.Entry<String, FileStat> entry : workstation.device.listEntries().entrySet()) {
       String prefix = entry.getKey() + "/";
       if (entry.getValue().type() == FileStat.Type.DIRECTORY
           && context.applicationPaths.stream().noneMatch(path -> path.startsWith(prefix))) {
@@ -116,36 +117,39 @@ final class DeviceChecks {
 
   private void completeWait(long callSequence, boolean isSynced, List<BlockedPath> unreadable)
       throws IOException {
-    if (station.inaccessibleSequence > callSequence) {
+    if (workstation.inaccessibleSequence > callSequence) {
       // A wait reports what the device cannot read as blocked, and does not cover it.
       return;
     }
-    station.hasEstablishedIndex = true;
+    workstation.hasEstablishedIndex = true;
     // Commits sent after the call can hold later changes only if the user made some.
     long coveredSequence =
-        station.lastActionSequence > callSequence || station.isResolving
+        workstation.lastActionSequence > callSequence || workstation.isResolving
             ? callSequence
             : Long.MAX_VALUE;
-    context.wire.checkAcknowledged(station.name, station.indexResetSequence, coveredSequence);
+    context.wire.checkAcknowledged(
+        workstation.name, workstation.indexResetSequence, coveredSequence);
     context.acknowledgedCount +=
-        context.history.acknowledge(
-            station.name,
+        context.history.acknowledgeOperations(
+            workstation.name,
             write ->
                 write.completedSequence < callSequence
-                    && !station.wasOpenSince(write.path, callSequence)
+                    && !workstation.wasOpenSince(write.path, callSequence)
                     && unreadable.stream()
                         .noneMatch(
                             b -> b.path().isEmpty() || Oracle.areRelated(b.path(), write.path)));
-    if (context.history.listUnacknowledged(station.name).isEmpty()) {
-      station.acknowledgedSequence = Math.max(station.acknowledgedSequence, callSequence);
+    if (context.history.listUnacknowledged(workstation.name).isEmpty()) {
+      workstation.acknowledgedSequence = Math.max(workstation.acknowledgedSequence, callSequence);
     }
-    if (isSynced && unreadable.isEmpty() && station.device.getFolderStatus().blockedCount() == 0) {
+    if (isSynced
+        && unreadable.isEmpty()
+        && workstation.device.getFolderStatus().blockedCount() == 0) {
       context.oracle.checkSynced(
-          station.name,
+          workstation.name,
           WorkingCopyReader.collectKeys(listIdleVersions()),
           callSequence,
-          path -> station.wasBusySince(path, callSequence));
-      station.isIndexLost = false;
+          path -> workstation.wasBusySince(path, callSequence));
+      workstation.isIndexLost = false;
     }
   }
 
@@ -153,7 +157,7 @@ final class DeviceChecks {
   private boolean isRepublishedCopy(ShownVersion file) {
     return !file.diskPath().equals(file.key().path())
         && context.expiredDiskPaths.contains(file.diskPath())
-        && station.device.listConflicts().stream()
+        && workstation.device.listConflicts().stream()
             .filter(conflict -> conflict.path().equals(file.publishedPath()))
             .flatMap(conflict -> conflict.versions().stream())
             .noneMatch(version -> version.file().equals(file.diskPath()));
@@ -163,16 +167,16 @@ final class DeviceChecks {
   private void checkOrphans(DeviceApi.FolderStatus status, Set<VersionKey> shown)
       throws IOException {
     Set<Integer> contentIds = new HashSet<>();
-    for (String path : station.device.listOrphanPaths()) {
+    for (String path : workstation.device.listOrphanPaths()) {
       String directoryName = path.split("/", -1)[1];
       if (status.problems().stream().noneMatch(problem -> problem.contains(directoryName))) {
-        throw new Violation(Invariant.P6_INTACT, station.name + " does not report " + path);
+        throw new Violation(Invariant.P6_INTACT, workstation.name + " does not report " + path);
       }
-      contentIds.add(station.reader.identifyContent(path));
+      contentIds.add(workstation.reader.identifyContent(path));
     }
-    for (Write write : station.displacedWrites) {
+    for (Write write : workstation.displacedWrites) {
       if (!contentIds.contains(write.contentId) && !Oracle.isAccountedFor(write, shown)) {
-        throw new Violation(Invariant.P6_INTACT, station.name + " dropped displaced " + write);
+        throw new Violation(Invariant.P6_INTACT, workstation.name + " dropped displaced " + write);
       }
     }
   }
@@ -184,7 +188,8 @@ final class DeviceChecks {
   }
 
   private List<ShownVersion> listIdleVersions() throws IOException {
-    return station.reader.listVersions(path -> !station.wasOpenSince(path, Long.MAX_VALUE - 1));
+    return workstation.reader.listVersions(
+        path -> !workstation.wasOpenSince(path, Long.MAX_VALUE - 1));
   }
 
   private void checkConflictFlags(List<ShownVersion> shown) throws IOException {
@@ -192,18 +197,18 @@ final class DeviceChecks {
     for (ShownVersion version : shown) {
       if (version.role() == Role.CONFLICT_COPY) {
         expected.add(version.publishedPath());
-        if (station.disk.stat(version.publishedPath()) == null) {
+        if (workstation.disk.statPath(version.publishedPath()) == null) {
           throw new Violation(
-              Invariant.P3_CONCURRENT_KEPT, station.name + " has only a copy: " + version);
+              Invariant.P3_CONCURRENT_KEPT, workstation.name + " has only a copy: " + version);
         }
       }
     }
     Set<String> flagged = new TreeSet<>();
-    station.device.listConflicts().forEach(conflict -> flagged.add(conflict.path()));
+    workstation.device.listConflicts().forEach(conflict -> flagged.add(conflict.path()));
     if (!flagged.equals(expected)) {
       throw new Violation(
           Invariant.P3_CONCURRENT_KEPT,
-          station.name + " flags " + flagged + " but has conflict copies of " + expected);
+          workstation.name + " flags " + flagged + " but has conflict copies of " + expected);
     }
   }
 

@@ -19,8 +19,8 @@ final class DeviceFaults {
   private static final long FREE_DISK_BYTES = 1L << 40;
   private static final Duration ADOPTION_POLL_INTERVAL = Duration.ofMillis(100);
 
-  private interface StationAction {
-    void run(Workstation station) throws IOException;
+  private interface WorkstationAction {
+    void run(Workstation workstation) throws IOException;
   }
 
   private final RunContext context;
@@ -33,7 +33,7 @@ final class DeviceFaults {
 
   void addFaults(Map<String, Action> faults) {
     faults.put("device power loss", () -> chooseStation().losePower());
-    faults.put("device crash at a step", () -> runAtStep(s -> s.device.getNode().crash()));
+    faults.put("device crash at a step", () -> runAtStep(s -> s.device.getNode().crashNode()));
     faults.put("device power loss at a step", () -> runAtStep(Workstation::losePower));
     faults.put("device disk full", () -> fillDisk(chooseStation().disk));
     faults.put("watcher faults", () -> disturbWatcher(chooseStation().disk));
@@ -47,9 +47,9 @@ final class DeviceFaults {
     faults.put(
         "device index loss with an unreadable entry",
         () ->
-            applyToIdleStation(station -> {
-              loseIndex(station);
-              makeEntryUnreadable(station);
+            applyToIdleStation(workstation -> {
+              loseIndex(workstation);
+              makeEntryUnreadable(workstation);
             }));
     faults.put("device rollback", () -> applyToIdleStation(this::scheduleRollback));
     faults.put("device clone", () -> applyToIdleStation(this::cloneDevice));
@@ -64,9 +64,9 @@ final class DeviceFaults {
     injector.recoverLater(() -> disk.setUsableBytes(FREE_DISK_BYTES));
   }
 
-  private void runAtStep(StationAction action) {
-    Workstation station = chooseStation();
-    station.supervisor.runAtStep(context.random.nextInt(1, 150), () -> action.run(station));
+  private void runAtStep(WorkstationAction action) {
+    Workstation workstation = chooseStation();
+    workstation.supervisor.runAtStep(context.random.nextInt(1, 150), () -> action.run(workstation));
   }
 
   private void disturbWatcher(SimulatedDisk disk) {
@@ -80,97 +80,97 @@ final class DeviceFaults {
   }
 
   /** The setting survives restarts and restores, so the healed phase resumes every device. */
-  private void pauseTraffic(Workstation station) {
-    station.setTrafficPaused(true);
-    injector.recoverLater(() -> station.setTrafficPaused(false));
+  private void pauseTraffic(Workstation workstation) {
+    workstation.setTrafficPaused(true);
+    injector.recoverLater(() -> workstation.setTrafficPaused(false));
   }
 
-  private void makeEntryUnreadable(Workstation station) throws IOException {
-    List<String> paths = List.copyOf(station.device.listEntries().keySet());
+  private void makeEntryUnreadable(Workstation workstation) throws IOException {
+    List<String> paths = List.copyOf(workstation.device.listEntries().keySet());
     String path = paths.isEmpty() || context.drawChance(0.2) ? "" : context.chooseElement(paths);
-    context.world.trace(station.name + " cannot read '" + path + "'");
-    station.disk.makeUnreadable(path);
-    denyAccess(station, station.disk::makeAllReadable);
+    context.world.traceMessage(workstation.name + " cannot read '" + path + "'");
+    workstation.disk.makeUnreadable(path);
+    denyAccess(workstation, workstation.disk::makeAllReadable);
   }
 
   /**
    * A device whose index has no file yet cannot tell the mount point from a new working copy. It
    * stops when the real root returns, and the user follows its advice to remove the index.
    */
-  private void unmountRoot(Workstation station) {
-    Runnable reattach = station.disk.detachRoot();
-    station.hasEstablishedIndex = false;
+  private void unmountRoot(Workstation workstation) {
+    Runnable reattach = workstation.disk.detachRoot();
+    workstation.hasEstablishedIndex = false;
     denyAccess(
-        station,
+        workstation,
         () -> {
-          boolean isMountPointAdopted = !station.disk.listRecursively().isEmpty();
+          boolean isMountPointAdopted = !workstation.disk.listRecursively().isEmpty();
           reattach.run();
           if (isMountPointAdopted) {
-            loseIndex(station);
+            loseIndex(workstation);
           }
         });
   }
 
-  private void denyAccess(Workstation station, Action restoreAccess) {
-    context.world.trace(station.name + " loses access to its working copy");
-    station.inaccessibleSequence = Long.MAX_VALUE;
+  private void denyAccess(Workstation workstation, Action restoreAccess) {
+    context.world.traceMessage(workstation.name + " loses access to its working copy");
+    workstation.inaccessibleSequence = Long.MAX_VALUE;
     injector.recoverLater(() -> {
-      context.world.trace(station.name + " regains access to its working copy");
+      context.world.traceMessage(workstation.name + " regains access to its working copy");
       restoreAccess.run();
-      station.inaccessibleSequence = context.history.advanceSequence();
+      workstation.inaccessibleSequence = context.history.advanceSequence();
     });
   }
 
-  private void wipeDevice(Workstation station) {
-    context.history.listUnacknowledged(station.name).forEach(write -> write.isOptional = true);
-    recordIndexReset(station, false);
-    station.device.getNode().wipe();
+  private void wipeDevice(Workstation workstation) {
+    context.history.listUnacknowledged(workstation.name).forEach(write -> write.isOptional = true);
+    recordIndexReset(workstation, false);
+    workstation.device.getNode().wipeDisks();
   }
 
   /** A user races with the swap of an install, and the index is lost a few steps later. */
-  private void loseIndexInInstall(Workstation station) {
-    station.supervisor.runBeforeReplace(() -> {
-      station.user.changeAccessedPath();
-      station.supervisor.runAtStep(
+  private void loseIndexInInstall(Workstation workstation) {
+    workstation.supervisor.runBeforeReplace(() -> {
+      workstation.user.changeAccessedPath();
+      workstation.supervisor.runAtStep(
           context.random.nextInt(2, 30),
           () -> {
-            if (station.isAccessible()) {
-              station.finishApplications();
-              loseIndex(station);
+            if (workstation.isAccessible()) {
+              workstation.finishApplications();
+              loseIndex(workstation);
             }
           });
     });
   }
 
   /** A save that an install has displaced must then be published, or be a reported orphan. */
-  private void loseIndex(Workstation station) throws IOException {
-    List<ShownVersion> files = station.reader.listVersions(_ -> true);
+  private void loseIndex(Workstation workstation) throws IOException {
+    List<ShownVersion> files = workstation.reader.listVersions(_ -> true);
     Set<VersionKey> shown = WorkingCopyReader.collectKeys(files);
-    for (Write write : context.history.listUnacknowledged(station.name)) {
+    for (Write write : context.history.listUnacknowledged(workstation.name)) {
       if (write.possibleChildren.isEmpty() && !shown.contains(write.getKey())) {
         if (!write.isOptional
             && !write.isDelete()
             && context.history.findVersions(write.getKey()).size() == 1) {
-          station.displacedWrites.add(write);
+          workstation.displacedWrites.add(write);
         }
         write.isOptional = true;
       }
     }
     if (context.scenario.hasShortRetention()) {
-      excuseCollectedVersions(station, files);
+      excuseCollectedVersions(workstation, files);
     }
-    context.history.listUnacknowledged(station.name).forEach(context.history::forgetBase);
-    station.inheritedWrites.forEach(write -> write.certainParents.clear());
-    recordIndexReset(station, true);
-    station.device.getNode().wipeStores();
+    context.history.listUnacknowledged(workstation.name).forEach(context.history::forgetBase);
+    workstation.inheritedWrites.forEach(write -> write.certainParents.clear());
+    recordIndexReset(workstation, true);
+    workstation.device.getNode().wipeStores();
   }
 
   /**
    * A new index cannot recognize a collected version, and publishes it again. That excuses only the
    * versions whose retention expires before the adoption ends.
    */
-  private void excuseCollectedVersions(Workstation station, List<ShownVersion> files) {
-    context.schedule(
+  private void excuseCollectedVersions(Workstation workstation, List<ShownVersion> files) {
+    context.scheduleAction(
         ADOPTION_POLL_INTERVAL,
         () -> {
           for (ShownVersion file : files) {
@@ -181,8 +181,8 @@ final class DeviceFaults {
               }
             }
           }
-          if (!station.device.isRunning() || isAdoptionPending(station)) {
-            excuseCollectedVersions(station, files);
+          if (!workstation.device.isRunning() || isAdoptionPending(workstation)) {
+            excuseCollectedVersions(workstation, files);
           }
         });
   }
@@ -191,62 +191,63 @@ final class DeviceFaults {
    * A folder that is not open yet, or is adopting, reports a problem. Unread paths are matched
    * later.
    */
-  private static boolean isAdoptionPending(Workstation station) {
-    DeviceApi.FolderStatus status = station.device.getFolderStatus();
+  private static boolean isAdoptionPending(Workstation workstation) {
+    DeviceApi.FolderStatus status = workstation.device.getFolderStatus();
     return status.problems().stream().anyMatch(problem -> !problem.contains("orphans-"))
-        || (station.isIndexLost && station.inaccessibleSequence > station.indexResetSequence);
+        || (workstation.isIndexLost
+            && workstation.inaccessibleSequence > workstation.indexResetSequence);
   }
 
-  private void scheduleRollback(Workstation station) {
-    if (station.isIndexLost) {
+  private void scheduleRollback(Workstation workstation) {
+    if (workstation.isIndexLost) {
       return;
     }
-    context.world.trace(station.name + " is backed up");
-    SimulatedNode.Snapshot snapshot = station.device.getNode().takeSnapshot();
+    context.world.traceMessage(workstation.name + " is backed up");
+    SimulatedNode.Snapshot snapshot = workstation.device.getNode().takeSnapshot();
     long snapshotSequence = context.history.advanceSequence();
-    List<Write> queued = context.history.listUnacknowledged(station.name);
+    List<Write> queued = context.history.listUnacknowledged(workstation.name);
     injector.recoverLater(() -> {
-      if (station.isAccessible()) {
-        station.finishApplications();
-        inheritWrites(station, queued);
-        for (Write write : context.history.listUnacknowledged(station.name)) {
+      if (workstation.isAccessible()) {
+        workstation.finishApplications();
+        inheritWrites(workstation, queued);
+        for (Write write : context.history.listUnacknowledged(workstation.name)) {
           write.isOptional |= write.completedSequence > snapshotSequence;
         }
-        recordIndexReset(station, false);
-        station.device.getNode().restoreSnapshot(snapshot);
+        recordIndexReset(workstation, false);
+        workstation.device.getNode().restoreSnapshot(snapshot);
       }
     });
   }
 
-  private void cloneDevice(Workstation station) {
-    if (!station.isIndexLost && context.workstations.size() < MAX_WORKSTATION_COUNT) {
-      Workstation clone = new Workstation(context, context.cluster.cloneDevice(station.device));
-      inheritWrites(clone, context.history.listUnacknowledged(station.name));
-      inheritWrites(clone, station.inheritedWrites);
+  private void cloneDevice(Workstation workstation) {
+    if (!workstation.isIndexLost && context.workstations.size() < MAX_WORKSTATION_COUNT) {
+      Workstation clone = new Workstation(context, context.cluster.cloneDevice(workstation.device));
+      inheritWrites(clone, context.history.listUnacknowledged(workstation.name));
+      inheritWrites(clone, workstation.inheritedWrites);
       clone.supervisor.setHeld(false);
     }
   }
 
-  private static void inheritWrites(Workstation station, List<Write> queued) {
+  private static void inheritWrites(Workstation workstation, List<Write> queued) {
     queued.forEach(write -> write.isRepeatable = true);
-    station.inheritedWrites.addAll(queued);
+    workstation.inheritedWrites.addAll(queued);
   }
 
-  private void recordIndexReset(Workstation station, boolean isIndexLost) {
-    context.world.trace(station.name + " gets another index; lost " + isIndexLost);
-    station.indexResetSequence = context.history.advanceSequence();
-    station.isIndexLost = isIndexLost;
+  private void recordIndexReset(Workstation workstation, boolean isIndexLost) {
+    context.world.traceMessage(workstation.name + " gets another index; lost " + isIndexLost);
+    workstation.indexResetSequence = context.history.advanceSequence();
+    workstation.isIndexLost = isIndexLost;
     if (!isIndexLost) {
-      station.displacedWrites.clear();
+      workstation.displacedWrites.clear();
     }
-    station.hasEstablishedIndex = false;
+    workstation.hasEstablishedIndex = false;
   }
 
-  private void applyToIdleStation(StationAction action) throws IOException {
-    Workstation station = chooseStation();
-    if (station.isAccessible()) {
-      station.finishApplications();
-      action.run(station);
+  private void applyToIdleStation(WorkstationAction action) throws IOException {
+    Workstation workstation = chooseStation();
+    if (workstation.isAccessible()) {
+      workstation.finishApplications();
+      action.run(workstation);
     }
   }
 

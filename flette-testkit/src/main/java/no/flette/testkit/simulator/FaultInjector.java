@@ -60,7 +60,7 @@ final class FaultInjector {
   void injectFault() throws IOException {
     if (!enabledNames.isEmpty()) {
       String name = context.chooseElement(enabledNames);
-      context.world.trace("fault: " + name);
+      context.world.traceMessage("fault: " + name);
       context.faultCount++;
       Objects.requireNonNull(faults.get(name)).run();
     }
@@ -77,7 +77,7 @@ final class FaultInjector {
   void recoverLater(Action action) {
     Recovery recovery = new Recovery(action);
     recoveries.add(recovery);
-    context.schedule(
+    context.scheduleAction(
         context.sampleDuration(0.05, 40),
         () -> {
           if (recoveries.remove(recovery)) {
@@ -88,12 +88,12 @@ final class FaultInjector {
 
   List<Supervisor> listSupervisors() {
     List<Supervisor> all = new ArrayList<>(serverSupervisors);
-    context.workstations.forEach(station -> all.add(station.supervisor));
+    context.workstations.forEach(workstation -> all.add(workstation.supervisor));
     return all;
   }
 
   private void addProcessFaults() {
-    faults.put("crash", () -> chooseNode().crash());
+    faults.put("crash", () -> chooseNode().crashNode());
     faults.put(
         "pause",
         () -> {
@@ -159,7 +159,7 @@ final class FaultInjector {
             Supervisor supervisor =
                 serverSupervisors.get(context.cluster.getServers().indexOf(server));
             supervisor.setHeld(true);
-            server.getNode().crash();
+            server.getNode().crashNode();
             recoverLater(() -> supervisor.setHeld(false));
           }
         });
@@ -176,7 +176,7 @@ final class FaultInjector {
           deviceFaults.fillDisk(server.getDisk());
         });
     faults.put("server drain", this::toggleDraining);
-    faults.put("server wipe", () -> chooseServerToDamage().getNode().wipe());
+    faults.put("server wipe", () -> chooseServerToDamage().getNode().wipeDisks());
     faults.put("server index loss", () -> chooseServerToDamage().getNode().wipeStores());
     faults.put(
         "server rollback",
@@ -200,11 +200,11 @@ final class FaultInjector {
       return;
     }
     drainingNumbers.add(number);
-    context.world.trace("server " + number + " sets draining to " + isDraining);
+    context.world.traceMessage("server " + number + " sets draining to " + isDraining);
     Scheduler scheduler = host.getEnvironment().scheduler();
     scheduler.execute(() ->
         RunContext.runAction(() ->
-            scheduler.observe(
+            scheduler.observeFuture(
                 context.cluster.changeMembership(
                     host, edit -> edit.setServerDraining(number, isDraining)),
                 _ -> {},
@@ -212,7 +212,7 @@ final class FaultInjector {
   }
 
   private void corruptFiles(SimulatedServer server) throws IOException {
-    context.world.trace(server + " has corrupt files");
+    context.world.traceMessage(server + " has corrupt files");
     for (var entry : server.getDisk().listRecursively().entrySet()) {
       for (int count = context.random.nextInt(8);
           count > 0 && entry.getValue().size() > 0;
@@ -225,7 +225,7 @@ final class FaultInjector {
   private void blockLinks(SimulatedNode node, boolean isSymmetric) {
     boolean isOutbound = context.drawChance(0.5);
     List<SimulatedServer> servers = chooseServers();
-    context.world.trace(node + " loses links, outbound " + isOutbound + ", to " + servers);
+    context.world.traceMessage(node + " loses links, outbound " + isOutbound + ", to " + servers);
     for (SimulatedServer server : servers) {
       if (isSymmetric || isOutbound) {
         blockLink(node, server.getNode());
@@ -237,8 +237,8 @@ final class FaultInjector {
   }
 
   private void blockLink(SimulatedNode sender, SimulatedNode receiver) {
-    network.block(sender, receiver);
-    recoverLater(() -> network.unblock(sender, receiver));
+    network.blockLink(sender, receiver);
+    recoverLater(() -> network.unblockLink(sender, receiver));
   }
 
   private double drawShare() {

@@ -7,7 +7,7 @@ import no.flette.simulation.SimulatedWorld;
 final class FrameTracer {
   private FrameTracer() {}
 
-  static void attach(SimulatedWorld world) {
+  static void attachToWorld(SimulatedWorld world) {
     world
         .getNetwork()
         .addFrameObserver((sender, receiver, _, message) ->

@@ -79,7 +79,7 @@ final class History {
   }
 
   /** Acknowledges the matching writes of {@code machine}, and returns how many there were. */
-  int acknowledge(String machine, Predicate<Write> isCovered) {
+  int acknowledgeOperations(String machine, Predicate<Write> isCovered) {
     List<Write> covered =
         listUnacknowledged(machine).stream().filter(w -> !w.isOptional).filter(isCovered).toList();
     covered.forEach(write -> write.acknowledgedSequence = advanceSequence());

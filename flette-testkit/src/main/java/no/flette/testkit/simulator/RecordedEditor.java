@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 /** Instantaneous changes to a working copy, each recorded with the version that it replaced. */
 final class RecordedEditor {
   private final RunContext context;
-  private final Workstation station;
+  private final Workstation workstation;
   private boolean isRacing;
 
-  RecordedEditor(RunContext context, Workstation station) {
+  RecordedEditor(RunContext context, Workstation workstation) {
     this.context = context;
-    this.station = station;
+    this.workstation = workstation;
   }
 
   /**
@@ -35,7 +35,7 @@ final class RecordedEditor {
       String ancestor = path.substring(0, slash);
       if (!isDirectory(ancestor)) {
         deleteEntry(ancestor);
-        station.disk.createDirectory(ancestor);
+        workstation.disk.createDirectory(ancestor);
       }
     }
     return true;
@@ -43,47 +43,47 @@ final class RecordedEditor {
 
   /** Users leave alone what their applications hold, and the incoming copies beside it. */
   boolean canChange(String path) throws IOException {
-    return !station.isBusy(path)
+    return !workstation.isBusy(path)
         && listTree(path).stream().noneMatch(version -> version.role() == Role.INCOMING_COPY);
   }
 
   boolean isDirectory(String path) throws IOException {
-    FileStat stat = station.disk.stat(path);
+    FileStat stat = workstation.disk.statPath(path);
     return stat != null && stat.type() == FileStat.Type.DIRECTORY;
   }
 
   void writeInPlace(String path, int contentId) throws IOException {
-    ShownVersion seen = station.reader.findVersion(path);
+    ShownVersion seen = workstation.reader.findVersion(path);
     if (seen != null && seen.type() == FileStat.Type.SYMLINK) {
-      station.disk.deleteFile(path);
+      workstation.disk.deleteFile(path);
     }
-    station.disk.writeFile(path, context.contents.getBytes(contentId));
+    workstation.disk.writeFile(path, context.contents.getBytes(contentId));
     recordSave(path, contentId, seen);
   }
 
   void writeSymlink(String path) throws IOException {
-    ShownVersion seen = station.reader.findVersion(path);
+    ShownVersion seen = workstation.reader.findVersion(path);
     if (seen != null) {
-      station.disk.deleteFile(path);
+      workstation.disk.deleteFile(path);
     }
     int contentId = context.contents.allocateId();
-    station.disk.createSymlink(path, ContentRegistry.SYMLINK_TARGET_PREFIX + contentId);
+    workstation.disk.createSymlink(path, ContentRegistry.SYMLINK_TARGET_PREFIX + contentId);
     recordSave(path, contentId, seen);
   }
 
   void createEmptyDirectory(String parentPrefix) throws IOException {
     int contentId = context.contents.allocateId();
     String path = parentPrefix + ContentRegistry.EMPTY_DIRECTORY_PREFIX + contentId;
-    station.disk.createDirectory(path);
+    workstation.disk.createDirectory(path);
     recordSave(path, contentId, null);
   }
 
   /** Deletes a file or a tree, if there is one. */
   void deleteEntry(String path) throws IOException {
-    if (station.disk.stat(path) != null) {
+    if (workstation.disk.statPath(path) != null) {
       List<ShownVersion> deleted = listTree(path);
-      context.world.trace(station.name + " deletes " + path);
-      station.disk.deleteRecursively(path);
+      context.world.traceMessage(workstation.name + " deletes " + path);
+      workstation.disk.deleteRecursively(path);
       for (ShownVersion version : deleted) {
         recordDelete(version);
       }
@@ -95,11 +95,11 @@ final class RecordedEditor {
    * notice. It is not if it restores, before a scan, the content that the path had at the last one.
    */
   boolean isObservableMove(int contentId, String target) throws IOException {
-    ShownVersion current = station.reader.findVersion(target);
+    ShownVersion current = workstation.reader.findVersion(target);
     return (current == null || current.key().contentId() != contentId)
         && context.history.findVersions(new VersionKey(target, contentId)).stream()
             .flatMap(version -> version.possibleChildren.stream())
-            .noneMatch(child -> child.machine.equals(station.name));
+            .noneMatch(child -> child.machine.equals(workstation.name));
   }
 
   void renameFile(ShownVersion source, String target) throws IOException {
@@ -109,9 +109,9 @@ final class RecordedEditor {
 
   /** Renames {@code source}, which holds {@code contentId}, over {@code target}. */
   void moveOver(String source, String target, int contentId) throws IOException {
-    ShownVersion seen = station.reader.findVersion(target);
-    context.world.trace(station.name + " renames " + source + " to " + target);
-    station.disk.renameReplacing(source, target);
+    ShownVersion seen = workstation.reader.findVersion(target);
+    context.world.traceMessage(workstation.name + " renames " + source + " to " + target);
+    workstation.disk.renameReplacing(source, target);
     boolean mayBeUnobservable = undoesInheritedWrite(new VersionKey(target, contentId));
     recordSave(target, contentId, seen);
     context.history.getWrites(target).getLast().isOptional |= mayBeUnobservable;
@@ -122,16 +122,16 @@ final class RecordedEditor {
    * write replaced. Moving the same bytes back to that path is then no change to the clone.
    */
   private boolean undoesInheritedWrite(VersionKey key) {
-    return station.acknowledgedSequence <= station.indexResetSequence
+    return workstation.acknowledgedSequence <= workstation.indexResetSequence
         && context.history.findVersions(key).stream()
             .flatMap(version -> version.possibleChildren.stream())
-            .anyMatch(station.inheritedWrites::contains);
+            .anyMatch(workstation.inheritedWrites::contains);
   }
 
   void renameDirectory(String source, String target) throws IOException {
     List<ShownVersion> moved = listTree(source);
-    context.world.trace(station.name + " renames " + source + " to " + target);
-    station.disk.rename(source, target);
+    context.world.traceMessage(workstation.name + " renames " + source + " to " + target);
+    workstation.disk.renamePath(source, target);
     syncDirectories(target);
     for (ShownVersion version : moved) {
       recordDelete(version);
@@ -160,9 +160,9 @@ final class RecordedEditor {
         recordWrite(new VersionKey(seen.key().path(), Write.NO_CONTENT), List.of(seen.key()));
     if (seen.role() == Role.CONFLICT_COPY) {
       ShownVersion main =
-          station.wasOpenSince(seen.key().path(), Long.MAX_VALUE - 1)
+          workstation.wasOpenSince(seen.key().path(), Long.MAX_VALUE - 1)
               ? null
-              : station.reader.findVersion(seen.key().path());
+              : workstation.reader.findVersion(seen.key().path());
       write.isOptional |= isRacing || (main != null && main.key().equals(seen.key()));
     }
     return write;
@@ -171,16 +171,16 @@ final class RecordedEditor {
   /** Runs {@code action} between two system calls of the device, which may be inside that move. */
   void runRacing(SimulatedDisk.Action action) throws IOException {
     isRacing = true;
-    station.runStep(action);
+    workstation.runStep(action);
     isRacing = false;
   }
 
   Write recordWrite(VersionKey key, List<VersionKey> seen) {
-    Write write = context.history.addWrite(station.name, key, seen);
-    if (station.isIndexLost) {
+    Write write = context.history.addWrite(workstation.name, key, seen);
+    if (workstation.isIndexLost) {
       context.history.forgetBase(write);
     }
-    context.world.trace(write + " replaces " + seen);
+    context.world.traceMessage(write + " replaces " + seen);
     return write;
   }
 
@@ -190,7 +190,7 @@ final class RecordedEditor {
    */
   private void syncDirectories(String root) throws IOException {
     List<String> directories = new ArrayList<>();
-    station
+    workstation
         .device
         .listEntries()
         .forEach((path, stat) -> {
@@ -198,10 +198,10 @@ final class RecordedEditor {
             directories.add(path);
           }
         });
-    station.disk.sync(directories);
+    workstation.disk.syncPaths(directories);
   }
 
   private List<ShownVersion> listTree(String path) throws IOException {
-    return station.reader.listVersions(entry -> (entry + "/").startsWith(path + "/"));
+    return workstation.reader.listVersions(entry -> (entry + "/").startsWith(path + "/"));
   }
 }

@@ -34,7 +34,7 @@ final class RunContext {
   int faultCount;
 
   RunContext(long seed) {
-    scenario = Scenario.generate(new SplittableRandom(~seed));
+    scenario = Scenario.generateScenario(new SplittableRandom(~seed));
     // The extra device stays stopped until the durability audit.
     cluster =
         new SimulatedCluster(
@@ -62,8 +62,8 @@ final class RunContext {
     return Duration.ofNanos((long) (seconds * 1e9));
   }
 
-  void schedule(Duration delay, Action action) {
-    world.schedule(delay, () -> runAction(action));
+  void scheduleAction(Duration delay, Action action) {
+    world.scheduleTask(delay, () -> runAction(action));
   }
 
   /** Runs an action of the harness, for which an I/O failure is a defect. */

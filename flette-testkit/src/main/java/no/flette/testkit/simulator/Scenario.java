@@ -36,7 +36,7 @@ record Scenario(
     return !retention.equals(SimulatedCluster.DEFAULT_RETENTION);
   }
 
-  static Scenario generate(RandomGenerator random) {
+  static Scenario generateScenario(RandomGenerator random) {
     int serverCount =
         random.nextInt(40) == 0
             ? FULL_GRID_SERVER_COUNT

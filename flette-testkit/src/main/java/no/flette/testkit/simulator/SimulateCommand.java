@@ -71,7 +71,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   private void runSeeds() {
     for (long index; (index = nextIndex.getAndIncrement()) < seedCount; ) {
-      addResult(Simulation.run(firstSeed + index, isTracing ? System.out::println : null));
+      addResult(Simulation.runSeed(firstSeed + index, isTracing ? System.out::println : null));
     }
   }
 

@@ -70,7 +70,7 @@ public final class SimulatedCluster {
   }
 
   /** Creates a cluster with default settings and calls {@link #startAll}. */
-  public static SimulatedCluster start(long seed, int serverCount, int deviceCount)
+  public static SimulatedCluster startCluster(long seed, int serverCount, int deviceCount)
       throws IOException {
     SimulatedCluster cluster = new SimulatedCluster(seed, serverCount, deviceCount);
     cluster.startAll();
@@ -112,7 +112,7 @@ public final class SimulatedCluster {
     MembershipEdit edit = getAdministrator().startEdit(latestMembership);
     change.apply(edit);
     latestMembership = edit.toMembership();
-    return host.getMembershipStore().merge(latestMembership.listStatements());
+    return host.getMembershipStore().mergeStatements(latestMembership.listStatements());
   }
 
   /** Adds a stopped server that is in the membership once {@code host} has spread the change. */
@@ -120,9 +120,10 @@ public final class SimulatedCluster {
     int number = servers.size();
     SimulatedServer server = new SimulatedServer(this, ClusterKeys.getServerName(number));
     servers.add(server);
-    host.await(() ->
+    host.awaitResult(() ->
         changeMembership(host, edit -> ClusterKeys.addServer(edit, number)).thenApply(_ -> true));
-    server.await(() -> server.getMembershipStore().merge(latestMembership.listStatements()));
+    server.awaitResult(
+        () -> server.getMembershipStore().mergeStatements(latestMembership.listStatements()));
     return server;
   }
 
@@ -175,7 +176,7 @@ public final class SimulatedCluster {
   private static void startStopped(List<? extends SimulatedHost<?>> hosts) throws IOException {
     for (SimulatedHost<?> host : hosts) {
       if (!host.isRunning()) {
-        host.start();
+        host.startProcess();
       }
     }
   }

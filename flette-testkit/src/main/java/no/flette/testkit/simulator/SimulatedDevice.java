@@ -109,12 +109,12 @@ public final class SimulatedDevice extends SimulatedHost<Device> {
 
   /** Runs the world until every change made so far on this device is acknowledged. */
   public void awaitAcknowledged() throws IOException {
-    await(getProgram()::awaitAcknowledged);
+    awaitResult(getProgram()::awaitAcknowledged);
   }
 
   /** Runs the world until this device also has everything that is acknowledged so far. */
   public void awaitSynced() throws IOException {
-    await(getProgram()::awaitSynced);
+    awaitResult(getProgram()::awaitSynced);
   }
 
   static boolean isPrivatePath(String path) {

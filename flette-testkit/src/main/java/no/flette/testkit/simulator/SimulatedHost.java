@@ -54,11 +54,11 @@ public abstract class SimulatedHost<T> {
   /** Returns the current process's membership. An empty home gets the initial membership. */
   public MembershipStore getMembershipStore() throws IOException {
     if (membership == null) {
-      if (node.getDisk(HOME_DISK).stat(MembershipStore.FILE_NAME) == null) {
-        MembershipStore.create(node.getDisk(HOME_DISK), cluster.getInitialMembership());
+      if (node.getDisk(HOME_DISK).statPath(MembershipStore.FILE_NAME) == null) {
+        MembershipStore.createStore(node.getDisk(HOME_DISK), cluster.getInitialMembership());
       }
       membership =
-          MembershipStore.open(
+          MembershipStore.openStore(
               getEnvironment().scheduler(), node.getFileSystem(HOME_DISK), cluster.getVerifier());
     }
     return membership;
@@ -73,11 +73,11 @@ public abstract class SimulatedHost<T> {
   }
 
   /** Starts the program at once. Call it between events, not from a task of another node. */
-  public void start() throws IOException {
+  public void startProcess() throws IOException {
     if (isRunning()) {
       throw new IllegalStateException(node + " is already running");
     }
-    cluster.getWorld().trace(node + " starts");
+    cluster.getWorld().traceMessage(node + " starts");
     program = createProgram();
   }
 
@@ -87,19 +87,19 @@ public abstract class SimulatedHost<T> {
   }
 
   /** Kills the process and starts a new one. */
-  public void restart() throws IOException {
-    node.crash();
-    start();
+  public void restartProcess() throws IOException {
+    node.crashNode();
+    startProcess();
   }
 
   /** Cuts or restores all of this machine's links. */
   public void setIsolated(boolean isIsolated) {
-    cluster.getWorld().trace(node + (isIsolated ? " is isolated" : " is reconnected"));
+    cluster.getWorld().traceMessage(node + (isIsolated ? " is isolated" : " is reconnected"));
     cluster.getWorld().getNetwork().setIsolated(node, isIsolated);
   }
 
   /** Runs {@code operation} on the event loop, and the world until its future completes. */
-  public <R extends @Nullable Object> R await(Callable<CompletableFuture<R>> operation)
+  public <R extends @Nullable Object> R awaitResult(Callable<CompletableFuture<R>> operation)
       throws IOException {
     CompletableFuture<CompletableFuture<R>> started = new CompletableFuture<>();
     getEnvironment()
@@ -111,7 +111,7 @@ public abstract class SimulatedHost<T> {
             started.completeExceptionally(e);
           }
         });
-    return cluster.getWorld().await(cluster.getWorld().await(started));
+    return cluster.getWorld().awaitResult(cluster.getWorld().awaitResult(started));
   }
 
   @Override

@@ -39,7 +39,7 @@ public final class SimulatedServer extends SimulatedHost<StorageServer> {
 
   @Override
   StorageServer createProgram() throws IOException {
-    return StorageServer.start(
+    return StorageServer.startServer(
         getEnvironment(),
         getNetwork(),
         getIdentity(),

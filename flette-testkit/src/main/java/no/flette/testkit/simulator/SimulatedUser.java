@@ -41,15 +41,15 @@ final class SimulatedUser {
   }
 
   private final RunContext context;
-  private final Workstation station;
+  private final Workstation workstation;
 
   /** The working-copy path that the device accessed last. */
   private String accessedPath = "";
 
-  SimulatedUser(RunContext context, Workstation station) {
+  SimulatedUser(RunContext context, Workstation workstation) {
     this.context = context;
-    this.station = station;
-    station.supervisor.setPathListener((resource, path) -> {
+    this.workstation = workstation;
+    workstation.supervisor.setPathListener((resource, path) -> {
       if (resource.equals(SimulatedDevice.WORKING_COPY_DISK)
           && !path.isEmpty()
           && !SimulatedDevice.isPrivatePath(path)) {
@@ -63,15 +63,15 @@ final class SimulatedUser {
       return;
     }
     if (kind == ActionKind.SAVE_WITHOUT_SYNC) {
-      station.runUnsyncedStep(() -> dispatchAction(kind));
+      workstation.runUnsyncedStep(() -> dispatchAction(kind));
     } else {
-      station.runStep(() -> dispatchAction(kind));
+      workstation.runStep(() -> dispatchAction(kind));
     }
   }
 
   /** Some contents keep the size of the file that they replace, so only timestamps differ. */
   int createContent(String path) throws IOException {
-    ShownVersion current = station.reader.findVersion(path);
+    ShownVersion current = workstation.reader.findVersion(path);
     if (current != null && context.drawChance(0.2)) {
       return context.contents.deriveContent(current.key().contentId());
     }
@@ -82,7 +82,7 @@ final class SimulatedUser {
   }
 
   private boolean canAct() {
-    return station.isAccessible() && !station.isResolving;
+    return workstation.isAccessible() && !workstation.isResolving;
   }
 
   private void dispatchAction(ActionKind kind) throws IOException {
@@ -94,52 +94,52 @@ final class SimulatedUser {
           applyToFile(Role.MAIN, file -> saveFile(ActionKind.SAVE_IN_PLACE, file.diskPath()));
       case OPEN_DOCUMENT -> applyToFile(Role.MAIN, this::openDocument);
       case DELETE_FILE ->
-          applyToFile(Role.MAIN, file -> station.editor.deleteEntry(file.diskPath()));
+          applyToFile(Role.MAIN, file -> workstation.editor.deleteEntry(file.diskPath()));
       case RENAME_FILE -> applyToFile(Role.MAIN, file -> renameFile(file, path));
       case CREATE_EMPTY_DIRECTORY -> {
         String parent =
             chooseDirectory(
                 directory -> !directory.contains(ContentRegistry.EMPTY_DIRECTORY_PREFIX));
-        station.editor.createEmptyDirectory(parent == null ? "" : parent + "/");
+        workstation.editor.createEmptyDirectory(parent == null ? "" : parent + "/");
       }
       case DELETE_DIRECTORY, RENAME_DIRECTORY -> changeDirectory(kind);
       case CHANGE_CONFLICT_COPY ->
           applyToFile(Role.CONFLICT_COPY, copy -> changeConflictCopy(copy, path));
-      case RESOLVE_CONFLICT -> station.runOnDevice(this::resolveConflict);
+      case RESOLVE_CONFLICT -> workstation.runOnDevice(this::resolveConflict);
       case RACE_WITH_DEVICE ->
-          station.supervisor.runAtStep(context.random.nextInt(1, 80), this::changeAccessedPath);
+          workstation.supervisor.runAtStep(context.random.nextInt(1, 80), this::changeAccessedPath);
     }
   }
 
   private void saveFile(ActionKind kind, String path) throws IOException {
-    if (!station.editor.prepareFilePath(path)) {
+    if (!workstation.editor.prepareFilePath(path)) {
       return;
     }
     if (kind == ActionKind.SAVE_THROUGH_TEMPORARY_FILE) {
       OldFile oldFile = context.chooseElement(List.of(OldFile.values()));
-      station.saves.saveThroughTemporaryFile(path, createContent(path), oldFile);
+      workstation.saves.saveThroughTemporaryFile(path, createContent(path), oldFile);
     } else if (kind == ActionKind.SAVE_SLOWLY) {
-      station.saves.saveSlowlyInPlace(path, createContent(path));
+      workstation.saves.saveSlowlyInPlace(path, createContent(path));
     } else if (kind == ActionKind.SAVE_SYMLINK
         && !context.scenario.profiles().contains(FileSystemProfile.WINDOWS)) {
-      station.editor.writeSymlink(path);
+      workstation.editor.writeSymlink(path);
     } else {
-      station.editor.writeInPlace(path, createContent(path));
+      workstation.editor.writeInPlace(path, createContent(path));
     }
   }
 
   private void openDocument(ShownVersion file) throws IOException {
     if (file.type() == FileStat.Type.FILE) {
-      station.saves.openDocument(file);
+      workstation.saves.openDocument(file);
     }
   }
 
   private void renameFile(ShownVersion file, String target) throws IOException {
     if (!Oracle.areRelated(file.diskPath(), target)
-        && station.editor.canChange(target)
-        && station.editor.isObservableMove(file.key().contentId(), target)
-        && station.editor.prepareFilePath(target)) {
-      station.editor.renameFile(file, target);
+        && workstation.editor.canChange(target)
+        && workstation.editor.isObservableMove(file.key().contentId(), target)
+        && workstation.editor.prepareFilePath(target)) {
+      workstation.editor.renameFile(file, target);
     }
   }
 
@@ -147,13 +147,13 @@ final class SimulatedUser {
     boolean isDelete = kind == ActionKind.DELETE_DIRECTORY;
     String directory =
         chooseDirectory(path -> isDelete || !path.contains(ContentRegistry.EMPTY_DIRECTORY_PREFIX));
-    if (directory == null || !station.editor.canChange(directory)) {
+    if (directory == null || !workstation.editor.canChange(directory)) {
       return;
     }
     if (isDelete) {
-      station.editor.deleteEntry(directory);
+      workstation.editor.deleteEntry(directory);
     } else {
-      station.editor.renameDirectory(directory, "r" + context.contents.allocateId());
+      workstation.editor.renameDirectory(directory, "r" + context.contents.allocateId());
     }
   }
 
@@ -162,28 +162,28 @@ final class SimulatedUser {
       case 0 -> saveFile(ActionKind.SAVE_IN_PLACE, copy.diskPath());
       case 1 -> renameFile(copy, otherPath);
       case 2 -> renameFile(copy, copy.key().path());
-      default -> station.editor.deleteEntry(copy.diskPath());
+      default -> workstation.editor.deleteEntry(copy.diskPath());
     }
   }
 
   /** Runs between two storage operations of the device, on the path that it is working on. */
   void changeAccessedPath() throws IOException {
     String path = accessedPath;
-    if (!canAct() || WorkingCopyReader.isApplicationFile(path) || station.isBusy(path)) {
+    if (!canAct() || WorkingCopyReader.isApplicationFile(path) || workstation.isBusy(path)) {
       return;
     }
-    ShownVersion current = path.isEmpty() ? null : station.reader.findVersion(path);
+    ShownVersion current = path.isEmpty() ? null : workstation.reader.findVersion(path);
     if (current == null
         ? !context.scenario.paths().contains(path)
         : current.role() != Role.MAIN && current.role() != Role.CONFLICT_COPY) {
       return;
     }
-    context.world.trace(station.name + " races with the device at " + path);
-    station.editor.runRacing(() -> {
+    context.world.traceMessage(workstation.name + " races with the device at " + path);
+    workstation.editor.runRacing(() -> {
       switch (context.random.nextInt(4)) {
         case 0 -> {
-          if (station.editor.canChange(path)) {
-            station.editor.deleteEntry(path);
+          if (workstation.editor.canChange(path)) {
+            workstation.editor.deleteEntry(path);
           }
         }
         case 1 -> saveFile(ActionKind.SAVE_SLOWLY, path);
@@ -194,8 +194,8 @@ final class SimulatedUser {
 
   /** The user waits for the command, so the outcome depends only on what the disk shows. */
   private void resolveConflict() throws IOException {
-    List<DeviceApi.Conflict> conflicts = station.device.listConflicts();
-    if (conflicts.isEmpty() || !canAct() || station.hasRunningApplications()) {
+    List<DeviceApi.Conflict> conflicts = workstation.device.listConflicts();
+    if (conflicts.isEmpty() || !canAct() || workstation.hasRunningApplications()) {
       return;
     }
     DeviceApi.Conflict conflict = context.chooseElement(conflicts);
@@ -204,40 +204,43 @@ final class SimulatedUser {
       return;
     }
     ShownVersion kept = context.chooseElement(siblings);
-    context.world.trace(station.name + " resolves " + conflict.path() + " with " + kept.diskPath());
-    station.lastActionSequence = context.history.advanceSequence();
+    context.world.traceMessage(
+        workstation.name + " resolves " + conflict.path() + " with " + kept.diskPath());
+    workstation.lastActionSequence = context.history.advanceSequence();
     Write write =
-        station.editor.recordWrite(kept.key(), siblings.stream().map(ShownVersion::key).toList());
+        workstation.editor.recordWrite(
+            kept.key(), siblings.stream().map(ShownVersion::key).toList());
     write.isOptional = true;
-    station.isResolving = true;
-    Scheduler scheduler = station.device.getEnvironment().scheduler();
-    scheduler.observe(
-        station
+    workstation.isResolving = true;
+    Scheduler scheduler = workstation.device.getEnvironment().scheduler();
+    scheduler.observeFuture(
+        workstation
             .device
             .getProgram()
             .resolveConflict(SimulatedCluster.FOLDER, conflict.path(), kept.diskPath()),
         _ -> {
-          context.world.trace(station.name + " queued " + write);
-          station.isResolving = false;
-          write.isOptional = station.isIndexLost;
+          context.world.traceMessage(workstation.name + " queued " + write);
+          workstation.isResolving = false;
+          write.isOptional = workstation.isIndexLost;
           write.completedSequence = context.history.advanceSequence();
-          station.lastActionSequence = write.completedSequence;
+          workstation.lastActionSequence = write.completedSequence;
         },
         error -> {
-          context.world.trace(station.name + " refused " + write + ": " + error.getMessage());
-          station.isResolving = false;
+          context.world.traceMessage(
+              workstation.name + " refused " + write + ": " + error.getMessage());
+          workstation.isResolving = false;
         });
   }
 
   private List<ShownVersion> listSiblings(String path) throws IOException {
-    return station.reader.listVersions(_ -> true).stream()
+    return workstation.reader.listVersions(_ -> true).stream()
         .filter(version -> version.key().path().equals(path))
         .toList();
   }
 
   private void applyToFile(Role role, VersionAction action) throws IOException {
     List<ShownVersion> files =
-        station.reader.listVersions(path -> !station.isBusy(path)).stream()
+        workstation.reader.listVersions(path -> !workstation.isBusy(path)).stream()
             .filter(version -> version.role() == role)
             .toList();
     if (!files.isEmpty()) {
@@ -247,7 +250,7 @@ final class SimulatedUser {
 
   private @Nullable String chooseDirectory(Predicate<String> isEligible) {
     List<String> directories =
-        station.device.listEntries().entrySet().stream()
+        workstation.device.listEntries().entrySet().stream()
             .filter(entry -> entry.getValue().type() == FileStat.Type.DIRECTORY)
             .map(Map.Entry::getKey)
             .filter(isEligible)

@@ -57,11 +57,11 @@ public final class Simulation {
   }
 
   /** Runs {@code seed}, and sends a readable trace to {@code traceSink} unless that is null. */
-  public static Result run(long seed, @Nullable Consumer<String> traceSink) {
+  public static Result runSeed(long seed, @Nullable Consumer<String> traceSink) {
     RunContext context = new RunContext(seed);
     if (traceSink != null) {
       context.world.setTraceSink(traceSink);
-      FrameTracer.attach(context.world);
+      FrameTracer.attachToWorld(context.world);
     }
     Simulation simulation = new Simulation(context);
     Throwable failure = null;
@@ -82,7 +82,7 @@ public final class Simulation {
   }
 
   private void runPhases() throws IOException {
-    world.trace(scenario.toString());
+    world.traceMessage(scenario.toString());
     startNodes();
     runFaultPhase();
     if (scenario.hasAudit()) {
@@ -101,7 +101,7 @@ public final class Simulation {
     long deadlineNanos = world.getNanos() + REPAIR_TIMEOUT.toNanos();
     while (true) {
       // A read reveals corruption, which is then repaired.
-      VerifyReport report = host.await(() -> host.createInspector().verifyShares());
+      VerifyReport report = host.awaitResult(() -> host.createInspector().verifyShares());
       if (report.isClean()) {
         return;
       }
@@ -153,20 +153,20 @@ public final class Simulation {
             () -> scenario.hasAudit() && context.acknowledgedCount > acknowledgedCount,
             scenario.duration().dividedBy(3));
     isFaultPhase = false;
-    world.trace("all faults end");
+    world.traceMessage("all faults end");
     faults.healAll();
-    for (Workstation station : context.workstations) {
-      station.finishApplications();
+    for (Workstation workstation : context.workstations) {
+      workstation.finishApplications();
     }
   }
 
   private void performAction(ActionKind kind) throws IOException {
-    Workstation station = chooseStation();
-    station.user.performAction(kind);
+    Workstation workstation = chooseStation();
+    workstation.user.performAction(kind);
     if (context.drawChance(0.4)) {
       scheduleInFaultPhase(
           context.sampleDuration(0.0001, 1),
-          () -> station.checks.startWait(context.drawChance(0.4), () -> {}));
+          () -> workstation.checks.startWait(context.drawChance(0.4), () -> {}));
     }
   }
 
@@ -183,7 +183,7 @@ public final class Simulation {
   }
 
   private void scheduleInFaultPhase(Duration delay, Action action) {
-    context.schedule(
+    context.scheduleAction(
         delay,
         () -> {
           if (isFaultPhase) {
@@ -195,17 +195,17 @@ public final class Simulation {
   /** P1: after a power loss everywhere, a new device reads without the writers and 7 servers. */
   private void auditDurability() throws IOException {
     Set<SimulatedServer> lost = chooseLostServers();
-    world.trace("audit without " + lost);
-    for (Workstation station : context.workstations) {
-      station.supervisor.setHeld(true);
-      station.losePower();
+    world.traceMessage("audit without " + lost);
+    for (Workstation workstation : context.workstations) {
+      workstation.supervisor.setHeld(true);
+      workstation.losePower();
     }
     boolean isWiped = context.drawChance(0.5);
     for (Supervisor supervisor : faults.serverSupervisors) {
       supervisor.host.getNode().losePower();
       boolean isLost = lost.stream().anyMatch(supervisor.host::equals);
       if (isLost && isWiped) {
-        supervisor.host.getNode().wipe();
+        supervisor.host.getNode().wipeDisks();
       }
       supervisor.setHeld(isLost);
     }
@@ -232,7 +232,7 @@ public final class Simulation {
 
   /** Convergence must come unprompted. The waits afterwards show that the state is final. */
   private void runHealedPhase() throws IOException {
-    world.trace("all nodes start");
+    world.traceMessage("all nodes start");
     faults.listSupervisors().forEach(supervisor -> supervisor.setHeld(false));
     long startNanos = world.getNanos();
     waitUntilPasses(this::checkConverged);
@@ -243,23 +243,23 @@ public final class Simulation {
   }
 
   private void checkConverged() throws IOException {
-    context.workstations.forEach(station -> station.setTrafficPaused(false));
+    context.workstations.forEach(workstation -> workstation.setTrafficPaused(false));
     Workstation first = context.workstations.getFirst();
     Set<String> expected = first.checks.checkConverged();
-    for (Workstation station : context.workstations.subList(1, context.workstations.size())) {
-      Set<String> actual = station.checks.checkConverged();
+    for (Workstation workstation : context.workstations.subList(1, context.workstations.size())) {
+      Set<String> actual = workstation.checks.checkConverged();
       if (!actual.equals(expected)) {
         throw new Violation(
             Invariant.P5_VISIBLE,
-            first.name + " shows " + expected + " but " + station.name + " shows " + actual);
+            first.name + " shows " + expected + " but " + workstation.name + " shows " + actual);
       }
     }
   }
 
   private void awaitAllDevices(boolean isSynced) {
     List<Workstation> waiting = new ArrayList<>(context.workstations);
-    for (Workstation station : context.workstations) {
-      station.checks.startWait(isSynced, () -> waiting.remove(station));
+    for (Workstation workstation : context.workstations) {
+      workstation.checks.startWait(isSynced, () -> waiting.remove(workstation));
     }
     if (!world.runUntil(waiting::isEmpty, VISIBILITY_TIMEOUT)) {
       throw new Violation(
@@ -272,8 +272,8 @@ public final class Simulation {
     long deadlineNanos = world.getNanos() + VISIBILITY_TIMEOUT.toNanos();
     while (true) {
       world.runFor(CHECK_INTERVAL);
-      for (Workstation station : context.workstations) {
-        station.checks.checkSafety();
+      for (Workstation workstation : context.workstations) {
+        workstation.checks.checkSafety();
       }
       try {
         check.run();

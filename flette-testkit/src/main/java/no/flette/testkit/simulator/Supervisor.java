@@ -72,7 +72,7 @@ final class Supervisor implements OperationHook {
     }
     if (errorProbability > 0 && context.drawChance(errorProbability)) {
       IOException error = new InjectedIoException(operation, path);
-      context.world.trace(node + ": " + error.getMessage());
+      context.world.traceMessage(node + ": " + error.getMessage());
       throw error;
     }
   }
@@ -121,7 +121,7 @@ final class Supervisor implements OperationHook {
   private void scheduleStart(Duration delay) {
     node.getEnvironment()
         .scheduler()
-        .schedule(
+        .scheduleTask(
             delay,
             () -> {
               if (!isHeld && !host.isRunning()) {
@@ -132,10 +132,10 @@ final class Supervisor implements OperationHook {
 
   private void startHost() {
     try {
-      host.start();
+      host.startProcess();
     } catch (IOException e) {
-      context.world.trace(node + " fails to start: " + e.getMessage());
-      node.crash();
+      context.world.traceMessage(node + " fails to start: " + e.getMessage());
+      node.crashNode();
     }
   }
 

@@ -57,7 +57,7 @@ final class WireMonitor implements SimulatedNetwork.FrameObserver {
       RequestKey key = new RequestKey(connectionId, receiver, frame.getRequestId());
       Request request = frame.getRequest();
       if (request.hasPrepare()) {
-        byte[] id = Hash.compute(request.getPrepare().getHeader().toByteArray()).toBytes();
+        byte[] id = Hash.computeHash(request.getPrepare().getHeader().toByteArray()).toBytes();
         confirmersByRequest.put(key, getSegment(ByteString.copyFrom(id)).preparers);
       } else if (request.hasPutCommit()) {
         confirmersByRequest.put(key, observeCommit(sender, parseCommit(request)).holders);

@@ -85,7 +85,7 @@ final class WorkingCopyReader {
 
   /** Returns null if {@code diskPath} is absent or an ordinary directory. */
   @Nullable ShownVersion findVersion(String diskPath) throws IOException {
-    FileStat stat = device.getDisk().stat(diskPath);
+    FileStat stat = device.getDisk().statPath(diskPath);
     return stat == null ? null : identifyEntry(diskPath, stat.type());
   }
 
@@ -100,7 +100,7 @@ final class WorkingCopyReader {
 
   int identifyContent(String diskPath) throws IOException {
     return identifyContent(
-        diskPath, Objects.requireNonNull(device.getDisk().stat(diskPath)).type());
+        diskPath, Objects.requireNonNull(device.getDisk().statPath(diskPath)).type());
   }
 
   private @Nullable ShownVersion identifyEntry(String diskPath, FileStat.Type type)
@@ -125,7 +125,7 @@ final class WorkingCopyReader {
             + " shows "
             + key
             + " ("
-            + device.getDisk().stat(diskPath)
+            + device.getDisk().statPath(diskPath)
             + "), which no user saved");
   }
 

@@ -126,7 +126,7 @@ final class Workstation {
   void continueLater(double maxSeconds, SimulatedDisk.Action action) {
     Continuation continuation = new Continuation(action);
     continuations.add(continuation);
-    context.schedule(
+    context.scheduleAction(
         context.sampleDuration(0.0001, maxSeconds),
         () -> {
           if (continuations.remove(continuation)) {
@@ -152,11 +152,11 @@ final class Workstation {
   void setTrafficPaused(boolean isPaused) {
     runOnDevice(() -> {
       if (device.getProgram().getStatus().isPaused() != isPaused) {
-        context.world.trace(name + " sets paused to " + isPaused);
+        context.world.traceMessage(name + " sets paused to " + isPaused);
         device
             .getEnvironment()
             .scheduler()
-            .observe(device.getProgram().setPaused(isPaused), _ -> {});
+            .observeFuture(device.getProgram().setPaused(isPaused), _ -> {});
       }
     });
   }

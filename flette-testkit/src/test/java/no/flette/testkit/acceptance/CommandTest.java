@@ -76,7 +76,7 @@ class CommandTest extends SharedClusterTest {
   void namesAPortThatIsInUse() throws IOException {
     ClusterNode server = cluster.getServers().getLast();
     int port = ServerSettings.readSettings(server.getHome()).listenAddress().port();
-    assertThat(server.stop()).isZero();
+    assertThat(server.stopDaemon()).isZero();
 
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       CommandResult result =
@@ -90,7 +90,7 @@ class CommandTest extends SharedClusterTest {
 
   @Test
   void waitsForADaemonThatIsStarting() throws IOException {
-    assertThat(first.stop()).isZero();
+    assertThat(first.stopDaemon()).isZero();
     CommandResult status = first.runFlette("status");
     assertThat(status.exitCode()).isEqualTo(1);
     assertThat(status.errorOutput()).contains("no daemon is running");

@@ -27,7 +27,7 @@ class DurabilityTest extends SharedClusterTest {
     runOnlyServers(0, 10);
     saveFile(first, "plan.txt", content);
 
-    first.kill();
+    first.killDaemon();
     runOnlyServers(7, 10);
     second.getClient().setPaused(false);
 
@@ -93,9 +93,9 @@ class DurabilityTest extends SharedClusterTest {
           storedShareCount + " servers store a share",
           TIMEOUT,
           () -> probe.countHolders(ENTROPY_BYTES) == storedShareCount);
-      first.kill();
+      first.killDaemon();
     } finally {
-      suspendedServers.forEach(ClusterNode::kill);
+      suspendedServers.forEach(ClusterNode::killDaemon);
     }
     ProcessCluster.startNodes(cluster.getServers());
 
@@ -104,7 +104,7 @@ class DurabilityTest extends SharedClusterTest {
     for (ClusterDevice reader : readers) {
       assertThat(listFiles(reader)).containsExactly("plan.txt=old");
     }
-    first.start();
+    first.startDaemon();
     assertConverged("plan.txt=" + content);
   }
 
@@ -119,8 +119,8 @@ class DurabilityTest extends SharedClusterTest {
     Files.delete(getPath(first, "deleted.txt"));
     cluster.waitUntil("3 changes are queued", TIMEOUT, () -> getQueuedCount(first) >= 3);
 
-    first.kill();
-    first.start();
+    first.killDaemon();
+    first.startDaemon();
 
     assertThat(first.getClient().getStatus().isPaused()).isTrue();
     cluster.waitUntil("3 changes are queued again", TIMEOUT, () -> getQueuedCount(first) >= 3);

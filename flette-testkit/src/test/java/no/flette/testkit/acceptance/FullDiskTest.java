@@ -30,7 +30,8 @@ class FullDiskTest {
 
   @Test
   void deviceWaitsForSpaceAndLosesNothing() throws IOException {
-    ProcessCluster cluster = ProcessCluster.create(directory.resolve("cluster"), 10, 2, FOLDER);
+    ProcessCluster cluster =
+        ProcessCluster.createCluster(directory.resolve("cluster"), 10, 2, FOLDER);
     String home = cluster.getDevice(0).getHome().toString();
     Path original = Files.move(Path.of(home), directory.resolve("original"));
     Files.createDirectory(Path.of(home));
@@ -61,7 +62,7 @@ class FullDiskTest {
     assertDeviceWaitsForSpace(cluster, device, filler);
     // An overwrite needs no new block.
     Files.writeString(localFile, "saved on the full disk", WRITE);
-    assertThat(device.stop()).isZero();
+    assertThat(device.stopDaemon()).isZero();
     device.spawnProcess();
     assertDeviceWaitsForSpace(cluster, device, filler);
     Files.delete(filler);
@@ -71,7 +72,7 @@ class FullDiskTest {
     assertThat(device.getClient().getStatus().folders().get(FOLDER).fileCount())
         .isEqualTo(REMOTE_FILE_COUNT + 1);
     assertThat(device.getClient().listConflicts()).isEmpty();
-    TreeSnapshot.read(remoteRoot).verifyTree(device.getRoot(FOLDER));
+    TreeSnapshot.readTree(remoteRoot).verifyTree(device.getRoot(FOLDER));
   }
 
   /** Fails if the process exits. */

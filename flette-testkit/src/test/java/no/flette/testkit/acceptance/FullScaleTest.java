@@ -62,14 +62,14 @@ class FullScaleTest {
 
   @Test
   void acknowledgesOnTenServersOrNotAtAll() throws IOException {
-    try (ProcessCluster cluster = ProcessCluster.create(directory, 30, 2, FOLDER)) {
+    try (ProcessCluster cluster = ProcessCluster.createCluster(directory, 30, 2, FOLDER)) {
       cluster.startAll();
       List<ClusterNode> servers = cluster.getServers();
       ClusterDevice writer = cluster.getDevice(0);
       ClusterDevice reader = cluster.getDevice(1);
       cluster.waitForReachableServers(writer, 30, TIMEOUT);
 
-      servers.subList(0, 7).forEach(ClusterNode::kill);
+      servers.subList(0, 7).forEach(ClusterNode::killDaemon);
       // Successive saves use different placements.
       for (int index = 0; index < 10; index++) {
         ShareProbe probe = new ShareProbe(servers);
@@ -79,14 +79,14 @@ class FullScaleTest {
         assertThat(probe.countHolders(SAVE_BYTES)).isGreaterThanOrEqualTo(10);
       }
 
-      servers.subList(7, 21).forEach(ClusterNode::kill);
+      servers.subList(7, 21).forEach(ClusterNode::killDaemon);
       TestFiles.writeRandomFile(writer.getRoot(FOLDER).resolve("queued"), SAVE_BYTES, 10);
-      TreeSnapshot expected = TreeSnapshot.read(writer.getRoot(FOLDER));
+      TreeSnapshot expected = TreeSnapshot.readTree(writer.getRoot(FOLDER));
       assertThat(writer.getClient().waitUntil(WaitCondition.ACKNOWLEDGED, Duration.ofSeconds(10)))
           .isFalse();
       assertThat(reader.getRoot(FOLDER).resolve("queued")).doesNotExist();
 
-      servers.getFirst().start();
+      servers.getFirst().startDaemon();
       writer.waitUntil(WaitCondition.ACKNOWLEDGED, TIMEOUT);
       cluster.startAll();
       reader.waitUntil(WaitCondition.SYNCED, TIMEOUT);
@@ -109,7 +109,7 @@ class FullScaleTest {
   private static void verifyTransfer(ClusterLayout layout, int writerIndex, String description)
       throws IOException {
     long startNanos = System.nanoTime();
-    TreeSnapshot expected = TreeSnapshot.read(getRoot(layout, writerIndex));
+    TreeSnapshot expected = TreeSnapshot.readTree(getRoot(layout, writerIndex));
     runWaitCommand(layout.getDevice(writerIndex).home(), WaitCondition.ACKNOWLEDGED);
     for (int index = 0; index < DEVICE_COUNT; index++) {
       runWaitCommand(layout.getDevice(index).home(), WaitCondition.SYNCED);

@@ -75,7 +75,7 @@ class HistoryTest extends SharedClusterTest {
   private void deleteAndRestoreTree(int fileCount) throws IOException {
     TestFiles.writeImportTree(getPath(first, "site"), fileCount, 1);
     syncAll();
-    TreeSnapshot expected = TreeSnapshot.read(getPath(first, "site"));
+    TreeSnapshot expected = TreeSnapshot.readTree(getPath(first, "site"));
     // Other tests delete on the first devices, and their deletes must not join this burst.
     Directories.deleteRecursively(getPath(devices.getLast(), "site"));
     syncAll();

@@ -35,18 +35,18 @@ class MonitoringTest extends SharedClusterTest {
     ClusterNode server = cluster.getServers().getLast();
     Path configFile = server.getHome().getConfigFile(NodeKind.SERVER);
     String config = Files.readString(configFile);
-    server.kill();
+    server.killDaemon();
     try {
       int port;
       try (ServerSocket occupant = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"))) {
         port = occupant.getLocalPort();
         Files.writeString(configFile, config + "metrics_listen = " + port + "\n");
         assertThatIOException()
-            .isThrownBy(server::start)
+            .isThrownBy(server::startDaemon)
             .withMessageContaining("metrics_listen: cannot listen on 127.0.0.1:" + port);
-        server.kill();
+        server.killDaemon();
       }
-      server.start();
+      server.startDaemon();
       String home = "--home=" + server.getHome();
       cluster.waitUntil(
           "the server is healthy",

@@ -41,7 +41,7 @@ class RetentionTest {
   @Test
   void churnIsCollectedAndNothingLiveIsLost(@TempDir Path directory)
       throws IOException, InterruptedException {
-    try (ProcessCluster created = ProcessCluster.create(directory, createSpec())) {
+    try (ProcessCluster created = ProcessCluster.createCluster(directory, createSpec())) {
       cluster = created;
       office = cluster.getDevice(0);
       laptop = cluster.getDevice(1);
@@ -59,12 +59,12 @@ class RetentionTest {
 
   @Test
   void churnOfAnImportTreeIsCollected(@TempDir Path directory) throws IOException {
-    try (ProcessCluster created = ProcessCluster.create(directory, createSpec())) {
+    try (ProcessCluster created = ProcessCluster.createCluster(directory, createSpec())) {
       cluster = created;
       office = cluster.getDevice(0);
       ProcessCluster.startNodes(cluster.getServers());
       TestFiles.writeImportTree(office.getRoot(FOLDER), TestFiles.IMPORT_FILE_COUNT, 1);
-      office.start();
+      office.startDaemon();
       office.waitUntil(WaitCondition.ACKNOWLEDGED, TIMEOUT);
       SplittableRandom random = new SplittableRandom(2);
       for (int round = 0; round < 2; round++) {
@@ -157,8 +157,8 @@ class RetentionTest {
 
   /** Ends with 5 of the 12 servers, which are 3 to 5 of each version's 10. */
   private void readAfterTwoWipes() throws IOException {
-    office.kill();
-    laptop.kill();
+    office.killDaemon();
+    laptop.killDaemon();
     List<ClusterNode> servers = cluster.getServers();
     for (List<ClusterNode> wiped : List.of(servers.subList(0, 7), servers.subList(5, 12))) {
       for (ClusterNode server : wiped) {
@@ -168,8 +168,8 @@ class RetentionTest {
       cluster.waitUntil(
           "verify is clean", TIMEOUT, () -> office.runFlette("grid", "verify").exitCode() == 0);
     }
-    servers.subList(0, 7).forEach(ClusterNode::kill);
-    newDevice.start();
+    servers.subList(0, 7).forEach(ClusterNode::killDaemon);
+    newDevice.startDaemon();
     List<String> names =
         Stream.concat(
                 Stream.of("edited", "new-name"),

@@ -44,7 +44,7 @@ abstract class SharedClusterTest {
     if (sharedCluster == null) {
       Path directory = Path.of("target", "shared-cluster-" + ProcessHandle.current().pid());
       Directories.deleteRecursively(directory);
-      sharedCluster = ProcessCluster.create(directory, SERVER_COUNT, 5, FOLDER);
+      sharedCluster = ProcessCluster.createCluster(directory, SERVER_COUNT, 5, FOLDER);
     }
     cluster = sharedCluster;
     devices = cluster.getDevices();
@@ -63,7 +63,8 @@ abstract class SharedClusterTest {
       cluster.checkNoCrash();
     } catch (IOException crash) {
       // The next test then starts all nodes again instead of reporting this crash once more.
-      Stream.concat(cluster.getServers().stream(), devices.stream()).forEach(ClusterNode::kill);
+      Stream.concat(cluster.getServers().stream(), devices.stream())
+          .forEach(ClusterNode::killDaemon);
       throw crash;
     }
   }
@@ -82,7 +83,7 @@ abstract class SharedClusterTest {
     List<ClusterNode> selected = cluster.getServers().subList(fromNumber, toNumber);
     cluster.getServers().stream()
         .filter(server -> !selected.contains(server))
-        .forEach(ClusterNode::kill);
+        .forEach(ClusterNode::killDaemon);
     ProcessCluster.startNodes(selected);
   }
 
@@ -141,7 +142,7 @@ abstract class SharedClusterTest {
   /** Asserts identical trees with exactly {@code expectedFiles} and no conflict on any device. */
   void assertConverged(String... expectedFiles) throws IOException {
     syncAll();
-    TreeSnapshot expectedTree = TreeSnapshot.read(getPath(first, ""));
+    TreeSnapshot expectedTree = TreeSnapshot.readTree(getPath(first, ""));
     for (ClusterDevice device : devices) {
       assertThat(listFiles(device)).as(device.getName()).containsExactlyInAnyOrder(expectedFiles);
       assertThat(listConflicts(device)).as(device.getName()).isEmpty();

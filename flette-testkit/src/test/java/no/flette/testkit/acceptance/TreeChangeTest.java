@@ -125,7 +125,7 @@ class TreeChangeTest extends SharedClusterTest {
   }
 
   private void assertCopiedFrom(ClusterDevice writer) throws IOException {
-    TreeSnapshot expected = TreeSnapshot.read(getPath(writer, ""));
+    TreeSnapshot expected = TreeSnapshot.readTree(getPath(writer, ""));
     syncAll();
     for (ClusterDevice device : devices) {
       expected.verifyTree(getPath(device, ""));

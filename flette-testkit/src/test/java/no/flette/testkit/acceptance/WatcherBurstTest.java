@@ -30,7 +30,7 @@ class WatcherBurstTest {
 
   @Test
   void syncsABurstWhoseEventsWereDropped() throws IOException {
-    try (ProcessCluster cluster = ProcessCluster.create(directory, 10, 2, FOLDER)) {
+    try (ProcessCluster cluster = ProcessCluster.createCluster(directory, 10, 2, FOLDER)) {
       cluster.startAll();
       ClusterDevice writer = cluster.getDevice(0);
       ClusterDevice reader = cluster.getDevice(1);
@@ -53,7 +53,7 @@ class WatcherBurstTest {
                   == TestFiles.IMPORT_FILE_COUNT);
       reader.waitUntil(WaitCondition.SYNCED, TIMEOUT);
 
-      TreeSnapshot.read(root).verifyTree(reader.getRoot(FOLDER));
+      TreeSnapshot.readTree(root).verifyTree(reader.getRoot(FOLDER));
       assertThat(reader.getClient().listConflicts()).isEmpty();
       assertThat(writer.readLog()).contains("dropped events");
     }

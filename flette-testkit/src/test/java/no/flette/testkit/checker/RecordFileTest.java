@@ -21,8 +21,8 @@ class RecordFileTest {
   @BeforeEach
   void writeTwoEvents() throws IOException {
     try (RecordFile record = new RecordFile(directory, "d000")) {
-      record.append(SCAN);
-      record.append(new Event.Heartbeat(3));
+      record.appendEvent(SCAN);
+      record.appendEvent(new Event.Heartbeat(3));
     }
     file = directory.resolve("d000.v1.record");
   }
@@ -33,7 +33,7 @@ class RecordFileTest {
 
     try (RecordFile record = new RecordFile(directory, "d000")) {
       assertThat(record.getPreviousEvents()).containsExactly(SCAN);
-      record.append(new Event.NodeUp(4));
+      record.appendEvent(new Event.NodeUp(4));
     }
 
     assertThat(RecordFile.readEvents(directory, "d000")).containsExactly(SCAN, new Event.NodeUp(4));

@@ -60,7 +60,7 @@ class ContentTransferTest {
 
   @Test
   void threeHoldersSufficeAndTwoDoNot() throws IOException {
-    Version version = toVersion(world.await(startUpload(ORIGINAL, null)));
+    Version version = toVersion(world.awaitResult(startUpload(ORIGINAL, null)));
     List<Integer> holders = version.holders().numbers();
     crashAllExcept(holders.subList(7, 10));
     assertThat(downloadFile(version)).isEqualTo(ORIGINAL);
@@ -70,10 +70,10 @@ class ContentTransferTest {
 
   @Test
   void overwriteSendsOnlyChangedChunks() throws IOException {
-    Version original = toVersion(world.await(startUpload(ORIGINAL, null)));
+    Version original = toVersion(world.awaitResult(startUpload(ORIGINAL, null)));
     byte[] edited = overwriteBytes(ORIGINAL);
     long previousSentBytes = world.getNetwork().getSentBytes();
-    Version version = toVersion(world.await(startUpload(edited, original)));
+    Version version = toVersion(world.awaitResult(startUpload(edited, original)));
     assertThat(world.getNetwork().getSentBytes() - previousSentBytes)
         .isLessThan(2_000_000 * 10 / 3);
     assertThat(version.holders()).isEqualTo(original.holders());
@@ -82,10 +82,10 @@ class ContentTransferTest {
 
   @Test
   void substitutesReceiveReusedChunks() throws IOException {
-    Version original = toVersion(world.await(startUpload(ORIGINAL, null)));
+    Version original = toVersion(world.awaitResult(startUpload(ORIGINAL, null)));
     original.holders().numbers().subList(0, 2).forEach(this::crashServer);
     byte[] edited = overwriteBytes(ORIGINAL);
-    Version version = toVersion(world.await(startUpload(edited, original)));
+    Version version = toVersion(world.awaitResult(startUpload(edited, original)));
     keepOnlySubstitutesAndOneHolder(original.holders(), version.holders());
     assertThat(downloadFile(version)).isEqualTo(edited);
   }
@@ -100,7 +100,7 @@ class ContentTransferTest {
         Duration.ofSeconds(60));
     assertThat(upload).isNotDone();
     placement.numbers().subList(0, 2).forEach(this::crashServer);
-    Version version = toVersion(world.await(upload));
+    Version version = toVersion(world.awaitResult(upload));
     keepOnlySubstitutesAndOneHolder(placement, version.holders());
     assertThat(downloadFile(version)).isEqualTo(ORIGINAL);
   }
@@ -108,7 +108,7 @@ class ContentTransferTest {
   @Test
   void uploadFailsWithNineServers() {
     List.of(0, 1, 2).forEach(this::crashServer);
-    assertThatThrownBy(() -> world.await(startUpload(ORIGINAL, null)))
+    assertThatThrownBy(() -> world.awaitResult(startUpload(ORIGINAL, null)))
         .isInstanceOf(IOException.class)
         .hasMessageContaining("10");
   }
@@ -123,7 +123,7 @@ class ContentTransferTest {
             .toList();
     List<CompletableFuture<byte[]>> results = folder.downloadBatch(Lane.BULK, versions);
     for (int index = 0; index < files.length; index++) {
-      assertThat(world.await(results.get(index))).isEqualTo(files[index]);
+      assertThat(world.awaitResult(results.get(index))).isEqualTo(files[index]);
     }
   }
 
@@ -143,26 +143,26 @@ class ContentTransferTest {
   }
 
   private void crashServer(int number) {
-    cluster.getServer(number).getNode().crash();
+    cluster.getServer(number).getNode().crashNode();
   }
 
   private Upload uploadBatch(byte[]... files) throws IOException {
     List<SmallFile> batch =
-        Arrays.stream(files).map(bytes -> new SmallFile(bytes, Hash.compute(bytes))).toList();
-    return world.await(folder.uploadBatch(Lane.BULK, batch));
+        Arrays.stream(files).map(bytes -> new SmallFile(bytes, Hash.computeHash(bytes))).toList();
+    return world.awaitResult(folder.uploadBatch(Lane.BULK, batch));
   }
 
   private CompletableFuture<Upload> startUpload(byte[] bytes, Version predecessor)
       throws IOException {
     String path = "file-" + fileCount++;
     disk.writeFile(path, bytes);
-    return folder.uploadFile(disk.open(path, OpenMode.READ), bytes.length, predecessor);
+    return folder.uploadFile(disk.openFile(path, OpenMode.READ), bytes.length, predecessor);
   }
 
   private byte[] downloadFile(Version version) throws IOException {
     String path = "file-" + fileCount++;
-    try (FileHandle target = disk.open(path, OpenMode.CREATE_NEW)) {
-      world.await(folder.downloadFile(version, target, null));
+    try (FileHandle target = disk.openFile(path, OpenMode.CREATE_NEW)) {
+      world.awaitResult(folder.downloadFile(version, target, null));
     }
     return disk.readFile(path);
   }

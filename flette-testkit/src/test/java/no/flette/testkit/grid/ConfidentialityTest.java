@@ -56,11 +56,11 @@ class ConfidentialityTest {
 
   @Test
   void commitHasNoHashOfTheSegment() throws IOException {
-    byte[] guess = SegmentCodec.encode(commitDirectory().segment());
+    byte[] guess = SegmentCodec.encodeSegment(commitDirectory().segment());
 
     Commit commit = Commit.parseFrom(commits.iterator().next());
     assertThat(commit.getBody(0).getSize()).isEqualTo(guess.length + 16);
-    assertThat(WireTypes.toHash(commit.getBody(0).getHash())).isNotEqualTo(Hash.compute(guess));
+    assertThat(WireTypes.toHash(commit.getBody(0).getHash())).isNotEqualTo(Hash.computeHash(guess));
   }
 
   @Test
@@ -69,7 +69,7 @@ class ConfidentialityTest {
         new PathState(List.of(TestClient.getVersion(commitDirectory(), 0)), DotSet.EMPTY);
     byte[] guess = PageCodec.encodeEntries(List.of(new CheckpointEntry(PATH, state)));
 
-    cluster.getDevice(1).start();
+    cluster.getDevice(1).startProcess();
     writer.waitUntil(() -> !checkpointHeaders.isEmpty());
 
     var chunk =
@@ -77,7 +77,7 @@ class ConfidentialityTest {
             .getEntryPages(0)
             .getChunks(0);
     assertThat(chunk.getSize()).isEqualTo(guess.length + 16);
-    assertThat(WireTypes.toHash(chunk.getHash())).isNotEqualTo(Hash.compute(guess));
+    assertThat(WireTypes.toHash(chunk.getHash())).isNotEqualTo(Hash.computeHash(guess));
   }
 
   @Test
@@ -94,7 +94,7 @@ class ConfidentialityTest {
   }
 
   private CommittedSegment commitDirectory() throws IOException {
-    return writer.commit(
-        writer.prepare(List.of(createRecord(PATH, new Item.Directory())), List.of()));
+    return writer.commitSegment(
+        writer.prepareSegment(List.of(createRecord(PATH, new Item.Directory())), List.of()));
   }
 }

@@ -90,22 +90,22 @@ class FrameFuzzTest {
     cluster.getWorld().runFor(Duration.ofSeconds(3));
 
     SimulatedServer server = cluster.getServer(random.nextInt(SERVER_COUNT));
-    server.getNode().wipe();
-    server.start();
+    server.getNode().wipeDisks();
+    server.startProcess();
     writer.getDisk().deleteFile("d/plan.dwl");
-    writer.getDisk().rename("d/large" + round, "renamed" + round);
+    writer.getDisk().renamePath("d/large" + round, "renamed" + round);
     HistoryApi history = writer.getProgram().getHistory(SimulatedCluster.FOLDER);
     writer
         .getEnvironment()
         .scheduler()
-        .observe(history.readHistory("d/plan.dwg", 10), _ -> {}, _ -> {});
+        .observeFuture(history.readHistory("d/plan.dwg", 10), _ -> {}, _ -> {});
     SimulatedDevice newcomer = cluster.getDevice(2);
-    newcomer.getNode().wipe();
-    newcomer.start();
+    newcomer.getNode().wipeDisks();
+    newcomer.startProcess();
     newcomer
         .getEnvironment()
         .scheduler()
-        .observe(newcomer.createInspector().verifyShares(), _ -> {}, _ -> {});
+        .observeFuture(newcomer.createInspector().verifyShares(), _ -> {}, _ -> {});
     cluster.getWorld().runFor(Duration.ofSeconds(7));
   }
 }

@@ -47,11 +47,11 @@ public final class HistoryBenchmark {
 
   private HistoryBenchmark(ClusterDevice device, int seed) throws IOException {
     random = new SplittableRandom(seed);
-    FileSystem home = FileSystems.open(device.getHome().directory());
-    Identity identity = Identity.load(home);
-    MembershipStore membership = MembershipStore.open(loop, home);
+    FileSystem home = FileSystems.openRoot(device.getHome().directory());
+    Identity identity = Identity.loadIdentity(home);
+    MembershipStore membership = MembershipStore.openStore(loop, home);
     NettyNetwork network = new NettyNetwork(loop, identity.toTlsCredentials());
-    folderId = membership.get().listFolders().getFirst().id();
+    folderId = membership.getMembership().listFolders().getFirst().id();
     LoopBridge bridge = new LoopBridge(loop);
     client =
         bridge.runOperation(() -> {
@@ -60,7 +60,7 @@ public final class HistoryBenchmark {
           created.setOnline(true);
           return created;
         });
-    int serverCount = membership.get().listServers().size();
+    int serverCount = membership.getMembership().listServers().size();
     new Deadline(Duration.ofMinutes(1))
         .pollUntil(() -> bridge.runOperation(client::getReachableServerCount) == serverCount);
   }
@@ -71,15 +71,15 @@ public final class HistoryBenchmark {
     int serverCount = Integer.parseInt(arguments[1]);
     try (ProcessCluster cluster =
         Files.exists(directory)
-            ? ProcessCluster.open(directory, serverCount, WRITER_COUNT)
-            : ProcessCluster.create(directory, serverCount, WRITER_COUNT, "a")) {
+            ? ProcessCluster.openCluster(directory, serverCount, WRITER_COUNT)
+            : ProcessCluster.createCluster(directory, serverCount, WRITER_COUNT, "a")) {
       ProcessCluster.startNodes(cluster.getServers());
       List<HistoryBenchmark> clients = new ArrayList<>();
       for (ClusterDevice device :
           cluster.getDevices().subList(0, segmentCount == 0 ? 1 : WRITER_COUNT)) {
         clients.add(new HistoryBenchmark(device, clients.size()));
       }
-      measure(
+      measureOperation(
           "write",
           () ->
               CompletableFuture.allOf(
@@ -89,7 +89,7 @@ public final class HistoryBenchmark {
                   .thenApply(_ -> segmentCount * WRITER_COUNT + " segments"));
       for (int round = 0; round < 3; round++) {
         for (String path : List.of(getPath(round), "site" + round + "/part0", "site" + round, "")) {
-          measure("search '" + path + "'", () -> clients.getFirst().searchPath(path));
+          measureOperation("search '" + path + "'", () -> clients.getFirst().searchPath(path));
         }
       }
     }
@@ -97,7 +97,7 @@ public final class HistoryBenchmark {
     System.exit(0);
   }
 
-  private static void measure(String name, Supplier<CompletableFuture<String>> operation) {
+  private static void measureOperation(String name, Supplier<CompletableFuture<String>> operation) {
     long startNanos = System.nanoTime();
     String result = operation.get().join();
     System.out.printf("%s: %.2f s, %s%n", name, (System.nanoTime() - startNanos) / 1e9, result);
@@ -141,12 +141,12 @@ public final class HistoryBenchmark {
             .mapToObj(index -> TestClient.createRecord(getPath(index), item))
             .toList();
     FolderLog log = client.openLog(folderId);
-    loop.observe(
-        log.prepare(Lane.BULK, context, records, List.of())
-            .thenCompose(prepared -> log.commit(prepared.commit())),
+    loop.observeFuture(
+        log.prepareSegment(Lane.BULK, context, records, List.of())
+            .thenCompose(prepared -> log.publishCommit(prepared.commit())),
         _ -> writeSegments(context, remainingCount - 1, done),
         _ ->
-            loop.schedule(
+            loop.scheduleTask(
                 Duration.ofSeconds(1), () -> writeSegments(context, remainingCount, done)));
   }
 }

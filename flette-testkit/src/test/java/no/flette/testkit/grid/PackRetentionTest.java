@@ -34,7 +34,7 @@ class PackRetentionTest {
             host.getIdentity(), host.getMembershipStore(), TestClient.getFolderId(cluster));
     ShareTransfer transfer =
         new ShareTransfer(pool, permissions, SegmentLoader.createBacklogBudget());
-    pool.start();
+    pool.startLinks();
     pool.setOnline(true);
     cluster.getWorld().runFor(Duration.ofSeconds(5));
     ServerSet placement = transfer.choosePlacement(ServerSet.EMPTY);
@@ -52,9 +52,9 @@ class PackRetentionTest {
       SimulatedCluster cluster, ShareTransfer transfer, ServerSet placement) throws IOException {
     PackBuilder builder =
         new PackBuilder(cluster.getDevice(0).getEnvironment().random(), transfer.getKeys());
-    builder.append(TestClient.generateBytes(20_000));
-    Pack pack = builder.build();
-    cluster.getWorld().await(transfer.storePack(Lane.BULK, pack, placement));
+    builder.appendChunk(TestClient.generateBytes(20_000));
+    Pack pack = builder.buildPack();
+    cluster.getWorld().awaitResult(transfer.storePack(Lane.BULK, pack, placement));
     return new WeakReference<>(pack);
   }
 }

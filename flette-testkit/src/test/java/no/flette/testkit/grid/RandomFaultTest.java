@@ -37,13 +37,14 @@ class RandomFaultTest {
       int size = 1 + random.nextInt(50_000);
       cluster
           .getWorld()
-          .schedule(
+          .scheduleTask(
               Duration.ofNanos(random.nextInt(8_000_000)),
               () -> injectFault(cluster, writer, random));
       try {
         Lane lane = random.nextBoolean() ? Lane.BULK : Lane.INTERACTIVE;
-        PreparedSegment prepared = writer.prepare(writer.upload(lane, generateBytes(size)));
-        saves.add(new Save(prepared.segment(), size, writer.log.commit(prepared.commit())));
+        PreparedSegment prepared =
+            writer.prepareSegment(writer.uploadFiles(lane, generateBytes(size)));
+        saves.add(new Save(prepared.segment(), size, writer.log.publishCommit(prepared.commit())));
       } catch (IOException e) {
         assertThat(e)
             .hasMessageMatching("(?s).*(writing requires 10|required 10 servers|ended while).*");
@@ -57,7 +58,7 @@ class RandomFaultTest {
     assertThat(saves.stream().map(save -> save.segment().segment().firstDot()))
         .doesNotHaveDuplicates();
     for (Save save : saves) {
-      cluster.getWorld().await(save.acknowledged());
+      cluster.getWorld().awaitResult(save.acknowledged());
     }
     for (TestClient client : clients) {
       client.awaitBarrier();
@@ -69,7 +70,7 @@ class RandomFaultTest {
     reader.awaitBarrier();
     for (Save save : saves) {
       assertThat(reader.delivered).contains(save.segment());
-      assertThat(reader.read(save.segment(), 0)).isEqualTo(generateBytes(save.size()));
+      assertThat(reader.readContent(save.segment(), 0)).isEqualTo(generateBytes(save.size()));
     }
   }
 
@@ -77,7 +78,7 @@ class RandomFaultTest {
       SimulatedCluster cluster, TestClient writer, SplittableRandom random) {
     SimulatedNode server = cluster.getServer(random.nextInt(SERVER_COUNT)).getNode();
     switch (random.nextInt(6)) {
-      case 0 -> server.crash();
+      case 0 -> server.crashNode();
       case 1 -> server.losePower();
       case 2 -> server.setPaused(true);
       case 3 -> cluster.getWorld().getNetwork().stallConnections(server, 0.5);

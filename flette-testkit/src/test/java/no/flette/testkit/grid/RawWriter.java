@@ -77,7 +77,7 @@ final class RawWriter implements ServerLink.Listener {
   void putWrongShare(int serverNumber, PackRange range) throws IOException {
     byte[] data = new byte[range.length()];
     host.getEnvironment().random().nextBytes(data);
-    send(
+    sendRequest(
         serverNumber,
         Request.newBuilder()
             .setPutShares(PutShares.newBuilder().addShares(createShare(range, data))));
@@ -86,7 +86,7 @@ final class RawWriter implements ServerLink.Listener {
   /** Returns the replica of the commit that has {@code dot}. */
   Replica findReplica(Dot dot) throws IOException {
     GetCommits.Builder query = GetCommits.newBuilder().setDots(WireTypes.toProto(DotSet.of(dot)));
-    Response response = send(0, Request.newBuilder().setGetCommits(query));
+    Response response = sendRequest(0, Request.newBuilder().setGetCommits(query));
     Commit commit =
         Commit.parseFrom(response.getCommits().getAnnouncements(0).getCommit().getPayload());
     return new Replica(commit.getDevice(), commit.getReplicaNonce());
@@ -99,7 +99,7 @@ final class RawWriter implements ServerLink.Listener {
     PackBuilder builder = new PackBuilder(host.getEnvironment().random(), keys);
     List<ChunkRef> chunks =
         builder.appendSplit(ChunkSalts.insertSalts(body, host.getEnvironment().random()));
-    Pack pack = builder.build();
+    Pack pack = builder.buildPack();
     ByteString header =
         SegmentHeader.newBuilder()
             .setFormatVersion(1)
@@ -115,26 +115,27 @@ final class RawWriter implements ServerLink.Listener {
             replica,
             counter,
             1,
-            Hash.compute(header.toByteArray()),
+            Hash.computeHash(header.toByteArray()),
             chunks,
             null,
             HOLDERS,
             ByteString.EMPTY);
-    Signed commit = Commits.sign(host.getIdentity(), draft).signed();
+    Signed commit = Commits.signCommit(host.getIdentity(), draft).signed();
     for (int number : HOLDERS.numbers()) {
       Share share = createShare(pack.getRange(), pack.encodeShares(List.of(number)).getFirst());
-      send(
+      sendRequest(
           number,
           Request.newBuilder().setPrepare(Prepare.newBuilder().setHeader(header).addShares(share)));
     }
     for (int number : HOLDERS.numbers()) {
-      send(number, Request.newBuilder().setPutCommit(PutCommit.newBuilder().setCommit(commit)));
+      sendRequest(
+          number, Request.newBuilder().setPutCommit(PutCommit.newBuilder().setCommit(commit)));
     }
   }
 
-  private Response send(int serverNumber, Request.Builder request) throws IOException {
+  private Response sendRequest(int serverNumber, Request.Builder request) throws IOException {
     request.setFolderId(TestClient.getFolderId(cluster).value());
-    return host.await(() -> links.get(serverNumber).sendRequest(request.build()));
+    return host.awaitResult(() -> links.get(serverNumber).sendRequest(request.build()));
   }
 
   private static Share createShare(PackRange range, byte[] data) {

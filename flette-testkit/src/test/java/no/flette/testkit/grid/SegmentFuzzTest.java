@@ -46,7 +46,7 @@ class SegmentFuzzTest {
     startCluster(seed, PROFILES.get(Math.floorMod(seed, PROFILES.size())));
     Content large =
         new TestClient(cluster, 2)
-            .upload(Lane.BULK, generateBytes(50_000))
+            .uploadFiles(Lane.BULK, generateBytes(50_000))
             .getContents()
             .getFirst();
     List<Item> items =
@@ -76,11 +76,11 @@ class SegmentFuzzTest {
       } catch (IOException _) {
         mutated = segment.build();
       }
-      writer.commitBody(replica, lastCounter, ENVELOPE.wrap(mutated));
+      writer.commitBody(replica, lastCounter, ENVELOPE.wrapMessage(mutated));
       cluster.getWorld().runFor(Duration.ofMillis(random.nextInt(300)));
     }
 
-    reader.restart();
+    reader.restartProcess();
     assertStillSyncing();
   }
 
@@ -130,13 +130,18 @@ class SegmentFuzzTest {
     cluster.startServers();
     reader = cluster.getDevice(0);
     reader.getNode().setFileSystemProfile(profile);
-    reader.start();
-    cluster.getDevice(3).start();
+    reader.startProcess();
+    cluster.getDevice(3).startProcess();
     cluster.awaitSynced();
     smallFile =
-        new TestClient(cluster, 2).save(generateBytes(100)).segment().records().getFirst().item();
+        new TestClient(cluster, 2)
+            .saveFiles(generateBytes(100))
+            .segment()
+            .records()
+            .getFirst()
+            .item();
     writer = new RawWriter(cluster, 1);
-    replica = Replica.generate("d001", cluster.getWorld().forkRandom());
+    replica = Replica.generateReplica("d001", cluster.getWorld().forkRandom());
   }
 
   private SegmentProto.Builder createSegment(String path, Item item) {
@@ -154,7 +159,7 @@ class SegmentFuzzTest {
 
   private void commitRecord(String path, Item item) throws IOException {
     SegmentProto segment = createSegment(path, item).build();
-    writer.commitBody(replica, lastCounter, ENVELOPE.wrap(segment));
+    writer.commitBody(replica, lastCounter, ENVELOPE.wrapMessage(segment));
   }
 
   private void assertStillSyncing() throws IOException {

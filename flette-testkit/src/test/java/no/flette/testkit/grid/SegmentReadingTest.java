@@ -30,10 +30,10 @@ class SegmentReadingTest {
   void threeOfTenServersSufficeWhileSevenArePaused() throws IOException {
     SimulatedCluster cluster = startServers(10);
     TestClient reader = new TestClient(cluster, 1);
-    CommittedSegment segment = new TestClient(cluster, 0).save(FILE);
+    CommittedSegment segment = new TestClient(cluster, 0).saveFiles(FILE);
     cluster.getServers().subList(0, 7).forEach(server -> server.getNode().setPaused(true));
 
-    assertThat(reader.read(segment, 0)).isEqualTo(FILE);
+    assertThat(reader.readContent(segment, 0)).isEqualTo(FILE);
     // The read was hedged; it did not wait for the connections to time out.
     assertThat(reader.client.getReachableServerCount()).isEqualTo(10);
   }
@@ -42,7 +42,8 @@ class SegmentReadingTest {
   void wrongSharesAreExcludedByTryingOtherCombinations() throws IOException {
     SimulatedCluster cluster = startServers(10);
     TestClient writer = new TestClient(cluster, 0);
-    Upload upload = writer.upload(Lane.INTERACTIVE, FILE, generateBytes(100), generateBytes(200));
+    Upload upload =
+        writer.uploadFiles(Lane.INTERACTIVE, FILE, generateBytes(100), generateBytes(200));
     RawWriter rawWriter = new RawWriter(cluster, 0);
     for (int number = 0; number < 8; number++) {
       rawWriter.putWrongShare(number, upload.getContents().get(1).listRanges().getFirst());
@@ -50,7 +51,7 @@ class SegmentReadingTest {
     for (int number = 3; number < 10; number++) {
       rawWriter.putWrongShare(number, upload.getContents().get(0).listRanges().getFirst());
     }
-    CommittedSegment segment = writer.commit(writer.prepare(upload));
+    CommittedSegment segment = writer.commitSegment(writer.prepareSegment(upload));
     TestClient reader = new TestClient(cluster, 1);
 
     List<CompletableFuture<byte[]>> results =
@@ -60,11 +61,11 @@ class SegmentReadingTest {
                 .mapToObj(index -> TestClient.getVersion(segment, index))
                 .toList());
 
-    assertThat(cluster.getWorld().await(results.get(0))).isEqualTo(FILE);
-    assertThatThrownBy(() -> cluster.getWorld().await(results.get(1)))
+    assertThat(cluster.getWorld().awaitResult(results.get(0))).isEqualTo(FILE);
+    assertThatThrownBy(() -> cluster.getWorld().awaitResult(results.get(1)))
         .isInstanceOf(IOException.class)
         .hasMessageContaining("3 intact shares are required");
-    assertThat(cluster.getWorld().await(results.get(2))).isEqualTo(generateBytes(200));
+    assertThat(cluster.getWorld().awaitResult(results.get(2))).isEqualTo(generateBytes(200));
   }
 
   @Test
@@ -72,13 +73,13 @@ class SegmentReadingTest {
     SimulatedCluster cluster = startServers(12);
     TestClient client = new TestClient(cluster, 0);
     byte[] large = generateBytes(1_000_000);
-    CommittedSegment segment = client.save(large);
+    CommittedSegment segment = client.saveFiles(large);
     cluster
         .getServers()
         .forEach(server -> cluster.getWorld().getNetwork().limitUplink(server.getNode(), 800_000));
     long initialBytes = cluster.getWorld().getNetwork().getSentBytes();
 
-    assertThat(client.read(segment, 0)).isEqualTo(large);
+    assertThat(client.readContent(segment, 0)).isEqualTo(large);
     assertThat(cluster.getWorld().getNetwork().getSentBytes() - initialBytes).isLessThan(1_200_000);
   }
 
@@ -86,7 +87,7 @@ class SegmentReadingTest {
   void wrongHintFallsBackToEveryServer() throws IOException {
     SimulatedCluster cluster = startServers(20);
     TestClient writer = new TestClient(cluster, 0);
-    CommittedSegment segment = writer.save(FILE);
+    CommittedSegment segment = writer.saveFiles(FILE);
     ServerSet others =
         new ServerSet(
             IntStream.range(0, 20)
@@ -94,7 +95,9 @@ class SegmentReadingTest {
                 .filter(number -> !segment.holders().numbers().contains(number))
                 .toList());
 
-    assertThat(writer.read(new CommittedSegment(segment.segment(), segment.author(), others), 0))
+    assertThat(
+            writer.readContent(
+                new CommittedSegment(segment.segment(), segment.author(), others), 0))
         .isEqualTo(FILE);
   }
 
@@ -103,12 +106,12 @@ class SegmentReadingTest {
     SimulatedCluster cluster = startServers(12);
     TestClient writer = new TestClient(cluster, 0);
     TestClient reader = new TestClient(cluster, 1);
-    PreparedSegment first = writer.prepare(writer.upload(Lane.INTERACTIVE, FILE));
-    CommittedSegment second = writer.save(FILE);
+    PreparedSegment first = writer.prepareSegment(writer.uploadFiles(Lane.INTERACTIVE, FILE));
+    CommittedSegment second = writer.saveFiles(FILE);
     reader.awaitBarrier();
     assertThat(reader.delivered).containsExactly(second);
 
-    writer.commit(first);
+    writer.commitSegment(first);
     reader.awaitBarrier();
     assertThat(reader.delivered).containsExactly(second, first.segment());
   }
@@ -116,8 +119,8 @@ class SegmentReadingTest {
   @Test
   void unreadableSegmentIsCountedAndRetried() throws IOException {
     SimulatedCluster cluster = startServers(10);
-    CommittedSegment segment = new TestClient(cluster, 0).save(FILE, generateBytes(1));
-    cluster.getServers().subList(0, 8).forEach(server -> server.getNode().crash());
+    CommittedSegment segment = new TestClient(cluster, 0).saveFiles(FILE, generateBytes(1));
+    cluster.getServers().subList(0, 8).forEach(server -> server.getNode().crashNode());
     TestClient reader = new TestClient(cluster, 1);
     CompletableFuture<Void> barrier = reader.log.awaitBarrier();
     cluster.getWorld().runFor(Duration.ofMinutes(1));
@@ -125,7 +128,7 @@ class SegmentReadingTest {
     assertThat(reader.log.getUnmergedRecordCount()).isEqualTo(2);
 
     cluster.startServers();
-    cluster.getWorld().await(barrier);
+    cluster.getWorld().awaitResult(barrier);
     assertThat(reader.delivered).containsExactly(segment);
     assertThat(reader.log.getUnmergedRecordCount()).isZero();
   }
@@ -135,12 +138,12 @@ class SegmentReadingTest {
     SimulatedCluster cluster = startServers(10);
     TestClient reader = new TestClient(cluster, 1);
     RawWriter rawWriter = new RawWriter(cluster, 2);
-    Replica replica = Replica.generate("d002", cluster.getWorld().forkRandom());
+    Replica replica = Replica.generateReplica("d002", cluster.getWorld().forkRandom());
     for (int counter = 1; counter <= 20; counter++) {
       rawWriter.commitBody(replica, counter, generateBytes(100));
     }
 
-    CommittedSegment segment = new TestClient(cluster, 0).save(FILE);
+    CommittedSegment segment = new TestClient(cluster, 0).saveFiles(FILE);
 
     reader.waitUntil(() -> reader.delivered.contains(segment));
     assertThat(reader.delivered).hasSize(1);
@@ -154,8 +157,8 @@ class SegmentReadingTest {
     int segmentCount = 2500;
     for (int index = 0; index < segmentCount; index++) {
       TestClient writer = writers.get(index % 2);
-      writer.commit(
-          writer.prepare(
+      writer.commitSegment(
+          writer.prepareSegment(
               List.of(createRecord("directory" + index, new Item.Directory())), List.of()));
     }
 
@@ -174,13 +177,22 @@ class SegmentReadingTest {
         .getServers()
         .subList(0, 10)
         .forEach(server ->
-            cluster.getWorld().getNetwork().partition(server.getNode(), reader.host.getNode()));
+            cluster
+                .getWorld()
+                .getNetwork()
+                .partitionNodes(server.getNode(), reader.host.getNode()));
     CompletableFuture<Void> barrier = reader.log.awaitBarrier();
     cluster.getWorld().runFor(Duration.ofMinutes(1));
     assertThat(barrier).isNotDone();
 
-    cluster.getWorld().getNetwork().unblock(cluster.getServer(0).getNode(), reader.host.getNode());
-    cluster.getWorld().getNetwork().unblock(reader.host.getNode(), cluster.getServer(0).getNode());
+    cluster
+        .getWorld()
+        .getNetwork()
+        .unblockLink(cluster.getServer(0).getNode(), reader.host.getNode());
+    cluster
+        .getWorld()
+        .getNetwork()
+        .unblockLink(reader.host.getNode(), cluster.getServer(0).getNode());
     reader.waitUntil(barrier::isDone);
     assertThat(barrier).isCompleted();
   }
@@ -190,16 +202,16 @@ class SegmentReadingTest {
   void barrierCountsRestartedServersOnlyAfterTheirRecovery() throws IOException {
     SimulatedCluster cluster = startServers(20);
     TestClient reader = new TestClient(cluster, 1);
-    CommittedSegment segment = new TestClient(cluster, 0).save(FILE);
-    cluster.getServers().subList(0, 10).forEach(server -> server.getNode().crash());
+    CommittedSegment segment = new TestClient(cluster, 0).saveFiles(FILE);
+    cluster.getServers().subList(0, 10).forEach(server -> server.getNode().crashNode());
     CompletableFuture<Void> barrier = reader.log.awaitBarrier();
 
-    cluster.getServer(0).start();
+    cluster.getServer(0).startProcess();
     cluster.getWorld().runFor(Duration.ofMinutes(1));
     assertThat(reader.client.getReachableServerCount()).isEqualTo(11);
     assertThat(barrier).isNotDone();
 
-    cluster.getServer(1).start();
+    cluster.getServer(1).startProcess();
     reader.waitUntil(barrier::isDone);
     assertThat(barrier).isCompleted();
     assertThat(reader.delivered).containsExactly(segment);
@@ -209,7 +221,7 @@ class SegmentReadingTest {
   void idleClientSendsOnlyHeartbeats() throws IOException {
     SimulatedCluster cluster = startServers(10);
     TestClient reader = new TestClient(cluster, 1);
-    new TestClient(cluster, 0).save(FILE);
+    new TestClient(cluster, 0).saveFiles(FILE);
     reader.awaitBarrier();
     cluster.getWorld().runFor(Duration.ofSeconds(5));
     List<Frame.BodyCase> sent = new ArrayList<>();
@@ -232,19 +244,20 @@ class SegmentReadingTest {
   void segmentInAGapSurvivesACheckpointAndTheTruncationOfTheLog() throws IOException {
     SimulatedCluster cluster = new SimulatedCluster(1, 10, 3, Duration.ofSeconds(8));
     cluster.startServers();
-    cluster.getDevice(1).start();
+    cluster.getDevice(1).startProcess();
     TestClient writer = new TestClient(cluster, 0);
-    PreparedSegment first = writer.prepare(writer.upload(Lane.INTERACTIVE, FILE));
-    writer.commit(writer.prepare(List.of(createRecord("later", new Item.Directory())), List.of()));
+    PreparedSegment first = writer.prepareSegment(writer.uploadFiles(Lane.INTERACTIVE, FILE));
+    writer.commitSegment(
+        writer.prepareSegment(List.of(createRecord("later", new Item.Directory())), List.of()));
     cluster.getDevice(1).writeText("deleted", "deleted");
     cluster.getDevice(1).awaitAcknowledged();
     cluster.getDevice(1).getDisk().deleteFile("deleted");
     cluster.getWorld().runFor(Duration.ofSeconds(150));
-    assertThat(writer.host.await(() -> writer.host.createInspector().readStatus()).servers())
+    assertThat(writer.host.awaitResult(() -> writer.host.createInspector().readStatus()).servers())
         .allMatch(server -> server.commitCount() == 0);
 
-    writer.commit(first);
-    cluster.getDevice(2).start();
+    writer.commitSegment(first);
+    cluster.getDevice(2).startProcess();
     cluster.awaitSynced();
 
     for (int index = 1; index <= 2; index++) {

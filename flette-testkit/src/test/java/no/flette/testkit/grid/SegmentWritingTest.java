@@ -45,9 +45,9 @@ class SegmentWritingTest {
     SLOW_DISK,
     FULL_DISK;
 
-    void inject(SimulatedServer server) {
+    void injectFault(SimulatedServer server) {
       switch (this) {
-        case CRASH -> server.getNode().crash();
+        case CRASH -> server.getNode().crashNode();
         case PAUSE -> server.getNode().setPaused(true);
         case SLOW_DISK ->
             server
@@ -63,11 +63,11 @@ class SegmentWritingTest {
   void prepareSendsInlineSharesToSubstitutes(Fault fault) throws IOException {
     SimulatedCluster cluster = startServers(20);
     TestClient writer = new TestClient(cluster, 0);
-    List<Integer> placement = writer.save(FILE).holders().numbers();
+    List<Integer> placement = writer.saveFiles(FILE).holders().numbers();
     List<Integer> failed = placement.subList(0, 7);
-    failed.forEach(number -> fault.inject(cluster.getServer(number)));
+    failed.forEach(number -> fault.injectFault(cluster.getServer(number)));
 
-    CommittedSegment segment = writer.save(FILE);
+    CommittedSegment segment = writer.saveFiles(FILE);
 
     assertThat(segment.holders().numbers()).hasSize(10).doesNotContainAnyElementsOf(failed);
     crashAllExcept(
@@ -84,12 +84,13 @@ class SegmentWritingTest {
   void prepareReplicatesStoredRangesToSubstitutes(Fault fault) throws IOException {
     SimulatedCluster cluster = startServers(20);
     TestClient writer = new TestClient(cluster, 0);
-    Upload stored = writer.upload(Lane.BULK, FILE);
+    Upload stored = writer.uploadFiles(Lane.BULK, FILE);
     List<Integer> failed = stored.getHolders().numbers().subList(0, 7);
-    failed.forEach(number -> fault.inject(cluster.getServer(number)));
+    failed.forEach(number -> fault.injectFault(cluster.getServer(number)));
 
     CommittedSegment segment =
-        writer.commit(writer.prepare(stored, writer.upload(Lane.INTERACTIVE, generateBytes(50))));
+        writer.commitSegment(
+            writer.prepareSegment(stored, writer.uploadFiles(Lane.INTERACTIVE, generateBytes(50))));
 
     assertThat(segment.holders().numbers()).hasSize(10).doesNotContainAnyElementsOf(failed);
     List<Integer> substitutes = new ArrayList<>(segment.holders().numbers());
@@ -103,14 +104,14 @@ class SegmentWritingTest {
   void uploadSubstitutesAndThenAvoidsFailedServers(Fault fault) throws IOException {
     SimulatedCluster cluster = startServers(20);
     TestClient writer = new TestClient(cluster, 0);
-    List<Integer> failed = writer.save(FILE).holders().numbers().subList(0, 7);
-    failed.forEach(number -> fault.inject(cluster.getServer(number)));
+    List<Integer> failed = writer.saveFiles(FILE).holders().numbers().subList(0, 7);
+    failed.forEach(number -> fault.injectFault(cluster.getServer(number)));
 
-    assertThat(writer.upload(Lane.BULK, FILE).getHolders().numbers())
+    assertThat(writer.uploadFiles(Lane.BULK, FILE).getHolders().numbers())
         .hasSize(10)
         .doesNotContainAnyElementsOf(failed);
     // A deferred upload reports its placement without contacting any server.
-    assertThat(writer.upload(Lane.INTERACTIVE, FILE).getHolders().numbers())
+    assertThat(writer.uploadFiles(Lane.INTERACTIVE, FILE).getHolders().numbers())
         .doesNotContainAnyElementsOf(failed);
   }
 
@@ -118,21 +119,21 @@ class SegmentWritingTest {
   void resumedServerIsUsedAgain() throws IOException {
     SimulatedCluster cluster = startServers(12);
     TestClient writer = new TestClient(cluster, 0);
-    ServerSet placement = writer.save(FILE).holders();
+    ServerSet placement = writer.saveFiles(FILE).holders();
     SimulatedServer paused = cluster.getServer(placement.numbers().getFirst());
     paused.getNode().setPaused(true);
-    assertThat(writer.save(FILE).holders()).isNotEqualTo(placement);
+    assertThat(writer.saveFiles(FILE).holders()).isNotEqualTo(placement);
 
     paused.getNode().setPaused(false);
     cluster.getWorld().runFor(Duration.ofSeconds(20));
-    assertThat(writer.save(FILE).holders()).isEqualTo(placement);
+    assertThat(writer.saveFiles(FILE).holders()).isEqualTo(placement);
   }
 
   @Test
   void saturatedUplinkCausesNoSubstitution() throws IOException {
     SimulatedCluster cluster = startServers(12);
     TestClient writer = new TestClient(cluster, 0);
-    ServerSet placement = writer.save(FILE).holders();
+    ServerSet placement = writer.saveFiles(FILE).holders();
     cluster
         .getWorld()
         .getNetwork()
@@ -141,7 +142,7 @@ class SegmentWritingTest {
     long initialBytes = cluster.getWorld().getNetwork().getSentBytes();
 
     byte[] large = generateBytes(1 << 20);
-    assertThat(writer.upload(Lane.BULK, large, generateBytes(large.length - 1)).getHolders())
+    assertThat(writer.uploadFiles(Lane.BULK, large, generateBytes(large.length - 1)).getHolders())
         .isEqualTo(placement);
     assertThat(cluster.getWorld().getNetwork().getSentBytes() - initialBytes)
         .isLessThan(2L * large.length * 11 / 3);
@@ -156,28 +157,29 @@ class SegmentWritingTest {
     network.limitUplink(writer.host.getNode(), 2_500_000);
     byte[] large = generateBytes(1 << 20);
     List<FolderContent.SmallFile> batch =
-        List.of(new FolderContent.SmallFile(large, Hash.compute(large)));
+        List.of(new FolderContent.SmallFile(large, Hash.computeHash(large)));
     long initialBytes = network.getSentBytes();
 
     CompletableFuture<Upload> upload = writer.content.uploadBatch(Lane.BULK, batch);
-    writer.save(FILE);
+    writer.saveFiles(FILE);
 
     assertThat(network.getSentBytes() - initialBytes)
         .as("bytes ahead of the save")
         .isLessThan(2_000_000);
-    CommittedSegment segment = writer.commit(writer.prepare(cluster.getWorld().await(upload)));
-    assertThat(new TestClient(cluster, 1).read(segment, 0)).isEqualTo(large);
+    CommittedSegment segment =
+        writer.commitSegment(writer.prepareSegment(cluster.getWorld().awaitResult(upload)));
+    assertThat(new TestClient(cluster, 1).readContent(segment, 0)).isEqualTo(large);
   }
 
   @Test
   void probeQueuedBehindALargeSaveCausesNoSubstitution() throws IOException {
     SimulatedCluster cluster = startServers(20);
     TestClient writer = new TestClient(cluster, 0);
-    ServerSet placement = writer.save(FILE).holders();
+    ServerSet placement = writer.saveFiles(FILE).holders();
     cluster.getWorld().getNetwork().limitUplink(writer.host.getNode(), 2_500_000);
     long initialBytes = cluster.getWorld().getNetwork().getSentBytes();
 
-    assertThat(writer.save(generateBytes(1_000_000)).holders()).isEqualTo(placement);
+    assertThat(writer.saveFiles(generateBytes(1_000_000)).holders()).isEqualTo(placement);
     cluster.getWorld().runFor(Duration.ofSeconds(1));
     assertThat(cluster.getWorld().getNetwork().getSentBytes() - initialBytes).isLessThan(3_600_000);
   }
@@ -186,12 +188,12 @@ class SegmentWritingTest {
   void uploadsWithDifferentHoldersShareOnePlacement() throws IOException {
     SimulatedCluster cluster = startServers(20);
     TestClient writer = new TestClient(cluster, 0);
-    Upload first = writer.upload(Lane.BULK, FILE);
+    Upload first = writer.uploadFiles(Lane.BULK, FILE);
     cluster.getWorld().runFor(Duration.ofSeconds(61));
-    Upload second = writer.upload(Lane.BULK, generateBytes(30_000));
+    Upload second = writer.uploadFiles(Lane.BULK, generateBytes(30_000));
     assertThat(second.getHolders()).isNotEqualTo(first.getHolders());
 
-    CommittedSegment segment = writer.commit(writer.prepare(first, second));
+    CommittedSegment segment = writer.commitSegment(writer.prepareSegment(first, second));
 
     assertThat(segment.holders()).isEqualTo(second.getHolders());
     List<Integer> replicas = new ArrayList<>(segment.holders().numbers());
@@ -204,14 +206,14 @@ class SegmentWritingTest {
   void segmentIsSignedOnlyAfterItsPreconditionSucceeds() throws IOException {
     SimulatedCluster cluster = startServers(10);
     TestClient writer = new TestClient(cluster, 0);
-    Upload upload = writer.upload(Lane.INTERACTIVE, FILE);
+    Upload upload = writer.uploadFiles(Lane.INTERACTIVE, FILE);
     Upload failing =
         upload.withPrecondition(CompletableFuture.failedFuture(new IOException("fsync failed")));
-    assertThatThrownBy(() -> writer.prepare(failing)).hasMessageContaining("fsync failed");
+    assertThatThrownBy(() -> writer.prepareSegment(failing)).hasMessageContaining("fsync failed");
 
     CompletableFuture<Void> precondition = new CompletableFuture<>();
-    cluster.getWorld().schedule(Duration.ofSeconds(5), () -> precondition.complete(null));
-    writer.prepare(upload.withPrecondition(precondition));
+    cluster.getWorld().scheduleTask(Duration.ofSeconds(5), () -> precondition.complete(null));
+    writer.prepareSegment(upload.withPrecondition(precondition));
     assertThat(precondition).isDone();
   }
 
@@ -220,21 +222,21 @@ class SegmentWritingTest {
     SimulatedCluster cluster = startServers(10);
     TestClient writer = new TestClient(cluster, 0);
     TestClient reader = new TestClient(cluster, 1);
-    Upload upload = writer.upload(Lane.INTERACTIVE, FILE);
-    PreparedSegment prepared = writer.prepare(upload);
-    cluster.getServer(4).getNode().crash();
+    Upload upload = writer.uploadFiles(Lane.INTERACTIVE, FILE);
+    PreparedSegment prepared = writer.prepareSegment(upload);
+    cluster.getServer(4).getNode().crashNode();
     writer.awaitReachableCount(9);
 
     assertThat(writer.log.findWriteProblem())
         .contains("9 of 10 servers are reachable; writing requires 10");
-    assertThatThrownBy(() -> writer.prepare(upload)).hasMessageContaining("9 of 10");
-    CompletableFuture<Void> acknowledged = writer.log.commit(prepared.commit());
+    assertThatThrownBy(() -> writer.prepareSegment(upload)).hasMessageContaining("9 of 10");
+    CompletableFuture<Void> acknowledged = writer.log.publishCommit(prepared.commit());
     cluster.getWorld().runFor(Duration.ofMinutes(1));
     assertThat(acknowledged).isNotDone();
     assertThat(reader.delivered).containsExactly(prepared.segment());
 
     cluster.startServers();
-    cluster.getWorld().await(acknowledged);
+    cluster.getWorld().awaitResult(acknowledged);
     assertThat(writer.log.findWriteProblem()).isEmpty();
   }
 
@@ -242,27 +244,27 @@ class SegmentWritingTest {
   void lanesPrepareConcurrentlyOnSeparateReplicas() throws IOException {
     SimulatedCluster cluster = startServers(12);
     TestClient writer = new TestClient(cluster, 0);
-    writer.save(FILE);
+    writer.saveFiles(FILE);
     List<LogRecord> records = List.of(createRecord("directory", new Item.Directory()));
 
     List<PreparedSegment> prepared =
-        writer.host.await(() ->
+        writer.host.awaitResult(() ->
             writer
                 .log
-                .prepare(Lane.BULK, DotSet.EMPTY, records, List.of())
+                .prepareSegment(Lane.BULK, DotSet.EMPTY, records, List.of())
                 .thenCombine(
-                    writer.log.prepare(Lane.INTERACTIVE, DotSet.EMPTY, records, List.of()),
+                    writer.log.prepareSegment(Lane.INTERACTIVE, DotSet.EMPTY, records, List.of()),
                     List::of));
 
-    assertThat(writer.commit(prepared.getFirst()).segment().firstDot().replicaId())
-        .isNotEqualTo(writer.commit(prepared.getLast()).segment().firstDot().replicaId());
+    assertThat(writer.commitSegment(prepared.getFirst()).segment().firstDot().replicaId())
+        .isNotEqualTo(writer.commitSegment(prepared.getLast()).segment().firstDot().replicaId());
   }
 
   @Test
   void smallSaveIsNotBoundToAPlacementBeforeItIsSealed() throws IOException {
     TestClient writer = new TestClient(startServers(12), 0);
-    assertThat(writer.upload(Lane.INTERACTIVE, FILE).getHolders().numbers()).isEmpty();
-    assertThat(writer.upload(Lane.BULK, FILE).getHolders().numbers()).hasSize(10);
+    assertThat(writer.uploadFiles(Lane.INTERACTIVE, FILE).getHolders().numbers()).isEmpty();
+    assertThat(writer.uploadFiles(Lane.BULK, FILE).getHolders().numbers()).hasSize(10);
   }
 
   @Test
@@ -271,20 +273,24 @@ class SegmentWritingTest {
     TestClient writer = new TestClient(cluster, 0);
     List<PreparedSegment> outstanding = new ArrayList<>();
     for (int index = 0; index < 40; index++) {
-      outstanding.add(writer.prepare(writer.upload(Lane.INTERACTIVE, FILE)));
+      outstanding.add(writer.prepareSegment(writer.uploadFiles(Lane.INTERACTIVE, FILE)));
     }
     List<Integer> holders = outstanding.getFirst().segment().holders().numbers();
     writer.host.getNode().losePower();
-    cluster.getServer(holders.getFirst()).getNode().wipe();
+    cluster.getServer(holders.getFirst()).getNode().wipeDisks();
     cluster.startServers();
-    holders.subList(1, 7).forEach(number -> cluster.getServer(number).getNode().crash());
+    holders.subList(1, 7).forEach(number -> cluster.getServer(number).getNode().crashNode());
 
     TestClient restarted = new TestClient(cluster, 0);
     restarted.client.setOnline(false);
     List<CompletableFuture<Void>> results =
-        outstanding.stream().map(prepared -> restarted.log.commit(prepared.commit())).toList();
+        outstanding.stream()
+            .map(prepared -> restarted.log.publishCommit(prepared.commit()))
+            .toList();
     restarted.client.setOnline(true);
-    cluster.getWorld().await(CompletableFuture.allOf(results.toArray(CompletableFuture[]::new)));
+    cluster
+        .getWorld()
+        .awaitResult(CompletableFuture.allOf(results.toArray(CompletableFuture[]::new)));
 
     restarted.awaitBarrier();
     assertThat(restarted.delivered).hasSize(outstanding.size());
@@ -305,8 +311,8 @@ class SegmentWritingTest {
     SimulatedCluster cluster = startServers(10);
     TestClient writer = new TestClient(cluster, 0);
     TestClient reader = new TestClient(cluster, 1);
-    writer.prepare(writer.upload(Lane.INTERACTIVE, FILE));
-    writer.host.getNode().crash();
+    writer.prepareSegment(writer.uploadFiles(Lane.INTERACTIVE, FILE));
+    writer.host.getNode().crashNode();
 
     reader.awaitBarrier();
     assertThat(reader.delivered).isEmpty();
@@ -316,22 +322,23 @@ class SegmentWritingTest {
   void replicaEndsOnlyAfterLosingAllConnectionsOrDiscardingASegment() throws IOException {
     SimulatedCluster cluster = startServers(10);
     TestClient writer = new TestClient(cluster, 0);
-    Dot first = writer.save(FILE).segment().firstDot();
-    cluster.getServer(0).restart();
+    Dot first = writer.saveFiles(FILE).segment().firstDot();
+    cluster.getServer(0).restartProcess();
     cluster.getWorld().runFor(Duration.ofSeconds(10));
-    assertThat(writer.save(FILE).segment().firstDot()).isEqualTo(new Dot(first.replicaId(), 2));
+    assertThat(writer.saveFiles(FILE).segment().firstDot())
+        .isEqualTo(new Dot(first.replicaId(), 2));
 
     cluster.getWorld().getNetwork().resetConnections(writer.host.getNode(), 1);
     cluster.getWorld().runFor(Duration.ofSeconds(10));
-    Dot afterReset = writer.save(FILE).segment().firstDot();
+    Dot afterReset = writer.saveFiles(FILE).segment().firstDot();
 
-    Upload upload = writer.upload(Lane.INTERACTIVE, FILE);
+    Upload upload = writer.uploadFiles(Lane.INTERACTIVE, FILE);
     cluster.getServer(0).getNode().losePower();
-    assertThatThrownBy(() -> writer.prepare(upload))
+    assertThatThrownBy(() -> writer.prepareSegment(upload))
         .hasMessageContaining("only 9 of the required 10");
     cluster.startServers();
     writer.awaitReachableCount(10);
-    Dot afterDiscard = writer.save(FILE).segment().firstDot();
+    Dot afterDiscard = writer.saveFiles(FILE).segment().firstDot();
 
     assertThat(List.of(first, afterReset, afterDiscard))
         .doesNotHaveDuplicates()
@@ -342,18 +349,19 @@ class SegmentWritingTest {
   void replicaEndsWhenAnotherProcessWritesToIt() throws IOException {
     SimulatedCluster cluster = startServers(10);
     TestClient writer = new TestClient(cluster, 0);
-    Dot first = writer.save(FILE).segment().firstDot();
+    Dot first = writer.saveFiles(FILE).segment().firstDot();
     RawWriter clone = new RawWriter(cluster, 0);
     Segment foreign =
         new Segment(
             new Dot(first.replicaId(), 2),
             DotSet.of(first),
             List.of(createRecord("directory", new Item.Directory())));
-    clone.commitBody(clone.findReplica(first), 2, SegmentCodec.encode(foreign));
+    clone.commitBody(clone.findReplica(first), 2, SegmentCodec.encodeSegment(foreign));
     writer.awaitBarrier();
 
     assertThat(writer.delivered).extracting(CommittedSegment::segment).containsExactly(foreign);
-    assertThat(writer.save(FILE).segment().firstDot().replicaId()).isNotEqualTo(first.replicaId());
+    assertThat(writer.saveFiles(FILE).segment().firstDot().replicaId())
+        .isNotEqualTo(first.replicaId());
   }
 
   @Test
@@ -369,9 +377,9 @@ class SegmentWritingTest {
                     new Item.Symlink(HexFormat.of().formatHex(generateBytes(200 + index % 200)))))
             .toList();
 
-    CommittedSegment segment = writer.commit(writer.prepare(records, List.of()));
+    CommittedSegment segment = writer.commitSegment(writer.prepareSegment(records, List.of()));
 
-    assertThat(SegmentCodec.encode(segment.segment()).length).isGreaterThan(2 << 20);
+    assertThat(SegmentCodec.encodeSegment(segment.segment()).length).isGreaterThan(2 << 20);
     reader.awaitBarrier();
     assertThat(reader.delivered).containsExactly(segment);
   }
@@ -390,12 +398,12 @@ class SegmentWritingTest {
 
     // All merges are queued at one instant, so only the servers see the state in between.
     for (SimulatedServer server : cluster.getServers()) {
-      var _ = server.getMembershipStore().merge(unshare.signStatements());
-      var _ = server.getMembershipStore().merge(statements);
+      var _ = server.getMembershipStore().mergeStatements(unshare.signStatements());
+      var _ = server.getMembershipStore().mergeStatements(statements);
     }
-    reader.host.await(() -> reader.host.getMembershipStore().merge(statements));
-    writer.host.await(() -> writer.host.getMembershipStore().merge(statements));
-    CommittedSegment segment = writer.save(FILE);
+    reader.host.awaitResult(() -> reader.host.getMembershipStore().mergeStatements(statements));
+    writer.host.awaitResult(() -> writer.host.getMembershipStore().mergeStatements(statements));
+    CommittedSegment segment = writer.saveFiles(FILE);
 
     reader.waitUntil(() -> reader.delivered.contains(segment));
   }
@@ -411,25 +419,27 @@ class SegmentWritingTest {
     edit.setServerDraining(1, true);
     edit.grantAccess("d001", TestClient.getFolderId(cluster), false);
     edit.revokeDevice("d002");
-    revoked.host.await(() -> revoked.host.getMembershipStore().merge(edit.signStatements()));
-    writer.host.await(() -> writer.host.getMembershipStore().merge(edit.signStatements()));
+    revoked.host.awaitResult(
+        () -> revoked.host.getMembershipStore().mergeStatements(edit.signStatements()));
+    writer.host.awaitResult(
+        () -> writer.host.getMembershipStore().mergeStatements(edit.signStatements()));
     readOnly.awaitReachableCount(11);
 
-    CommittedSegment segment = writer.save(FILE);
+    CommittedSegment segment = writer.saveFiles(FILE);
 
     assertThat(segment.holders().numbers()).doesNotContain(0, 1);
     assertThat(readOnly.log.findWriteProblem())
         .contains("this device has read-only access to folder 'a'");
     assertThat(revoked.log.findWriteProblem()).contains("device 'd002' is revoked");
     readOnly.awaitBarrier();
-    assertThat(readOnly.read(segment, 0)).isEqualTo(FILE);
+    assertThat(readOnly.readContent(segment, 0)).isEqualTo(FILE);
     assertThat(revoked.delivered).isEmpty();
   }
 
   private static void crashAllExcept(SimulatedCluster cluster, List<Integer> survivors) {
     IntStream.range(0, cluster.getServers().size())
         .filter(number -> !survivors.contains(number))
-        .forEach(number -> cluster.getServer(number).getNode().crash());
+        .forEach(number -> cluster.getServer(number).getNode().crashNode());
   }
 
   /** Asserts that a new reader finds {@code segment} and that its first file is {@link #FILE}. */
@@ -437,6 +447,6 @@ class SegmentWritingTest {
       throws IOException {
     TestClient reader = new TestClient(cluster, 1);
     reader.waitUntil(() -> reader.delivered.contains(segment));
-    assertThat(reader.read(segment, 0)).isEqualTo(FILE);
+    assertThat(reader.readContent(segment, 0)).isEqualTo(FILE);
   }
 }

@@ -60,7 +60,7 @@ final class TestClient implements FolderLog.Listener, CommitStore {
             host.getMembershipStore());
     log = client.openLog(getFolderId(cluster));
     content = client.openContent(getFolderId(cluster));
-    log.subscribe(this);
+    log.subscribeToFeeds(this);
     client.setOnline(true);
     awaitReachableCount(
         (int) cluster.getServers().stream().filter(server -> server.isRunning()).count());
@@ -100,7 +100,7 @@ final class TestClient implements FolderLog.Listener, CommitStore {
     DotSet dots = committed.segment().getDots();
     assertThat(knowledge.containsAll(dots)).as("%s is delivered twice", dots).isFalse();
     outOfOrderCount += knowledge.containsAll(committed.segment().context()) ? 0 : 1;
-    knowledge = knowledge.union(dots);
+    knowledge = knowledge.computeUnion(dots);
     delivered.add(committed);
   }
 
@@ -108,7 +108,7 @@ final class TestClient implements FolderLog.Listener, CommitStore {
   public CompletableFuture<Void> mergeCheckpoint(CheckpointReader checkpoint) {
     return checkpoint
         .readPages(0, "", _ -> {})
-        .thenRun(() -> knowledge = knowledge.union(checkpoint.getVector()));
+        .thenRun(() -> knowledge = knowledge.computeUnion(checkpoint.getVector()));
   }
 
   @Override
@@ -136,12 +136,12 @@ final class TestClient implements FolderLog.Listener, CommitStore {
 
   @Override
   public List<ByteString> listCommits(DotSet dots) {
-    return savedCommits.keySet().stream().filter(dots::contains).map(savedCommits::get).toList();
+    return savedCommits.keySet().stream().filter(dots::containsDot).map(savedCommits::get).toList();
   }
 
   @Override
   public void deleteCommits(DotSet dots) {
-    savedCommits.keySet().removeIf(dots::contains);
+    savedCommits.keySet().removeIf(dots::containsDot);
   }
 
   @Override
@@ -155,16 +155,16 @@ final class TestClient implements FolderLog.Listener, CommitStore {
     waitUntil(() -> client.getReachableServerCount() == expectedCount);
   }
 
-  Upload upload(Lane lane, byte[]... files) throws IOException {
+  Upload uploadFiles(Lane lane, byte[]... files) throws IOException {
     List<FolderContent.SmallFile> batch = new ArrayList<>();
     for (byte[] bytes : files) {
-      batch.add(new FolderContent.SmallFile(bytes, Hash.compute(bytes)));
+      batch.add(new FolderContent.SmallFile(bytes, Hash.computeHash(bytes)));
     }
-    return host.await(() -> content.uploadBatch(lane, batch));
+    return host.awaitResult(() -> content.uploadBatch(lane, batch));
   }
 
   /** Prepares one record per content of {@code uploads}. */
-  PreparedSegment prepare(Upload... uploads) throws IOException {
+  PreparedSegment prepareSegment(Upload... uploads) throws IOException {
     List<LogRecord> records = new ArrayList<>();
     for (Upload upload : uploads) {
       upload
@@ -172,32 +172,32 @@ final class TestClient implements FolderLog.Listener, CommitStore {
           .forEach(file ->
               records.add(createRecord("file" + records.size(), new Item.File(file, 0, false))));
     }
-    return prepare(records, List.of(uploads));
+    return prepareSegment(records, List.of(uploads));
   }
 
-  PreparedSegment prepare(List<LogRecord> records, List<Upload> uploads) throws IOException {
+  PreparedSegment prepareSegment(List<LogRecord> records, List<Upload> uploads) throws IOException {
     PreparedSegment prepared =
-        host.await(() -> log.prepare(Lane.INTERACTIVE, knowledge, records, uploads));
-    knowledge = knowledge.union(prepared.segment().segment().getDots());
+        host.awaitResult(() -> log.prepareSegment(Lane.INTERACTIVE, knowledge, records, uploads));
+    knowledge = knowledge.computeUnion(prepared.segment().segment().getDots());
     return prepared;
   }
 
-  CommittedSegment commit(PreparedSegment prepared) throws IOException {
-    host.await(() -> log.commit(prepared.commit()));
+  CommittedSegment commitSegment(PreparedSegment prepared) throws IOException {
+    host.awaitResult(() -> log.publishCommit(prepared.commit()));
     return prepared.segment();
   }
 
   /** Uploads, prepares and commits {@code files} as one segment. */
-  CommittedSegment save(byte[]... files) throws IOException {
-    return commit(prepare(upload(Lane.INTERACTIVE, files)));
+  CommittedSegment saveFiles(byte[]... files) throws IOException {
+    return commitSegment(prepareSegment(uploadFiles(Lane.INTERACTIVE, files)));
   }
 
-  byte[] read(CommittedSegment committed, int index) throws IOException {
-    return host.await(() ->
+  byte[] readContent(CommittedSegment committed, int index) throws IOException {
+    return host.awaitResult(() ->
         content.downloadBatch(Lane.INTERACTIVE, List.of(getVersion(committed, index))).getFirst());
   }
 
   void awaitBarrier() throws IOException {
-    host.await(log::awaitBarrier);
+    host.awaitResult(log::awaitBarrier);
   }
 }

@@ -49,20 +49,20 @@ public final class PageBenchmark {
   private PageBenchmark() {}
 
   public static void main(String[] arguments) throws IOException {
-    try (ProcessCluster cluster = ProcessCluster.create(Path.of(arguments[0]), 10, 1, "a")) {
+    try (ProcessCluster cluster = ProcessCluster.createCluster(Path.of(arguments[0]), 10, 1, "a")) {
       ClusterDevice device = cluster.getDevice(0);
-      device.start();
+      device.startDaemon();
       device.getClient().setPaused(true);
       cluster.waitUntil(
           "the folder is open",
           Duration.ofMinutes(1),
           () -> Files.exists(device.getRoot("a").resolve(".flette")));
-      device.stop();
+      device.stopDaemon();
       generateIndex(device);
       for (int index = 0; index < QUEUED_COUNT; index++) {
         Files.writeString(device.getRoot("a").resolve("local-" + index), "queued");
       }
-      device.start();
+      device.startDaemon();
       cluster.waitUntil(
           "the local files are queued",
           Duration.ofMinutes(10),
@@ -94,7 +94,7 @@ public final class PageBenchmark {
 
   private static void generateIndex(ClusterDevice device) throws IOException {
     FolderId folderId =
-        MembershipStore.load(FileSystems.open(device.getHome().directory()))
+        MembershipStore.loadMembership(FileSystems.openRoot(device.getHome().directory()))
             .listFolders()
             .getFirst()
             .id();
@@ -105,14 +105,14 @@ public final class PageBenchmark {
               new FolderIndex(
                   eventLoop,
                   SqliteStore.createFactory(device.getStorageDirectory())
-                      .open(Device.getStoreName(folderId)),
+                      .openStore(Device.getStoreName(folderId)),
                   QueueBudgets.createDefault().cachedEntries()));
       for (int fileCount : List.of(FILE_COUNT, CONFLICT_COUNT)) {
         for (int first = 0; first < fileCount; first += SEGMENT_RECORD_COUNT) {
           CommittedSegment segment = createSegment(fileCount, first);
           loop.runAsyncOperation(() -> {
-            index.merge(segment, _ -> {});
-            return index.getTransactions().sync(Lane.BULK);
+            index.mergeSegment(segment, _ -> {});
+            return index.getTransactions().syncStore(Lane.BULK);
           });
         }
       }

@@ -21,7 +21,7 @@ class TreeSnapshotTest {
       Files.setLastModifiedTime(Files.writeString(root.resolve(name), "a"), FileTime.fromMillis(0));
     }
     Files.createSymbolicLink(root.resolve("link"), Path.of("a"));
-    TreeSnapshot expected = TreeSnapshot.read(root);
+    TreeSnapshot expected = TreeSnapshot.readTree(root);
 
     Files.setLastModifiedTime(
         Files.writeString(root.resolve("content"), "b"), FileTime.fromMillis(0));
@@ -34,7 +34,7 @@ class TreeSnapshotTest {
     Files.createDirectory(root.resolve("added"));
     Files.createDirectory(root.resolve(".flette"));
 
-    assertThat(expected.listDifferences(TreeSnapshot.read(root)))
+    assertThat(expected.listDifferences(TreeSnapshot.readTree(root)))
         .map(line -> line.substring(0, line.indexOf(':')))
         .containsExactly("added", "content", "link", "mode", "removed", "time");
     assertThatIOException()

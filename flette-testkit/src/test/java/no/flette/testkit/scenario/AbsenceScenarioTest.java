@@ -31,7 +31,7 @@ class AbsenceScenarioTest extends BaseScenarioTest {
   @Test
   void missingRootAtStartPausesTheFolder() throws IOException {
     Runnable reattach = alpha.getDisk().detachRoot();
-    alpha.restart();
+    alpha.restartProcess();
     runFor(30);
     assertThat(alpha.getFolderStatus().problems())
         .anyMatch(problem -> problem.contains("root marker"));
@@ -44,7 +44,7 @@ class AbsenceScenarioTest extends BaseScenarioTest {
   @ValueSource(strings = {"", "d", "d/e"})
   void rootThatVanishesDuringAScanDeletesNothing(String directory) throws IOException {
     List<Runnable> reattach = new ArrayList<>();
-    alpha.getNode().crash();
+    alpha.getNode().crashNode();
     alpha
         .getNode()
         .setOperationHook((operation, _, path) -> {
@@ -52,7 +52,7 @@ class AbsenceScenarioTest extends BaseScenarioTest {
             reattach.add(alpha.getDisk().detachRoot());
           }
         });
-    alpha.start();
+    alpha.startProcess();
     runFor(30);
     assertThat(beta.readAllTexts()).isEqualTo(FILES);
     reattach.getFirst().run();
@@ -63,15 +63,15 @@ class AbsenceScenarioTest extends BaseScenarioTest {
   @Test
   void mountOverADirectoryDeletesNothing() throws IOException {
     alpha.getDisk().setMountPoint("d/e", true);
-    alpha.getDisk().rename("d/e/b", "hidden.tmp");
-    alpha.restart();
+    alpha.getDisk().renamePath("d/e/b", "hidden.tmp");
+    alpha.restartProcess();
     cluster.awaitSynced();
     assertThat(beta.readAllTexts()).isEqualTo(FILES);
     assertThat(alpha.getFolderStatus().blocked())
         .extracting(BlockedPath::path)
         .containsExactly("d/e");
 
-    alpha.getDisk().rename("hidden.tmp", "d/e/b");
+    alpha.getDisk().renamePath("hidden.tmp", "d/e/b");
     alpha.getDisk().setMountPoint("d/e", false);
     alpha.writeText("d/e/b", "changed");
     waitUntil(() -> containsText(beta, "changed"));
@@ -80,10 +80,10 @@ class AbsenceScenarioTest extends BaseScenarioTest {
 
   @Test
   void unreadableDirectoryDeletesNothingAndResumes() throws IOException {
-    alpha.getNode().crash();
+    alpha.getNode().crashNode();
     alpha.writeText("d/e/b", "changed");
     alpha.getDisk().makeUnreadable("d");
-    alpha.start();
+    alpha.startProcess();
     assertWaitsFail("d");
     assertThat(beta.readAllTexts()).isEqualTo(FILES);
     assertThat(alpha.getFolderStatus().blockedCount()).isOne();
@@ -121,10 +121,10 @@ class AbsenceScenarioTest extends BaseScenarioTest {
   @Test
   void emptyServersDeleteNothing() throws IOException {
     for (SimulatedServer server : cluster.getServers()) {
-      server.getNode().wipe();
-      server.start();
+      server.getNode().wipeDisks();
+      server.startProcess();
     }
-    beta.restart();
+    beta.restartProcess();
     runFor(120);
     for (SimulatedDevice device : cluster.getDevices()) {
       assertThat(device.readAllTexts()).isEqualTo(FILES);
@@ -134,12 +134,12 @@ class AbsenceScenarioTest extends BaseScenarioTest {
   @Test
   void rootRestoredWithoutItsIndexRevertsNothing() throws IOException {
     SimulatedDisk.Snapshot backup = alpha.getDisk().takeSnapshot();
-    alpha.restart();
+    alpha.restartProcess();
     beta.writeText("new", "new");
     writeAndSync(beta, "d/a", "changed");
-    alpha.getNode().crash();
+    alpha.getNode().crashNode();
     alpha.getDisk().restoreSnapshot(backup);
-    alpha.start();
+    alpha.startProcess();
     assertEverywhere(Map.of("d/a", "changed", "d/e/b", "b", "new", "new"));
   }
 
@@ -153,7 +153,7 @@ class AbsenceScenarioTest extends BaseScenarioTest {
       cluster.getServer(number).getNode().restoreSnapshot(backups.get(number));
     }
     cluster.startServers();
-    beta.restart();
+    beta.restartProcess();
     runFor(120);
     assertEverywhere(Map.of("d/a", "changed", "d/e/b", "b", "new", "new"));
   }

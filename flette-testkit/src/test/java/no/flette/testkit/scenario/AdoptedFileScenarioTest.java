@@ -16,24 +16,24 @@ class AdoptedFileScenarioTest extends BaseScenarioTest {
   @ValueSource(longs = {1, 2, 3})
   void powerLossAfterAdoptingAnUnsyncedCopyChangesNothing(long seed) throws IOException {
     startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
-    gamma.getNode().wipe();
+    gamma.getNode().wipeDisks();
     writeAndSync(alpha, "d/file", "text");
     gamma.writeText("d/file", "text");
-    gamma.start();
+    gamma.startProcess();
     gamma.awaitSynced();
 
     gamma.getNode().losePower();
-    gamma.start();
+    gamma.startProcess();
 
     assertEverywhere(Map.of("d/file", "text"));
   }
 
   @Test
   void deleteOfAnUnmatchedFileSparesALaterVersionWithTheSameBytes() throws IOException {
-    gamma.getNode().wipe();
+    gamma.getNode().wipeDisks();
     gamma.writeText("file", "text");
     gamma.setIsolated(true);
-    gamma.start();
+    gamma.startProcess();
     runFor(5);
     gamma.getDisk().deleteFile("file");
     runFor(5);
@@ -47,7 +47,7 @@ class AdoptedFileScenarioTest extends BaseScenarioTest {
 
   @Test
   void undetectedDeleteSparesALaterVersionWithTheSameBytes() throws IOException {
-    gamma.getNode().wipe();
+    gamma.getNode().wipeDisks();
     gamma.writeText("file", "text");
     gamma.getDisk().createDirectory("empty");
     hashWithoutEvents();
@@ -64,7 +64,7 @@ class AdoptedFileScenarioTest extends BaseScenarioTest {
 
   @Test
   void undetectedEditConflictsWithALaterVersionOfTheOldBytes() throws IOException {
-    gamma.getNode().wipe();
+    gamma.getNode().wipeDisks();
     gamma.writeText("file", "text");
     hashWithoutEvents();
     gamma.writeText("file", "edit");
@@ -92,7 +92,7 @@ class AdoptedFileScenarioTest extends BaseScenarioTest {
 
   @Test
   void staleFileThatIsUnreadableAtItsMatchIsMatchedLater() throws IOException {
-    gamma.getNode().wipe();
+    gamma.getNode().wipeDisks();
     gamma.writeText("d/file", "stale");
     alpha.writeText("d/file", "stale");
     alpha.awaitAcknowledged();
@@ -110,7 +110,7 @@ class AdoptedFileScenarioTest extends BaseScenarioTest {
   /** Lets {@code gamma} hash its files while it is isolated, and drops its later watch events. */
   private void hashWithoutEvents() throws IOException {
     gamma.setIsolated(true);
-    gamma.start();
+    gamma.startProcess();
     runFor(5);
     gamma
         .getDisk()
@@ -123,6 +123,6 @@ class AdoptedFileScenarioTest extends BaseScenarioTest {
     waitUntil(() -> !gamma.isAdopting());
     runFor(1);
     gamma.getDisk().setWatcherFaults(WatcherFaults.NONE);
-    gamma.restart();
+    gamma.restartProcess();
   }
 }

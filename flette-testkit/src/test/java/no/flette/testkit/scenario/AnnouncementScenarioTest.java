@@ -15,9 +15,9 @@ import no.flette.grid.proto.Share;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 
-/** Small saves whose content travels with their announcements. */
+/** Small saves whose content is sent with their announcements. */
 class AnnouncementScenarioTest {
-  private final SimulatedCluster cluster = SimulatedCluster.start(1, 12, 2);
+  private final SimulatedCluster cluster = SimulatedCluster.startCluster(1, 12, 2);
   private final List<Frame> frames = new ArrayList<>();
 
   AnnouncementScenarioTest() throws IOException {

@@ -43,7 +43,7 @@ class ApplicationScenarioTest extends BaseHistoryScenarioTest {
     assertThat(alpha.getFolderStatus().openElsewhere()).isEmpty();
     beta.writeText("d/plan.dwl", "lock");
     waitUntil(() -> !gamma.getFolderStatus().openElsewhere().isEmpty());
-    beta.getNode().crash();
+    beta.getNode().crashNode();
     runFor(101);
     assertThat(gamma.getFolderStatus().openElsewhere()).isEmpty();
   }
@@ -72,11 +72,11 @@ class ApplicationScenarioTest extends BaseHistoryScenarioTest {
   @Test
   void writesThroughAnOpenHandleArePublished() throws IOException {
     writeAndSync(alpha, "f", "first");
-    try (FileHandle file = beta.getDisk().open("f", OpenMode.READ_WRITE)) {
+    try (FileHandle file = beta.getDisk().openFile("f", OpenMode.READ_WRITE)) {
       writeAndSync(alpha, "f", "remote");
-      file.write(0, ByteBuffer.wrap("early".getBytes(UTF_8)));
+      file.writeBytes(0, ByteBuffer.wrap("early".getBytes(UTF_8)));
       waitUntil(() -> containsText(alpha, "early"));
-      file.write(0, ByteBuffer.wrap("later".getBytes(UTF_8)));
+      file.writeBytes(0, ByteBuffer.wrap("later".getBytes(UTF_8)));
     }
     assertConflictEverywhere("f", "remote", "later");
   }
@@ -91,9 +91,9 @@ class ApplicationScenarioTest extends BaseHistoryScenarioTest {
       if (save > 1) {
         disk.deleteFile("plan.bak");
       }
-      disk.rename("plan.dwg", "plan.bak");
+      disk.renamePath("plan.dwg", "plan.bak");
       assertDocumentStays(pauseMillis);
-      disk.rename("save.tmp", "plan.dwg");
+      disk.renamePath("save.tmp", "plan.dwg");
       assertDocumentStays(pauseMillis);
     }
     assertEverywhere(Map.of("plan.dwg", "save 20", "plan.bak", "save 19"));
@@ -108,7 +108,7 @@ class ApplicationScenarioTest extends BaseHistoryScenarioTest {
     cluster.getWorld().getNetwork().limitUplink(beta.getNode(), 2_000_000);
     beta.getDisk().writeFile("model.rvt", createRandomBytes(8 << 20, 1));
     runFor(3);
-    beta.getDisk().rename("model.rvt", "model.0001.rvt");
+    beta.getDisk().renamePath("model.rvt", "model.0001.rvt");
     beta.writeText("model.rvt", "saved");
     beta.getDisk().deleteFile("model.0001.rvt");
     assertEverywhere(Map.of("model.rvt", "saved"));

@@ -23,7 +23,8 @@ abstract class BaseHistoryScenarioTest extends BaseScenarioTest {
   }
 
   static History readHistory(SimulatedDevice device, String path) throws IOException {
-    return device.await(() -> getHistory(device).readHistory(path, HistoryApi.MAX_HISTORY_LIMIT));
+    return device.awaitResult(
+        () -> getHistory(device).readHistory(path, HistoryApi.MAX_HISTORY_LIMIT));
   }
 
   static List<HistoryEntry> listVersions(SimulatedDevice device, String path) throws IOException {
@@ -32,12 +33,13 @@ abstract class BaseHistoryScenarioTest extends BaseScenarioTest {
 
   static HistoryApi.Restore startRestore(
       SimulatedDevice device, String path, HistoryApi.Source source) throws IOException {
-    return device.await(() -> completedFuture(getHistory(device).startRestore(path, source, null)));
+    return device.awaitResult(
+        () -> completedFuture(getHistory(device).startRestore(path, source, null)));
   }
 
   static RestoreStatus restorePath(SimulatedDevice device, String path, HistoryApi.Source source)
       throws IOException {
-    return device.await(startRestore(device, path, source)::awaitCompletion);
+    return device.awaitResult(startRestore(device, path, source)::awaitCompletion);
   }
 
   static RestoreStatus restoreToOutput(
@@ -45,7 +47,7 @@ abstract class BaseHistoryScenarioTest extends BaseScenarioTest {
       throws IOException {
     FileSystem directory = device.getNode().getFileSystem(OUTPUT_DISK);
     HistoryApi.Output output = new HistoryApi.Output(directory, name);
-    return device.await(
+    return device.awaitResult(
         () -> getHistory(device).startRestore(path, source, output).awaitCompletion());
   }
 

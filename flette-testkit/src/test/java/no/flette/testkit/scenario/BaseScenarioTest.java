@@ -69,7 +69,7 @@ abstract class BaseScenarioTest {
 
   final void changeMembership(SimulatedCluster.MembershipChange change) throws IOException {
     SimulatedServer host = cluster.getServer(0);
-    host.await(() -> cluster.changeMembership(host, change).thenApply(_ -> true));
+    host.awaitResult(() -> cluster.changeMembership(host, change).thenApply(_ -> true));
     runFor(1);
   }
 
@@ -78,12 +78,12 @@ abstract class BaseScenarioTest {
   }
 
   static void setPaused(SimulatedDevice device, boolean isPaused) throws IOException {
-    device.await(() -> device.getProgram().setPaused(isPaused));
+    device.awaitResult(() -> device.getProgram().setPaused(isPaused));
   }
 
   static void resolveConflict(SimulatedDevice device, String path, String keepFile)
       throws IOException {
-    device.await(
+    device.awaitResult(
         () -> device.getProgram().resolveConflict(SimulatedCluster.FOLDER, path, keepFile));
   }
 
@@ -149,7 +149,7 @@ abstract class BaseScenarioTest {
         .setOperationHook((operation, _, path) -> {
           if (operation == trigger && isPath.test(path)) {
             device.getNode().setOperationHook(OperationHook.NONE);
-            device.getNode().crash();
+            device.getNode().crashNode();
           }
         });
   }

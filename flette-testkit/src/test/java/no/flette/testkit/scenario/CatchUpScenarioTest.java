@@ -18,8 +18,8 @@ class CatchUpScenarioTest extends BaseScenarioTest {
   private final Map<String, String> expected = new TreeMap<>();
 
   @Test
-  void newVersionOvertakesTheCheckpointOnANewDevice() throws IOException {
-    gamma.getNode().wipe();
+  void newVersionPrecedesTheCheckpointOnANewDevice() throws IOException {
+    gamma.getNode().wipeDisks();
     writeBacklog();
     runFor(200);
 
@@ -34,7 +34,7 @@ class CatchUpScenarioTest extends BaseScenarioTest {
   void editOfAVersionThatOvertookTheCheckpointReplacesItsPredecessors() throws IOException {
     writeExpected("plan", "first");
     cluster.awaitSynced();
-    gamma.getNode().crash();
+    gamma.getNode().crashNode();
     writeExpected("plan", "second");
     writeBacklog();
     runFor(200);
@@ -52,7 +52,7 @@ class CatchUpScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void newVersionOvertakesTheCheckpointDuringARebuild() throws IOException {
+  void newVersionPrecedesTheCheckpointDuringARebuild() throws IOException {
     writeExpected("plan", "first");
     cluster.awaitSynced();
     gamma.getNode().wipeStores();
@@ -75,24 +75,24 @@ class CatchUpScenarioTest extends BaseScenarioTest {
 
     writeExpected("kept", "kept");
     writeAndSync(alpha, "plan", "original");
-    beta.getNode().crash();
+    beta.getNode().crashNode();
     writeAndSync(alpha, "plan", "deleted");
     writeBacklog();
     alpha.getDisk().deleteFile("plan");
     cluster.awaitSynced();
-    alpha.getNode().crash();
+    alpha.getNode().crashNode();
     gamma.getNode().wipeStores();
 
     startOnSlowLink();
     beta.writeText("plan", "concurrent");
     expected.put("plan", "concurrent");
-    beta.start();
+    beta.startProcess();
 
     waitUntil(() -> gamma.listEntries().containsKey("plan"));
     assertThat(gamma.getFolderStatus().fileCount()).isLessThan(BACKLOG_FILE_COUNT);
     assertThat(gamma.readText("plan")).isEqualTo("concurrent");
     assertThat(containsText(gamma, "deleted")).isFalse();
-    alpha.start();
+    alpha.startProcess();
     finishCatchUp();
   }
 
@@ -108,7 +108,7 @@ class CatchUpScenarioTest extends BaseScenarioTest {
     gamma.getNode().wipeStores();
     gamma.getDisk().deleteFile(".flette/shown-v1");
 
-    gamma.start();
+    gamma.startProcess();
     waitUntil(() -> gamma.getFolderStatus().fileCount() > 0);
     gamma.setIsolated(true);
     runFor(45);
@@ -124,13 +124,13 @@ class CatchUpScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "kept", "kept");
     runFor(5);
     gamma.getNode().wipeStores();
-    cluster.getServers().subList(10, 14).forEach(server -> server.getNode().crash());
+    cluster.getServers().subList(10, 14).forEach(server -> server.getNode().crashNode());
     runFor(5);
     writeExpected("new", "created");
-    cluster.getServers().subList(3, 10).forEach(server -> server.getNode().crash());
+    cluster.getServers().subList(3, 10).forEach(server -> server.getNode().crashNode());
     gamma.writeText("unexplained", "local");
 
-    gamma.start();
+    gamma.startProcess();
 
     waitUntil(() -> containsText(gamma, "created"));
   }
@@ -138,7 +138,7 @@ class CatchUpScenarioTest extends BaseScenarioTest {
   @Test
   void rebuildWithoutABarrierKeepsAFileWhoseSuccessorIsHidden() throws IOException {
     startCluster(1, 14, FileSystemProfile.LINUX);
-    cluster.getServers().subList(10, 14).forEach(server -> server.getNode().crash());
+    cluster.getServers().subList(10, 14).forEach(server -> server.getNode().crashNode());
     writeAndSync(alpha, "plan", "first");
     setPaused(gamma, true);
     writeExpected("plan", "second");
@@ -146,9 +146,9 @@ class CatchUpScenarioTest extends BaseScenarioTest {
     gamma.getNode().wipeStores();
     // The log of shown versions is then newer than the successor.
     gamma.getDisk().writeFile(".flette/shown-v1", gamma.getDisk().readFile(".flette/shown-v1"));
-    cluster.getServers().subList(3, 10).forEach(server -> server.getNode().crash());
+    cluster.getServers().subList(3, 10).forEach(server -> server.getNode().crashNode());
 
-    gamma.start();
+    gamma.startProcess();
     runFor(60);
 
     assertThat(gamma.readAllTexts()).isEqualTo(Map.of("plan", "first"));
@@ -158,15 +158,15 @@ class CatchUpScenarioTest extends BaseScenarioTest {
 
   @Test
   void waitForSyncCoversTheInstallsThatALongReplayPostpones() throws IOException {
-    beta.getNode().crash();
-    gamma.getNode().crash();
+    beta.getNode().crashNode();
+    gamma.getNode().crashNode();
     int fileCount = 18_000;
     for (int index = 0; index < fileCount; index++) {
       alpha.writeText(index / 100 + "/" + index, "");
     }
     alpha.awaitAcknowledged();
 
-    gamma.start();
+    gamma.startProcess();
     gamma.awaitSynced();
 
     assertThat(gamma.readAllTexts()).hasSize(fileCount);
@@ -185,7 +185,7 @@ class CatchUpScenarioTest extends BaseScenarioTest {
   private void startOnSlowLink() throws IOException {
     cluster.getWorld().getNetwork().limitConnections(gamma.getNode(), BYTES_PER_SECOND);
 
-    gamma.start();
+    gamma.startProcess();
     cluster.getWorld().runFor(Duration.ofSeconds(2));
   }
 
@@ -199,7 +199,7 @@ class CatchUpScenarioTest extends BaseScenarioTest {
     assertThat(gamma.getFolderStatus().fileCount())
         .as("files listed before the catch-up ends")
         .isLessThan(BACKLOG_FILE_COUNT);
-    cluster.getWorld().getNetwork().heal();
+    cluster.getWorld().getNetwork().healPartitions();
     assertEverywhere(expected);
   }
 }

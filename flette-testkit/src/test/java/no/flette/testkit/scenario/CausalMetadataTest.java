@@ -57,7 +57,7 @@ class CausalMetadataTest {
     runHistory(3, 0, 200);
     long baseVectorCount = baseVectorBytes.getCount();
     SimulatedDevice device = cluster.getDevice(0);
-    device.restart();
+    device.restartProcess();
     editFile(device, "after the restart", "text");
     assertThat(baseVectorBytes.getCount()).isEqualTo(baseVectorCount);
   }
@@ -101,12 +101,12 @@ class CausalMetadataTest {
     closeReplicas(active.getFirst(), closedCount);
     for (SimulatedDevice device :
         cluster.getDevices().subList(activeCount, activeCount + retiredCount)) {
-      device.start();
+      device.startProcess();
       editFile(device, "shared0", device.getDeviceName());
-      device.getNode().wipe();
+      device.getNode().wipeDisks();
     }
     for (SimulatedDevice device : active) {
-      device.start();
+      device.startProcess();
     }
     for (int edit = 0; edit < ROUND_COUNT * activeCount; edit++) {
       editFile(active.get(edit % activeCount), "shared" + edit % SHARED_FILE_COUNT, "edit " + edit);
@@ -148,7 +148,7 @@ class CausalMetadataTest {
 
   /** A device takes a new replica whenever it has lost all connections. */
   private void closeReplicas(SimulatedDevice device, int count) throws IOException {
-    device.start();
+    device.startProcess();
     for (int index = 0; index < count; index++) {
       editFile(device, "shared0", "replica " + index);
       BaseScenarioTest.setPaused(device, true);
@@ -158,7 +158,7 @@ class CausalMetadataTest {
         cluster.getWorld().runFor(Duration.ofMinutes(1));
       }
     }
-    device.getNode().crash();
+    device.getNode().crashNode();
   }
 
   private static void editFile(SimulatedDevice device, String path, String text)
@@ -176,7 +176,7 @@ class CausalMetadataTest {
       preparingServers.add(Integer.parseInt(receiver.getName().substring(1)));
     } else if (request.hasPutCommit()) {
       try {
-        measureSegment(Commits.parse(request.getPutCommit().getCommit()).body().getFirst());
+        measureSegment(Commits.parseCommit(request.getPutCommit().getCommit()).body().getFirst());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -198,8 +198,9 @@ class CausalMetadataTest {
       return;
     }
     SegmentProto segment =
-        SegmentCodec.parse(
-                ChunkSalts.removeSalts(new ChunkDecoder(keys).decode(body, slices.subList(0, 3))))
+        SegmentCodec.parseSegment(
+                ChunkSalts.removeSalts(
+                    new ChunkDecoder(keys).decodeChunk(body, slices.subList(0, 3))))
             .proto();
     contextBytes.accept(segment.toBuilder().clearRecords().build().getSerializedSize());
     bodyBytes.accept(3 * body.range().length());

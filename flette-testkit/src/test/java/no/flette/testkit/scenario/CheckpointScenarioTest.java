@@ -42,7 +42,7 @@ class CheckpointScenarioTest extends BaseScenarioTest {
   @Test
   void newDeviceStartsFromACheckpointAndIsSentNoCoveredCommit() throws IOException {
     startRecordedCluster(1, SERVER_COUNT, SimulatedCluster.DEFAULT_RETENTION);
-    gamma.getNode().wipe();
+    gamma.getNode().wipeDisks();
     Map<String, String> expected = writeFiles(alpha, 400);
     cluster.awaitSynced();
     runFor(200);
@@ -50,7 +50,7 @@ class CheckpointScenarioTest extends BaseScenarioTest {
     expected.put("after", "after");
     frames.clear();
 
-    gamma.start();
+    gamma.startProcess();
 
     assertEverywhere(expected);
     assertThat(
@@ -87,13 +87,13 @@ class CheckpointScenarioTest extends BaseScenarioTest {
   void subscriptionListsOnlyTheReplicasBeyondTheCheckpoint() throws IOException {
     startRecordedCluster(1, SERVER_COUNT, SHORT_RETENTION);
     for (int run = 0; run < 20; run++) {
-      alpha.restart();
+      alpha.restartProcess();
       writeAndSync(alpha, "f", "run " + run);
     }
     runFor(5);
     frames.clear();
 
-    beta.restart();
+    beta.restartProcess();
 
     assertEverywhere(Map.of("f", "run 19"));
     assertThat(listRequests(beta, Request::hasSubscribe))
@@ -145,7 +145,7 @@ class CheckpointScenarioTest extends BaseScenarioTest {
     Map<String, String> expected = writeFiles(alpha, 300);
     runFor(30);
 
-    gamma.start();
+    gamma.startProcess();
 
     expected.putAll(Map.of("unexplained", "5", "in base, replaced", "6", "in log, replaced", "7"));
     assertEverywhere(expected);
@@ -156,13 +156,13 @@ class CheckpointScenarioTest extends BaseScenarioTest {
     startRecordedCluster(1, 10, SHORT_RETENTION);
     Map<String, String> before = writeFiles(alpha, 1200);
     cluster.awaitSynced();
-    gamma.getNode().crash();
+    gamma.getNode().crashNode();
     writeAndSync(alpha, "new", "new");
     runFor(TRUNCATION_SECONDS);
     assertLogIsTruncated();
     frames.clear();
 
-    gamma.start();
+    gamma.startProcess();
     waitUntil(() ->
         frames.stream()
                 .filter(sent -> sent.receiver().equals(gamma.getNode()))
@@ -184,12 +184,12 @@ class CheckpointScenarioTest extends BaseScenarioTest {
     startRecordedCluster(1, 10, SHORT_RETENTION);
     Map<String, String> expected = writeFiles(alpha, 400);
     cluster.awaitSynced();
-    beta.getNode().crash();
+    beta.getNode().crashNode();
     // Slow workers spread the merge over many index transactions.
     gamma.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(120), Duration.ofMillis(121)));
     boolean hasCrashed = true;
     for (int step = 1; hasCrashed; step++) {
-      gamma.getNode().crash();
+      gamma.getNode().crashNode();
       for (int index = step; index < 400; index += 99) {
         alpha.getDisk().deleteFile(getPath(index));
         expected.remove(getPath(index));
@@ -199,19 +199,19 @@ class CheckpointScenarioTest extends BaseScenarioTest {
       alpha.writeText(LONG_DIRECTORY + "last", "v" + step);
       runFor(TRUNCATION_SECONDS);
       losePowerAtCommit(gamma, step);
-      gamma.start();
+      gamma.startProcess();
       runFor(20);
       hasCrashed = !gamma.isRunning();
       gamma.getNode().setOperationHook(OperationHook.NONE);
       gamma.writeText("laptop", "v" + step);
       expected.put("laptop", "v" + step);
       if (hasCrashed) {
-        gamma.start();
+        gamma.startProcess();
       }
       cluster.awaitSynced();
       assertThat(gamma.readAllTexts()).as("step %d", step).isEqualTo(expected);
     }
-    beta.start();
+    beta.startProcess();
     assertEverywhere(expected);
   }
 
@@ -220,8 +220,8 @@ class CheckpointScenarioTest extends BaseScenarioTest {
     boolean hasCrashed = true;
     for (int step = 1; hasCrashed; step++) {
       startRecordedCluster(step, 10, SHORT_RETENTION);
-      beta.getNode().crash();
-      gamma.getNode().crash();
+      beta.getNode().crashNode();
+      gamma.getNode().crashNode();
       writeAndSync(alpha, "f", "text");
       frames.clear();
       int requestCount = step;
@@ -231,8 +231,8 @@ class CheckpointScenarioTest extends BaseScenarioTest {
               .runUntil(
                   () -> frames.stream().filter(this::isCheckpointResponse).count() >= requestCount,
                   Duration.ofSeconds(3));
-      alpha.getNode().wipe();
-      beta.start();
+      alpha.getNode().wipeDisks();
+      beta.startProcess();
       runFor(TRUNCATION_SECONDS);
       assertLogIsTruncated();
       cluster.startAll();
@@ -247,19 +247,19 @@ class CheckpointScenarioTest extends BaseScenarioTest {
     waitUntil(() -> listRequests(alpha, Request::hasPrepare).size() == 10);
     alpha.getNode().setPaused(true);
     runFor(1);
-    alpha.restart();
+    alpha.restartProcess();
     assertEverywhere(Map.of("f", "text"));
     runFor(700);
     assertThat(listRequests(alpha, Request::hasListPrepared)).hasSize(10);
     assertThat(listRequests(alpha, Request::hasAbort)).isEmpty();
 
     cluster.getServers().forEach(server -> server.getNode().shiftWallClock(Duration.ofDays(31)));
-    alpha.restart();
+    alpha.restartProcess();
     runFor(700);
 
     assertThat(listRequests(alpha, Request::hasAbort)).hasSize(10);
-    gamma.getNode().wipe();
-    gamma.start();
+    gamma.getNode().wipeDisks();
+    gamma.startProcess();
     assertEverywhere(Map.of("f", "text"));
   }
 
@@ -301,7 +301,7 @@ class CheckpointScenarioTest extends BaseScenarioTest {
             host.getNetwork(),
             host.getIdentity(),
             host.getMembershipStore());
-    assertThat(host.await(inspector::readStatus).servers())
+    assertThat(host.awaitResult(inspector::readStatus).servers())
         .allMatch(server -> server.failure().isEmpty() && server.commitCount() == 0);
   }
 
@@ -314,7 +314,7 @@ class CheckpointScenarioTest extends BaseScenarioTest {
             if (commitNumber % 2 == 0) {
               device.getNode().losePower();
             } else {
-              device.getNode().crash();
+              device.getNode().crashNode();
             }
           }
         });

@@ -38,13 +38,13 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     loseIndex();
     gamma.writeText("edited", "offline edit");
     alpha.getDisk().deleteRecursively("d");
-    alpha.getDisk().rename("renamed", "target");
+    alpha.getDisk().renamePath("renamed", "target");
     alpha.writeText("replaced", "6");
     alpha.getDisk().deleteFile("edited");
     alpha.getDisk().deleteFile("own");
     runFor(COLLECTION_SECONDS);
 
-    gamma.start();
+    gamma.startProcess();
 
     assertEverywhere(Map.of("target", "2", "replaced", "6", "edited", "offline edit"));
     assertThat(alpha.listEntries()).doesNotContainKey("d");
@@ -58,12 +58,12 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     alpha.writeText("d/".repeat(150) + "renamed", "text");
     loseIndex();
     runFor(COLLECTION_SECONDS);
-    alpha.getDisk().rename("d/".repeat(150) + "renamed", "target");
+    alpha.getDisk().renamePath("d/".repeat(150) + "renamed", "target");
     alpha.awaitAcknowledged();
     Duration workDelay = Duration.ofMillis(400);
     gamma.getNode().setWorkDelay(DelayRange.of(workDelay, workDelay));
 
-    gamma.start();
+    gamma.startProcess();
     runFor(COLLECTION_SECONDS);
     gamma.getNode().setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY);
 
@@ -75,14 +75,14 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     runFor(5);
     writeAndSync(alpha, "plan", "1");
     runFor(1);
-    FileStat expected = gamma.getDisk().stat(LOG_PATH);
+    FileStat expected = gamma.getDisk().statPath(LOG_PATH);
 
     gamma.getProgram().close();
-    gamma.getNode().crash();
-    gamma.start();
+    gamma.getNode().crashNode();
+    gamma.startProcess();
     runFor(5);
 
-    assertThat(gamma.getDisk().stat(LOG_PATH)).isNotNull().isEqualTo(expected);
+    assertThat(gamma.getDisk().statPath(LOG_PATH)).isNotNull().isEqualTo(expected);
   }
 
   @Test
@@ -92,7 +92,7 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     resolveConflict(alpha, "plan", "plan");
     runFor(COLLECTION_SECONDS);
 
-    gamma.start();
+    gamma.startProcess();
 
     assertEverywhere(Map.of("plan", "from alpha"));
   }
@@ -100,12 +100,12 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
   @Test
   void directoryThatIsDeletedAndMovedBackIsPublished() throws IOException {
     writeAndSync(alpha, "d/file", "only copy");
-    gamma.getDisk().rename("d", ".flette/outside");
+    gamma.getDisk().renamePath("d", ".flette/outside");
     loseIndex();
     runFor(COLLECTION_SECONDS);
-    gamma.getDisk().rename(".flette/outside", "d");
+    gamma.getDisk().renamePath(".flette/outside", "d");
 
-    gamma.start();
+    gamma.startProcess();
 
     assertEverywhere(Map.of("d/file", "only copy"));
   }
@@ -118,7 +118,7 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     runFor(COLLECTION_SECONDS);
     gamma.writeText("file", "text");
 
-    gamma.start();
+    gamma.startProcess();
 
     assertEverywhere(Map.of("file", "text"));
   }
@@ -127,14 +127,14 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
   void missingLogIsRewrittenFromTheIndex() throws IOException {
     writeAndSync(alpha, "file", "text");
     runFor(10);
-    gamma.getNode().crash();
+    gamma.getNode().crashNode();
     gamma.getDisk().deleteFile(LOG_PATH);
-    gamma.start();
+    gamma.startProcess();
     loseIndex();
     alpha.getDisk().deleteFile("file");
     runFor(COLLECTION_SECONDS);
 
-    gamma.start();
+    gamma.startProcess();
 
     assertEverywhere(Map.of());
   }
@@ -149,7 +149,7 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     alpha.getDisk().deleteFile("file");
     runFor(COLLECTION_SECONDS);
 
-    gamma.start();
+    gamma.startProcess();
 
     assertEverywhere(Map.of("file", "text"));
   }
@@ -168,7 +168,7 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     alpha.getDisk().deleteFile("deleted");
     runFor(COLLECTION_SECONDS);
 
-    gamma.start();
+    gamma.startProcess();
 
     assertEverywhere(Map.of("kept", "2"));
   }
@@ -178,7 +178,7 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "file", "only copy");
     runFor(5);
     int withdrawalOffset = gamma.getDisk().readFile(LOG_PATH).length;
-    gamma.getDisk().rename("file", ".flette/outside");
+    gamma.getDisk().renamePath("file", ".flette/outside");
     runFor(5);
     alpha.writeText("later", "later");
     loseIndex();
@@ -186,9 +186,9 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     log[withdrawalOffset] ^= 1;
     gamma.getDisk().writeFile(LOG_PATH, log);
     runFor(COLLECTION_SECONDS);
-    gamma.getDisk().rename(".flette/outside", "file");
+    gamma.getDisk().renamePath(".flette/outside", "file");
 
-    gamma.start();
+    gamma.startProcess();
 
     assertEverywhere(Map.of("file", "only copy", "later", "later"));
   }
@@ -204,12 +204,12 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     gamma.getDisk().deleteFile(path);
     alpha.getDisk().deleteFile(path);
     runFor(COLLECTION_SECONDS);
-    gamma.start();
+    gamma.startProcess();
     gamma.awaitSynced();
     runFor(5);
 
     gamma.getNode().losePower();
-    gamma.start();
+    gamma.startProcess();
 
     assertEverywhere(Map.of("d/e/sibling", "s"));
   }

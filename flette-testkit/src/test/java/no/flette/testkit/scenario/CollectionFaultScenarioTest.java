@@ -31,7 +31,7 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
   @Override
   void startDefaultCluster() throws IOException {
     startCluster(new SimulatedCluster(1, 10, 3, RETENTION), FileSystemProfile.LINUX);
-    gamma.getNode().wipe();
+    gamma.getNode().wipeDisks();
   }
 
   /** Some servers drop a base between listing it and the request for its header. */
@@ -50,20 +50,20 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
 
   @Test
   void newDeviceReadsTheBaseIfTheNewestCheckpointHasLostItsPages() throws IOException {
-    beta.getNode().crash();
+    beta.getNode().crashNode();
     writeAndSync(alpha, "in base", "1");
     awaitTruncation();
     SimulatedNetwork network = cluster.getWorld().getNetwork();
     SimulatedServer onlyHolder = cluster.getServer(0);
     for (SimulatedServer peer : cluster.getServers().subList(1, 10)) {
-      network.partition(onlyHolder.getNode(), peer.getNode());
+      network.partitionNodes(onlyHolder.getNode(), peer.getNode());
     }
     AtomicBoolean isCheckpointSent = new AtomicBoolean();
     network.addFrameObserver((sender, receiver, _, message) -> {
       if (((Frame) message).getRequest().hasPutCheckpoint()) {
         isCheckpointSent.set(true);
         if (!receiver.equals(onlyHolder.getNode())) {
-          network.block(sender, receiver);
+          network.blockLink(sender, receiver);
         }
       }
     });
@@ -73,12 +73,12 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
     alpha.getNode().losePower();
     runFor(COLLECTION_SECONDS);
     for (SimulatedServer peer : cluster.getServers().subList(1, 10)) {
-      network.unblock(onlyHolder.getNode(), peer.getNode());
-      network.unblock(peer.getNode(), onlyHolder.getNode());
+      network.unblockLink(onlyHolder.getNode(), peer.getNode());
+      network.unblockLink(peer.getNode(), onlyHolder.getNode());
     }
     runFor(60);
 
-    gamma.start();
+    gamma.startProcess();
 
     waitUntil(() -> containsText(gamma, "1") && containsText(gamma, "2"));
     gamma.awaitSynced();
@@ -91,10 +91,10 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
     writeAndSync(beta, "f", "from beta");
     awaitTruncation();
 
-    alpha.start();
+    alpha.startProcess();
     cluster.awaitSynced();
     awaitTruncation();
-    gamma.start();
+    gamma.startProcess();
 
     assertConflictEverywhere("f", "from alpha", "from beta");
   }
@@ -122,9 +122,9 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
       writeAndSync(beta, "f", "from beta");
     }
 
-    alpha.start();
+    alpha.startProcess();
     alpha.awaitAcknowledged();
-    gamma.start();
+    gamma.startProcess();
 
     if (hasConcurrentEdit) {
       assertConflictEverywhere("f", "from alpha", "from beta");
@@ -132,7 +132,7 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
       assertEverywhere(Map.of("f", "from alpha"));
     }
     awaitTruncation();
-    assertThat(beta.await(() -> beta.createInspector().verifyShares()).problems()).isEmpty();
+    assertThat(beta.awaitResult(() -> beta.createInspector().verifyShares()).problems()).isEmpty();
   }
 
   @Test
@@ -142,7 +142,7 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
     crashAlphaAtNextCommit();
     wipeServersSequentially();
 
-    alpha.start();
+    alpha.startProcess();
     cluster.awaitSynced();
 
     assertThat(beta.getDisk().readFile("large")).isEqualTo(content);
@@ -154,7 +154,7 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
     changeMembership(edit -> edit.setRetention(getFolderId(), Duration.ofDays(30)));
     writeAndSync(alpha, "source", "text");
     runFor(300);
-    alpha.getDisk().rename("source", "target");
+    alpha.getDisk().renamePath("source", "target");
     crashAlphaAtNextCommit();
     wipeServersSequentially();
 
@@ -165,17 +165,17 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
 
   @Test
   void onlyCheckpointStaysReadableAfterItsWriterIsRevoked() throws IOException {
-    beta.getNode().crash();
+    beta.getNode().crashNode();
     writeAndSync(alpha, "f", "text");
     awaitTruncation();
-    alpha.getNode().crash();
+    alpha.getNode().crashNode();
     changeMembership(edit -> edit.revokeDevice(alpha.getDeviceName()));
-    cluster.getServers().subList(3, 10).forEach(server -> server.getNode().wipe());
+    cluster.getServers().subList(3, 10).forEach(server -> server.getNode().wipeDisks());
     cluster.startServers();
     runFor(COLLECTION_SECONDS);
-    cluster.getServers().subList(0, 7).forEach(server -> server.getNode().crash());
+    cluster.getServers().subList(0, 7).forEach(server -> server.getNode().crashNode());
 
-    gamma.start();
+    gamma.startProcess();
 
     waitUntil(() -> containsText(gamma, "text"));
   }
@@ -184,15 +184,15 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
   void checkpointOfADeviceWithASelectionKeepsTheExcludedFiles() throws IOException {
     Selection selection = new Selection(List.of(), List.of("excluded"));
     beta.setConfig(new DeviceConfig(Map.of(SimulatedCluster.FOLDER, selection)));
-    beta.restart();
+    beta.restartProcess();
     alpha.writeText("excluded/f", "1");
     alpha.awaitAcknowledged();
-    alpha.getNode().wipe();
+    alpha.getNode().wipeDisks();
     writeAndSync(beta, "g", "2");
     awaitTruncation();
-    beta.getNode().crash();
+    beta.getNode().crashNode();
 
-    gamma.start();
+    gamma.startProcess();
     gamma.awaitSynced();
 
     assertThat(gamma.readAllTexts()).isEqualTo(Map.of("excluded/f", "1", "g", "2"));
@@ -214,7 +214,7 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
     alpha.getDisk().deleteFile("deleted");
     awaitTruncation();
 
-    gamma.start();
+    gamma.startProcess();
 
     assertEverywhere(Map.of("before", "1", "after 1", "2", "after -1", "2"));
   }
@@ -227,7 +227,7 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
     runFor(200);
     for (SimulatedServer server : cluster.getServers().subList(0, 4)) {
       server.getNode().shiftWallClock(Duration.ofDays(400));
-      server.restart();
+      server.restartProcess();
     }
     runFor(COLLECTION_SECONDS);
 
@@ -239,7 +239,7 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
     writeAndSync(alpha, "f", "replaced");
     writeAndSync(alpha, "f", "live");
     runFor(4);
-    cluster.getServer(9).getNode().crash();
+    cluster.getServer(9).getNode().crashNode();
     changeMembership(edit -> edit.setRetention(getFolderId(), Duration.ofDays(30)));
     runFor(COLLECTION_SECONDS);
 
@@ -259,17 +259,17 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
     alpha.getDisk().deleteFile("deleted");
     writeAndSync(alpha, "live", "2");
     awaitTruncation();
-    alpha.getNode().crash();
-    beta.getNode().crash();
+    alpha.getNode().crashNode();
+    beta.getNode().crashNode();
     for (int index = 0; index < restored.size(); index++) {
-      restored.get(index).getNode().crash();
+      restored.get(index).getNode().crashNode();
       restored.get(index).getNode().restoreSnapshot(snapshots.get(index));
     }
     cluster.startServers();
     awaitTruncation();
-    cluster.getServers().subList(3, 10).forEach(server -> server.getNode().crash());
+    cluster.getServers().subList(3, 10).forEach(server -> server.getNode().crashNode());
 
-    gamma.start();
+    gamma.startProcess();
     gamma.awaitSynced();
 
     assertThat(gamma.readAllTexts()).isEqualTo(Map.of("live", "2"));
@@ -279,14 +279,14 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
   void uploadSlowerThanTheOrphanGracePeriodIsNotRepeated() throws IOException {
     byte[] content = createRandomBytes(24 << 20, 1);
     SimulatedNetwork network = cluster.getWorld().getNetwork();
-    beta.getNode().crash();
+    beta.getNode().crashNode();
     // The shares take 280 s at this rate.
     network.limitUplink(alpha.getNode(), 300_000);
     alpha.getDisk().writeFile("large", content);
     runFor(330);
-    alpha.getNode().crash();
+    alpha.getNode().crashNode();
 
-    gamma.start();
+    gamma.startProcess();
     gamma.awaitSynced();
 
     assertThat(gamma.getDisk().readFile("large")).isEqualTo(content);
@@ -305,7 +305,7 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
         .getNetwork()
         .addFrameObserver((sender, _, _, message) -> {
           if (((Frame) message).getRequest().hasPutCommit() && !hasCrashed.getAndSet(true)) {
-            sender.crash();
+            sender.crashNode();
           }
         });
     waitUntil(hasCrashed::get);
@@ -314,7 +314,7 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
   /** Repair restores every committed segment between two wipes, but no prepared one. */
   private void wipeServersSequentially() throws IOException {
     for (SimulatedServer server : cluster.getServers()) {
-      server.getNode().wipe();
+      server.getNode().wipeDisks();
       cluster.startServers();
       runFor(5);
     }
@@ -323,7 +323,7 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
   private void awaitTruncation() throws IOException {
     runFor(COLLECTION_SECONDS);
     SimulatedServer host = cluster.getServer(0);
-    assertThat(host.await(() -> host.createInspector().readStatus()).servers())
+    assertThat(host.awaitResult(() -> host.createInspector().readStatus()).servers())
         .allMatch(server -> server.commitCount() == 0);
   }
 

@@ -50,7 +50,8 @@ class ConflictScenarioTest extends BaseScenarioTest {
         cluster.getServers().subList(9, SERVER_COUNT).stream()
             .map(SimulatedServer::getNode)
             .toList();
-    unreachable.forEach(server -> cluster.getWorld().getNetwork().block(beta.getNode(), server));
+    unreachable.forEach(
+        server -> cluster.getWorld().getNetwork().blockLink(beta.getNode(), server));
     waitUntil(() -> beta.getProgram().getStatus().reachableServerCount() == 9);
     beta.writeText("f", "from beta");
     runFor(2);
@@ -58,7 +59,8 @@ class ConflictScenarioTest extends BaseScenarioTest {
     waitUntil(() -> containsText(beta, "from alpha"));
     assertThat(alpha.readAllTexts()).isEqualTo(Map.of("f", "from alpha"));
 
-    unreachable.forEach(server -> cluster.getWorld().getNetwork().unblock(beta.getNode(), server));
+    unreachable.forEach(
+        server -> cluster.getWorld().getNetwork().unblockLink(beta.getNode(), server));
     assertConflictEverywhere("f", "from alpha", "from beta");
   }
 
@@ -107,7 +109,7 @@ class ConflictScenarioTest extends BaseScenarioTest {
     createConflict("f");
     setPaused(alpha, true);
     resolveConflict(alpha, "f", findPath(alpha, "from beta"));
-    alpha.restart();
+    alpha.restartProcess();
     runFor(2);
     assertThat(alpha.readAllTexts()).isEqualTo(Map.of("f", "from beta"));
     alpha.writeText("f", "merged");
@@ -129,7 +131,7 @@ class ConflictScenarioTest extends BaseScenarioTest {
     setPaused(alpha, true);
     resolveConflict(alpha, "f", findPath(alpha, "from beta"));
     alpha.getNode().restoreSnapshot(backups.getFirst());
-    alpha.start();
+    alpha.startProcess();
     setPaused(alpha, false);
     assertConflictEverywhere("f", "from alpha", "from beta");
   }
@@ -186,7 +188,7 @@ class ConflictScenarioTest extends BaseScenarioTest {
   @Test
   void renamedCopyBecomesAnOrdinaryFile() throws IOException {
     createConflict("f");
-    alpha.getDisk().rename(findPath(alpha, "from beta"), "g");
+    alpha.getDisk().renamePath(findPath(alpha, "from beta"), "g");
     assertEverywhere(Map.of("f", "from alpha", "g", "from beta"));
   }
 

@@ -37,7 +37,7 @@ class CrashScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "f", "old");
     beta.getDisk().setUsableBytes(0);
     writeAndSync(alpha, "f", "new");
-    beta.restart();
+    beta.restartProcess();
     runFor(30);
     assertThat(beta.readAllTexts()).isEqualTo(Map.of("f", "old"));
     assertThat(gamma.readAllTexts()).isEqualTo(Map.of("f", "new"));
@@ -59,7 +59,7 @@ class CrashScenarioTest extends BaseScenarioTest {
     waitUntil(() -> !beta.isRunning());
     assertThat(beta.readAllTexts()).isEqualTo(Map.of("f", "old"));
     beta.getNode().setOperationHook(OperationHook.NONE);
-    beta.start();
+    beta.startProcess();
     assertEverywhere(Map.of("f", "new"));
   }
 
@@ -97,7 +97,7 @@ class CrashScenarioTest extends BaseScenarioTest {
       alpha.writeText("d/e/new", "new");
       alpha.awaitAcknowledged();
       alpha.getNode().losePower();
-      alpha.start();
+      alpha.startProcess();
       assertEverywhere(Map.of("f", "second", "d/e/new", "new"));
     }
   }
@@ -132,7 +132,7 @@ class CrashScenarioTest extends BaseScenarioTest {
       alpha.writeText("f", text);
       runFor(2);
     }
-    alpha.restart();
+    alpha.restartProcess();
     runFor(2);
     assertThat(alpha.getFolderStatus().queuedCount()).isOne();
     assertThat(beta.readAllTexts()).isEmpty();
@@ -145,13 +145,13 @@ class CrashScenarioTest extends BaseScenarioTest {
   void twoInterruptedStartsAndAPowerLossKeepTheIndex() throws IOException {
     for (int attempt = 0; attempt < 10; attempt++) {
       writeAndSync(alpha, "f", "original " + attempt);
-      beta.getNode().crash();
+      beta.getNode().crashNode();
       beta.writeText("f", "edit " + attempt);
       beta.getDisk().syncAll();
       startAndCrashAtMarker(Operation.SYNC);
       startAndCrashAtMarker(Operation.RENAME);
       beta.getNode().losePower();
-      beta.start();
+      beta.startProcess();
       assertEverywhere(Map.of("f", "edit " + attempt));
     }
   }
@@ -166,10 +166,10 @@ class CrashScenarioTest extends BaseScenarioTest {
       crashBefore(beta, Operation.SYNC, directory::equals);
       alpha.writeText(directory + "/f", text);
       waitUntil(() -> !beta.isRunning());
-      beta.getDisk().runDurably(() -> beta.getDisk().rename(directory, "renamed-" + directory));
+      beta.getDisk().runDurably(() -> beta.getDisk().renamePath(directory, "renamed-" + directory));
       beta.getNode().losePower();
       boolean isMoved = containsText(beta, text);
-      beta.start();
+      beta.startProcess();
       cluster.awaitSynced();
       assertThat(gamma.readAllTexts())
           .hasSize(attempt + 1)
@@ -179,7 +179,7 @@ class CrashScenarioTest extends BaseScenarioTest {
 
   private void startAndCrashAtMarker(Operation operation) throws IOException {
     crashBefore(beta, operation, path -> path.startsWith(".flette/root-"));
-    beta.start();
+    beta.startProcess();
     waitUntil(() -> !beta.isRunning());
   }
 }

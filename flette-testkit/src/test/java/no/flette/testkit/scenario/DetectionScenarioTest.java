@@ -32,11 +32,11 @@ class DetectionScenarioTest extends BaseHistoryScenarioTest {
     overwriteKeepingMtime(beta, "bbbb");
     assertEverywhere(Map.of("f", "bbbb"));
     runFor(5);
-    beta.getNode().crash();
+    beta.getNode().crashNode();
     overwriteKeepingMtime(beta, "cccc");
     alpha.writeText("f", "dddd");
     alpha.awaitAcknowledged();
-    beta.start();
+    beta.startProcess();
     cluster.awaitSynced();
     assertConflictEverywhere("f", "cccc", "dddd");
   }
@@ -50,15 +50,15 @@ class DetectionScenarioTest extends BaseHistoryScenarioTest {
     }
     assertEverywhere(expected);
     runFor(5);
-    beta.getNode().crash();
+    beta.getNode().crashNode();
     for (int number = 1000; number < 1700; number += 2) {
-      beta.getDisk().rename("d/" + number, "d/" + number + "-renamed");
+      beta.getDisk().renamePath("d/" + number, "d/" + number + "-renamed");
       expected.remove("d/" + number);
       expected.put("d/" + number + "-renamed", "old");
       beta.writeText("d/" + (number + 1), "new");
       expected.put("d/" + (number + 1), "new");
     }
-    beta.start();
+    beta.startProcess();
     assertEverywhere(expected);
   }
 
@@ -75,9 +75,9 @@ class DetectionScenarioTest extends BaseHistoryScenarioTest {
   @Test
   void fileThatIsStillBeingWrittenIsNotPublished() throws IOException {
     byte[] content = createRandomBytes(3 << 20, 1);
-    try (FileHandle file = alpha.getDisk().open("f", OpenMode.CREATE_NEW)) {
+    try (FileHandle file = alpha.getDisk().openFile("f", OpenMode.CREATE_NEW)) {
       for (int offset = 0; offset < content.length; offset += 1 << 20) {
-        file.write(offset, ByteBuffer.wrap(content, offset, 1 << 20));
+        file.writeBytes(offset, ByteBuffer.wrap(content, offset, 1 << 20));
         runFor(4);
         assertThat(beta.listEntries()).isEmpty();
       }
@@ -160,12 +160,12 @@ class DetectionScenarioTest extends BaseHistoryScenarioTest {
   void attributesAndEmptyDirectoriesAreSynced() throws IOException {
     alpha.getDisk().createDirectories("empty/nested");
     writeAndSync(alpha, "f", "script");
-    try (FileHandle file = alpha.getDisk().open("f", OpenMode.READ_WRITE)) {
+    try (FileHandle file = alpha.getDisk().openFile("f", OpenMode.READ_WRITE)) {
       file.setAttributes(1_234_567_890_123L, true);
     }
     assertEverywhere(Map.of("f", "script"));
     assertThat(beta.listEntries()).containsOnlyKeys("empty", "empty/nested", "f");
-    assertThat(beta.getDisk().stat("f"))
+    assertThat(beta.getDisk().statPath("f"))
         .extracting(FileStat::modifiedNanos, FileStat::isExecutable)
         .containsExactly(1_234_567_890_123L, true);
   }
@@ -180,7 +180,7 @@ class DetectionScenarioTest extends BaseHistoryScenarioTest {
     alpha.getDisk().writeFile("old/large", createRandomBytes(5 << 20, -1));
     cluster.awaitSynced();
     long sentBytes = cluster.getWorld().getNetwork().getSentBytes();
-    alpha.getDisk().rename("old", "new");
+    alpha.getDisk().renamePath("old", "new");
     cluster.awaitSynced();
     assertThat(cluster.getWorld().getNetwork().getSentBytes() - sentBytes).isLessThan(2_000_000);
     assertEverywhere(alpha.readAllTexts());
@@ -188,7 +188,7 @@ class DetectionScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  void saveOfAFileThatIsQueuedInAnImportOvertakesIt() throws IOException {
+  void saveOfAFileThatIsQueuedInAnImportPrecedesIt() throws IOException {
     cluster.getWorld().getNetwork().limitUplink(alpha.getNode(), 1_000_000);
     for (int index = 0; index < 2000; index++) {
       alpha.getDisk().writeFile("import/f" + (1000 + index), createRandomBytes(30_000, index));
@@ -220,7 +220,7 @@ class DetectionScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  void smallSaveOvertakesAnImport() throws IOException {
+  void smallSavePrecedesAnImport() throws IOException {
     cluster.getWorld().getNetwork().limitUplink(alpha.getNode(), 1_000_000);
     for (int index = 0; index < 1000; index++) {
       alpha
@@ -234,9 +234,9 @@ class DetectionScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  void smallSaveOvertakesQueuedDownloads() throws IOException {
-    beta.getNode().crash();
-    gamma.getNode().crash();
+  void smallSavePrecedesQueuedDownloads() throws IOException {
+    beta.getNode().crashNode();
+    gamma.getNode().crashNode();
     for (int index = 0; index < 600; index++) {
       alpha
           .getDisk()
@@ -246,7 +246,7 @@ class DetectionScenarioTest extends BaseHistoryScenarioTest {
     cluster
         .getServers()
         .forEach(server -> cluster.getWorld().getNetwork().limitUplink(server.getNode(), 40_000));
-    beta.start();
+    beta.startProcess();
     runFor(15);
 
     alpha.writeText("save", "urgent");
@@ -256,9 +256,9 @@ class DetectionScenarioTest extends BaseHistoryScenarioTest {
 
   private static void overwriteKeepingMtime(SimulatedDevice device, String text)
       throws IOException {
-    try (FileHandle file = device.getDisk().open("f", OpenMode.READ_WRITE)) {
-      long modifiedNanos = file.stat().modifiedNanos();
-      file.write(0, ByteBuffer.wrap(text.getBytes(UTF_8)));
+    try (FileHandle file = device.getDisk().openFile("f", OpenMode.READ_WRITE)) {
+      long modifiedNanos = file.getStat().modifiedNanos();
+      file.writeBytes(0, ByteBuffer.wrap(text.getBytes(UTF_8)));
       file.setAttributes(modifiedNanos, false);
     }
   }

@@ -69,7 +69,7 @@ class DirectoryScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "d/old", "old");
     setPaused(beta, true);
     beta.writeText("d/new", "new");
-    alpha.getDisk().rename("d", "e");
+    alpha.getDisk().renamePath("d", "e");
     alpha.awaitAcknowledged();
     setPaused(beta, false);
     assertEverywhere(Map.of("d/new", "new", "e/old", "old"));
@@ -90,7 +90,7 @@ class DirectoryScenarioTest extends BaseScenarioTest {
     beta.writeText("d/rescue.sv$", "only copy");
     alpha.getDisk().deleteRecursively("d");
     cluster.awaitSynced();
-    beta.restart();
+    beta.restartProcess();
     cluster.awaitSynced();
     assertThat(beta.readAllTexts()).isEqualTo(Map.of("d/rescue.sv$", "only copy"));
     assertThat(alpha.listEntries()).isEmpty();
@@ -118,7 +118,7 @@ class DirectoryScenarioTest extends BaseScenarioTest {
     alpha.writeText("d/f", "child");
     waitUntil(() -> beta.getFolderStatus().blockedCount() == 1);
     // With 9 servers the local directory stays unpublished, which holds its install task.
-    cluster.getServers().subList(9, SERVER_COUNT).forEach(server -> server.getNode().crash());
+    cluster.getServers().subList(9, SERVER_COUNT).forEach(server -> server.getNode().crashNode());
     runFor(5);
 
     beta.getDisk().setUsableBytes(Long.MAX_VALUE / 2);

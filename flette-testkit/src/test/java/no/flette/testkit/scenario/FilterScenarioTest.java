@@ -30,27 +30,27 @@ class FilterScenarioTest extends BaseScenarioTest {
 
   @Test
   void smallerSelectionFreesSpaceAndDeletesNothingElsewhere() throws IOException {
-    select(List.of("p/SCANS"), List.of());
+    selectPaths(List.of("p/SCANS"), List.of());
     assertThat(beta.listEntries()).containsOnlyKeys("top", "P", "P/plan", "P/Scans", "P/Scans/s1");
-    select(List.of(), List.of("P"));
+    selectPaths(List.of(), List.of("P"));
     assertThat(beta.listEntries()).containsOnlyKeys("top", "Q", "Q/q");
     assertThat(beta.getFolderStatus().downloadCount()).isZero();
-    select(List.of(), List.of());
+    selectPaths(List.of(), List.of());
     assertEverywhere(FILES);
   }
 
   @Test
   void deletingAnExcludedDirectoryByHandDeletesNothingElsewhere() throws IOException {
-    beta.getNode().crash();
+    beta.getNode().crashNode();
     beta.getDisk().deleteRecursively("P");
-    select(List.of(), List.of("P"));
+    selectPaths(List.of(), List.of("P"));
     assertThat(alpha.readAllTexts()).isEqualTo(FILES);
   }
 
   @Test
   void renameOfAParentKeepsTheExcludedFiles() throws IOException {
-    select(List.of(), List.of("P/Scans"));
-    beta.getDisk().rename("P", "R");
+    selectPaths(List.of(), List.of("P/Scans"));
+    beta.getDisk().renamePath("P", "R");
     cluster.awaitSynced();
     assertThat(alpha.readAllTexts())
         .isEqualTo(Map.of("top", "top", "R/plan", "plan", "P/Scans/s1", "s1", "Q/q", "q"));
@@ -58,10 +58,10 @@ class FilterScenarioTest extends BaseScenarioTest {
 
   @Test
   void editIsPublishedBeforeItsDirectoryIsDropped() throws IOException {
-    beta.getNode().crash();
+    beta.getNode().crashNode();
     beta.writeText("Q/q", "edited");
     beta.writeText("Q/new", "never synced");
-    select(List.of(), List.of("Q"));
+    selectPaths(List.of(), List.of("Q"));
     assertThat(alpha.readText("Q/q")).isEqualTo("edited");
     assertThat(beta.readAllTexts()).containsKey("Q/new").doesNotContainKey("Q/q");
     assertThat(beta.getFolderStatus().blocked())
@@ -103,7 +103,7 @@ class FilterScenarioTest extends BaseScenarioTest {
   void saveOfTheIgnoreFileByRenameLeaksNothing() throws IOException {
     alpha.writeText(".fletteignore", "secret\n");
     writeAndSync(alpha, "secret", "secret");
-    alpha.getDisk().rename(".fletteignore", "old.tmp");
+    alpha.getDisk().renamePath(".fletteignore", "old.tmp");
     cluster.getWorld().runFor(Duration.ofMillis(300));
     writeAndSync(alpha, ".fletteignore", "secret\nother\n");
     assertThat(beta.readAllTexts()).doesNotContainKey("secret");
@@ -112,9 +112,9 @@ class FilterScenarioTest extends BaseScenarioTest {
   @Test
   void joiningDeviceWaitsForTheRules() throws IOException {
     writeAndSync(alpha, ".fletteignore", "cache/\n");
-    gamma.getNode().wipe();
+    gamma.getNode().wipeDisks();
     gamma.writeText("cache/x", "ignored");
-    gamma.start();
+    gamma.startProcess();
     cluster.awaitSynced();
     assertThat(alpha.listEntries()).doesNotContainKey("cache");
     assertThat(gamma.readAllTexts()).containsKey("cache/x");
@@ -136,10 +136,10 @@ class FilterScenarioTest extends BaseScenarioTest {
     assertThat(beta.readAllTexts()).containsKey("new");
   }
 
-  private void select(List<String> included, List<String> excluded) throws IOException {
+  private void selectPaths(List<String> included, List<String> excluded) throws IOException {
     beta.setConfig(
         new DeviceConfig(Map.of(SimulatedCluster.FOLDER, new Selection(included, excluded))));
-    beta.restart();
+    beta.restartProcess();
     cluster.awaitSynced();
   }
 }

@@ -48,7 +48,7 @@ class HistoryScenarioTest extends BaseHistoryScenarioTest {
     assertThat(history.versions()).allSatisfy(entry -> assertThat(entry.servers()).hasSize(10));
     assertThat(listVersions(gamma, "site")).hasSize(6);
     assertThat(listVersions(gamma, "sit")).isEmpty();
-    History limited = gamma.await(() -> getHistory(gamma).readHistory("", 2));
+    History limited = gamma.awaitResult(() -> getHistory(gamma).readHistory("", 2));
     assertThat(limited.versions()).isEqualTo(listVersions(gamma, "").subList(0, 2));
     assertThat(limited.omittedCount()).isEqualTo(4);
   }
@@ -62,14 +62,14 @@ class HistoryScenarioTest extends BaseHistoryScenarioTest {
     setPaused(alpha, true);
     disk.writeFile("plan.dwg", content);
     runFor(5);
-    alpha.getNode().crash();
+    alpha.getNode().crashNode();
     // A copy to another disk preserves the modification time, but not the inode or the ctime.
     disk.writeFile("copy", content);
-    try (FileHandle copy = disk.open("copy", OpenMode.READ_WRITE)) {
-      copy.setAttributes(Objects.requireNonNull(disk.stat("plan.dwg")).modifiedNanos(), false);
+    try (FileHandle copy = disk.openFile("copy", OpenMode.READ_WRITE)) {
+      copy.setAttributes(Objects.requireNonNull(disk.statPath("plan.dwg")).modifiedNanos(), false);
     }
     disk.renameReplacing("copy", "plan.dwg");
-    alpha.start();
+    alpha.startProcess();
     runFor(5);
 
     setPaused(alpha, false);
@@ -148,8 +148,8 @@ class HistoryScenarioTest extends BaseHistoryScenarioTest {
         Map.of("site/plan.dwg", "in the base", "site/notes", "only in the base");
     assertEverywhere(expected);
     runFor(200);
-    gamma.getNode().wipe();
-    gamma.start();
+    gamma.getNode().wipeDisks();
+    gamma.startProcess();
     assertEverywhere(expected);
   }
 
@@ -159,7 +159,7 @@ class HistoryScenarioTest extends BaseHistoryScenarioTest {
     setPaused(alpha, true);
     saveOffline("first");
     saveOffline("second");
-    alpha.restart();
+    alpha.restartProcess();
     runFor(2);
     saveOffline("third");
     alpha.getDisk().deleteFile("plan.dwg");

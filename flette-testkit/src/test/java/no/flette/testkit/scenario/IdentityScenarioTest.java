@@ -25,7 +25,7 @@ class IdentityScenarioTest extends BaseScenarioTest {
     alpha.writeText("stale", "updated");
     alpha.getDisk().deleteRecursively("d");
     alpha.awaitAcknowledged();
-    gamma.start();
+    gamma.startProcess();
     assertConflictEverywhere("edited", "same", "updated", "edited", "offline edit");
     assertThat(alpha.listEntries()).doesNotContainKey("d");
   }
@@ -45,7 +45,7 @@ class IdentityScenarioTest extends BaseScenarioTest {
 
     gamma.getNode().wipeStores();
     runOnlyTenServers(0);
-    gamma.start();
+    gamma.startProcess();
     runFor(5);
     assertThat(gamma.readAllTexts()).containsOnlyKeys("kept");
     cluster.getServers().forEach(server -> server.getNode().setPaused(false));
@@ -60,7 +60,7 @@ class IdentityScenarioTest extends BaseScenarioTest {
     runOnlyTenServers(0);
     alpha.writeText("g", "new");
     alpha.awaitAcknowledged();
-    gamma.start();
+    gamma.startProcess();
     waitUntil(() -> containsText(gamma, "new"));
   }
 
@@ -68,12 +68,12 @@ class IdentityScenarioTest extends BaseScenarioTest {
   void lostIndexRecognizesConflictCopies() throws IOException {
     createConflict("f");
     gamma.getNode().wipeStores();
-    gamma.start();
+    gamma.startProcess();
     assertConflictEverywhere("f", "from alpha", "from beta");
     gamma.getNode().wipeStores();
     resolveConflict(alpha, "f", "f");
     alpha.awaitAcknowledged();
-    gamma.start();
+    gamma.startProcess();
     assertEverywhere(Map.of("f", "from alpha"));
   }
 
@@ -95,7 +95,7 @@ class IdentityScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "after", "after the backup");
     alpha.getNode().restoreSnapshot(backup);
     alpha.writeText("restored", "after the restore");
-    alpha.start();
+    alpha.startProcess();
     assertEverywhere(
         Map.of("f", "first", "after", "after the backup", "restored", "after the restore"));
   }
@@ -109,13 +109,13 @@ class IdentityScenarioTest extends BaseScenarioTest {
     beta.getDisk().writeFile("deleted", createRandomBytes(2 << 20, 1));
     setModifiedTimes(beta, 1_700_000_000_123_456_789L);
     cluster.awaitSynced();
-    beta.getNode().crash();
+    beta.getNode().crashNode();
     setModifiedTimes(beta, roundedNanos);
     alpha.writeText("edited", "edit");
     alpha.getDisk().deleteFile("deleted");
     alpha.awaitAcknowledged();
 
-    beta.start();
+    beta.startProcess();
 
     cluster.awaitSynced();
     assertThat(alpha.listEntries()).containsOnlyKeys("edited");
@@ -125,7 +125,7 @@ class IdentityScenarioTest extends BaseScenarioTest {
   private static void setModifiedTimes(SimulatedDevice device, long modifiedNanos)
       throws IOException {
     for (String path : device.listEntries().keySet()) {
-      try (FileHandle file = device.getDisk().open(path, OpenMode.READ_WRITE)) {
+      try (FileHandle file = device.getDisk().openFile(path, OpenMode.READ_WRITE)) {
         file.setAttributes(modifiedNanos, false);
       }
     }
@@ -139,8 +139,8 @@ class IdentityScenarioTest extends BaseScenarioTest {
     gamma.getDisk().deleteRecursively("d");
     gamma.awaitAcknowledged();
     beta.writeText("d/b", "offline edit");
-    gamma.getNode().wipe();
-    gamma.start();
+    gamma.getNode().wipeDisks();
+    gamma.startProcess();
     setPaused(beta, false);
     assertEverywhere(Map.of("d/b", "offline edit"));
   }
@@ -163,12 +163,12 @@ class IdentityScenarioTest extends BaseScenarioTest {
     gamma.writeText("f", "edit of the revoked device");
     gamma.getDisk().deleteRecursively("d");
     gamma.awaitAcknowledged();
-    gamma.getNode().wipe();
-    alpha.await(() ->
+    gamma.getNode().wipeDisks();
+    alpha.awaitResult(() ->
         cluster.changeMembership(alpha, edit -> edit.revokeDevice("d002")).thenApply(_ -> true));
     runFor(200);
-    alpha.getNode().wipe();
-    alpha.start();
+    alpha.getNode().wipeDisks();
+    alpha.startProcess();
     beta.setIsolated(false);
     cluster.awaitSynced();
 

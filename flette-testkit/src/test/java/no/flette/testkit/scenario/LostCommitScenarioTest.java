@@ -32,20 +32,20 @@ class LostCommitScenarioTest extends BaseScenarioTest {
   void commitThatOnlyOneDeviceHasReachesTheOthers(boolean isRestarted, boolean canWrite)
       throws IOException {
     changeMembership(edit -> edit.grantAccess(beta.getDeviceName(), getFolderId(), canWrite));
-    gamma.getNode().crash();
+    gamma.getNode().crashNode();
     SimulatedServer holder = commitToOneServer();
     waitUntil(() -> containsText(beta, "new"));
     if (isRestarted) {
-      beta.getNode().crash();
+      beta.getNode().crashNode();
     }
-    holder.getNode().wipe();
-    cluster.getWorld().getNetwork().heal();
-    holder.start();
+    holder.getNode().wipeDisks();
+    cluster.getWorld().getNetwork().healPartitions();
+    holder.startProcess();
     if (isRestarted) {
-      beta.start();
+      beta.startProcess();
     }
-    alpha.start();
-    gamma.start();
+    alpha.startProcess();
+    gamma.startProcess();
 
     waitUntil(() -> containsText(gamma, "new"));
     assertEverywhere(Map.of("old", "old", "new", "new"));
@@ -53,16 +53,16 @@ class LostCommitScenarioTest extends BaseScenarioTest {
 
   @Test
   void commitWhoseSuccessorSurvivesReachesTheOthers() throws IOException {
-    gamma.getNode().crash();
+    gamma.getNode().crashNode();
     List<SimulatedServer> holders = corruptFirstCommitAfterOneServer();
     alpha.writeText("lost", "lost");
     waitUntil(() -> containsText(beta, "lost"));
     alpha.writeText("successor", "successor");
     waitUntil(() -> containsText(beta, "successor"));
     runFor(1);
-    alpha.getNode().wipe();
-    holders.getFirst().getNode().wipe();
-    cluster.getWorld().getNetwork().heal();
+    alpha.getNode().wipeDisks();
+    holders.getFirst().getNode().wipeDisks();
+    cluster.getWorld().getNetwork().healPartitions();
     cluster.startAll();
 
     waitUntil(() -> containsText(gamma, "lost"));
@@ -72,7 +72,7 @@ class LostCommitScenarioTest extends BaseScenarioTest {
 
   @Test
   void commitThatWasAnnouncedButNotReadDoesNotBlockTheSync() throws IOException {
-    gamma.getNode().crash();
+    gamma.getNode().crashNode();
     SimulatedNetwork network = cluster.getWorld().getNetwork();
     AtomicBoolean hasFailed = new AtomicBoolean();
     network.addFrameObserver((sender, _, _, message) -> {
@@ -84,9 +84,9 @@ class LostCommitScenarioTest extends BaseScenarioTest {
     });
     SimulatedServer holder = commitToOneServer();
     waitUntil(hasFailed::get);
-    holder.getNode().wipe();
+    holder.getNode().wipeDisks();
     runFor(60);
-    network.heal();
+    network.healPartitions();
     cluster.startAll();
 
     waitUntil(() -> containsText(beta, "new") && containsText(gamma, "new"));
@@ -98,13 +98,13 @@ class LostCommitScenarioTest extends BaseScenarioTest {
   void peersCopyTheCommitOfADisconnectedWriterDespiteTheThrottling() throws IOException {
     writeAndSync(alpha, "old", "starts the throttling");
     runFor(2);
-    beta.getNode().crash();
-    gamma.getNode().crash();
+    beta.getNode().crashNode();
+    gamma.getNode().crashNode();
     SimulatedServer holder = commitToOneServer();
-    cluster.getWorld().getNetwork().heal();
+    cluster.getWorld().getNetwork().healPartitions();
 
     runFor(2);
-    holder.getNode().wipe();
+    holder.getNode().wipeDisks();
     cluster.startAll();
 
     assertEverywhere(Map.of("old", "starts the throttling", "new", "new"));
@@ -119,8 +119,8 @@ class LostCommitScenarioTest extends BaseScenarioTest {
         .getNetwork()
         .addFrameObserver((_, _, _, message) -> frames.add((Frame) message));
 
-    cluster.getServer(0).getNode().wipe();
-    cluster.getServer(0).start();
+    cluster.getServer(0).getNode().wipeDisks();
+    cluster.getServer(0).startProcess();
     runFor(120);
 
     assertThat(frames).anyMatch(frame -> frame.getRequest().hasGetCommits());
@@ -162,13 +162,13 @@ class LostCommitScenarioTest extends BaseScenarioTest {
     alpha.writeText("new", "new");
     waitUntil(() -> !holders.isEmpty());
     runFor(1);
-    alpha.getNode().wipe();
+    alpha.getNode().wipeDisks();
     return holders.getFirst();
   }
 
   private SimulatedServer partitionFromPeers(SimulatedNode holder) {
     SimulatedNetwork network = cluster.getWorld().getNetwork();
-    cluster.getServers().forEach(server -> network.partition(holder, server.getNode()));
+    cluster.getServers().forEach(server -> network.partitionNodes(holder, server.getNode()));
     return cluster.getServers().stream()
         .filter(server -> server.getNode().equals(holder))
         .findFirst()

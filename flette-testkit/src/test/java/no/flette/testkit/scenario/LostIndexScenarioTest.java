@@ -43,7 +43,7 @@ class LostIndexScenarioTest extends BaseScenarioTest {
         .getNetwork()
         .setLatency(DelayRange.of(Duration.ofMillis(100), Duration.ofMillis(100)));
     beta.getNode().wipeStores();
-    beta.start();
+    beta.startProcess();
     assertConflictEverywhere("d/f", "remote", "racing save", "later save");
   }
 
@@ -75,7 +75,7 @@ class LostIndexScenarioTest extends BaseScenarioTest {
       beta.awaitSynced();
 
       beta.getNode().losePower();
-      beta.start();
+      beta.startProcess();
 
       assertEverywhere(swap == Operation.REPLACE ? Map.of("d/f", "remote") : Map.of());
     }
@@ -88,7 +88,7 @@ class LostIndexScenarioTest extends BaseScenarioTest {
     alpha.getDisk().deleteFile("d/f");
     restartAfterIndexLoss();
     cluster.awaitSynced();
-    beta.restart();
+    beta.restartProcess();
     beta.awaitSynced();
     String orphanPath = beta.listOrphanPaths().getFirst();
     String orphanRoot = orphanPath.substring(0, orphanPath.indexOf('/', ".flette/".length()));
@@ -115,7 +115,7 @@ class LostIndexScenarioTest extends BaseScenarioTest {
     finishAdoptionWithout(path);
     if (restarts) {
       beta.getNode().losePower();
-      beta.start();
+      beta.startProcess();
     }
     beta.getDisk().makeAllReadable();
     assertEverywhere(Map.of("d/same", "d/same", "d/e/stale", "updated", "d/e/new", "new"));
@@ -142,7 +142,7 @@ class LostIndexScenarioTest extends BaseScenarioTest {
   }
 
   private void finishAdoptionWithout(String unreadablePath) throws IOException {
-    beta.start();
+    beta.startProcess();
     waitUntil(beta::isAdopting);
     assertThatThrownBy(beta::awaitAcknowledged).hasMessageContaining("'" + unreadablePath + "'");
     assertThat(beta.isAdopting()).isFalse();
@@ -165,7 +165,7 @@ class LostIndexScenarioTest extends BaseScenarioTest {
   private void restartAfterIndexLoss() throws IOException {
     waitUntil(() -> !beta.isRunning());
     beta.getNode().wipeStores();
-    beta.start();
+    beta.startProcess();
   }
 
   private void assertNoOrphans() {

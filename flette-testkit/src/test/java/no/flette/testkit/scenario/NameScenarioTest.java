@@ -20,12 +20,12 @@ class NameScenarioTest extends BaseHistoryScenarioTest {
   void caseOnlyRenameKeepsTheFile(FileSystemProfile profile) throws IOException {
     startCluster(1, SERVER_COUNT, profile);
     writeAndSync(alpha, "PLAN.dwg", "drawing");
-    alpha.getDisk().rename("PLAN.dwg", "plan.dwg");
+    alpha.getDisk().renamePath("PLAN.dwg", "plan.dwg");
     assertEverywhere(Map.of("plan.dwg", "drawing"));
     runFor(5);
     assertThat(listVersions(gamma, "")).hasSize(3).allMatch(entry -> entry.device().equals("d000"));
 
-    beta.getDisk().rename("plan.dwg", "Plan.dwg");
+    beta.getDisk().renamePath("plan.dwg", "Plan.dwg");
     assertEverywhere(Map.of("Plan.dwg", "drawing"));
   }
 
@@ -52,7 +52,7 @@ class NameScenarioTest extends BaseHistoryScenarioTest {
     assertThat(alpha.getFolderStatus().blocked())
         .extracting(BlockedPath::path)
         .containsExactly(DECOMPOSED);
-    alpha.getDisk().rename(DECOMPOSED, "other");
+    alpha.getDisk().renamePath(DECOMPOSED, "other");
     assertEverywhere(Map.of(COMPOSED + "/a", "composed", "other/b", "decomposed"));
     assertThat(alpha.getFolderStatus().blockedCount()).isZero();
   }
@@ -79,10 +79,10 @@ class NameScenarioTest extends BaseHistoryScenarioTest {
     assertThat(beta.getFolderStatus().blocked())
         .extracting(BlockedPath::path)
         .containsExactly(name);
-    beta.restart();
+    beta.restartProcess();
     cluster.awaitSynced();
     assertThat(gamma.readAllTexts()).containsEntry(path, "illegal");
-    alpha.getDisk().rename(name, "renamed");
+    alpha.getDisk().renamePath(name, "renamed");
     assertEverywhere(Map.of("legal", "legal", path.replace(name, "renamed"), "illegal"));
     assertThat(beta.getFolderStatus().blockedCount()).isZero();
   }

@@ -23,12 +23,12 @@ class QueryScenarioTest extends BaseScenarioTest {
     setPaused(alpha, true);
     alpha.writeText("plan.dwg", "offline edit");
     for (int count = 0; count < 300; count++) {
-      alpha.await(
+      alpha.awaitResult(
           () -> CompletableFuture.completedFuture(alpha.getProgram().awaitSynced().cancel(false)));
     }
     CompletableFuture<Void> synced =
         alpha
-            .await(
+            .awaitResult(
                 () -> CompletableFuture.completedFuture(List.of(alpha.getProgram().awaitSynced())))
             .getFirst();
     runFor(5);

@@ -62,12 +62,12 @@ class RaceScenarioTest extends BaseScenarioTest {
   @Test
   void clockJumpDoesNotPublishHalfWrittenFile() throws IOException {
     writeAndSync(alpha, "plan.dwg", "original");
-    try (FileHandle file = alpha.getDisk().open("plan.dwg", OpenMode.READ_WRITE)) {
-      file.write(0, ByteBuffer.wrap("REPL".getBytes(UTF_8)));
+    try (FileHandle file = alpha.getDisk().openFile("plan.dwg", OpenMode.READ_WRITE)) {
+      file.writeBytes(0, ByteBuffer.wrap("REPL".getBytes(UTF_8)));
       alpha.getNode().shiftWallClock(Duration.ofDays(-100));
       runFor(5);
       assertThat(beta.readText("plan.dwg")).isEqualTo("original");
-      file.write(4, ByteBuffer.wrap("ACED".getBytes(UTF_8)));
+      file.writeBytes(4, ByteBuffer.wrap("ACED".getBytes(UTF_8)));
     }
     assertEverywhere(Map.of("plan.dwg", "REPLACED"));
   }
@@ -79,13 +79,13 @@ class RaceScenarioTest extends BaseScenarioTest {
     beta.getNode()
         .setOperationHook((operation, _, path) -> {
           if (operation == Operation.REPLACE && handles.isEmpty()) {
-            handles.add(beta.getDisk().open(path, OpenMode.READ_WRITE));
+            handles.add(beta.getDisk().openFile(path, OpenMode.READ_WRITE));
           }
         });
     alpha.writeText("plan.dwg", "from alpha");
     runFor(2);
     try (FileHandle file = handles.getFirst()) {
-      file.write(0, ByteBuffer.wrap("from beta".getBytes(UTF_8)));
+      file.writeBytes(0, ByteBuffer.wrap("from beta".getBytes(UTF_8)));
     }
     runFor(20);
     assertConflictEverywhere("plan.dwg", "from alpha", "from beta");
@@ -95,9 +95,9 @@ class RaceScenarioTest extends BaseScenarioTest {
   void directoryRemovedAfterInterruptedInstallStaysRemoved() throws IOException {
     alpha.getDisk().createDirectory("empty");
     waitUntil(() -> beta.listEntries().containsKey("empty"));
-    beta.getNode().crash();
+    beta.getNode().crashNode();
     beta.getDisk().deleteDirectory("empty");
-    beta.start();
+    beta.startProcess();
     cluster.awaitSynced();
     assertThat(alpha.listEntries()).isEmpty();
   }
@@ -115,8 +115,8 @@ class RaceScenarioTest extends BaseScenarioTest {
       beta.getDisk().deleteFile(path);
       cluster.getWorld().runFor(Duration.ofMillis(5));
       beta.getDisk().setWatcherFaults(WatcherFaults.NONE);
-      beta.await(beta.getProgram()::awaitAcknowledged);
-      alpha.await(alpha.getProgram()::awaitSynced);
+      beta.awaitResult(beta.getProgram()::awaitAcknowledged);
+      alpha.awaitResult(alpha.getProgram()::awaitSynced);
       assertThat(alpha.listEntries()).isEmpty();
     }
   }
@@ -126,11 +126,11 @@ class RaceScenarioTest extends BaseScenarioTest {
     alpha.setIsolated(true);
     alpha.getNode().wipeStores();
     alpha.writeText("old.txt", "old");
-    alpha.start();
+    alpha.startProcess();
     runFor(2);
     alpha.writeText("new.txt", "new");
     runFor(2);
-    alpha.restart();
+    alpha.restartProcess();
     alpha.setIsolated(false);
     assertEverywhere(Map.of("old.txt", "old", "new.txt", "new"));
   }
@@ -153,7 +153,7 @@ class RaceScenarioTest extends BaseScenarioTest {
 
   @Test
   void acknowledgementCoversSaveThatInstallerFoundFirst() throws IOException {
-    // Slow and uneven workers let the installer's scan overtake the watcher's.
+    // Slow and uneven workers let the installer's scan finish before the watcher's.
     beta.getNode().setWorkDelay(DelayRange.of(Duration.ZERO, Duration.ofMillis(20)));
     cluster
         .getWorld()
@@ -195,7 +195,7 @@ class RaceScenarioTest extends BaseScenarioTest {
     failOnce(alpha, Operation.STORE_COMMIT, "");
     var _ = alpha.getProgram().resolveConflict(SimulatedCluster.FOLDER, "plan.dwg", "plan.dwg");
     waitUntil(() -> !alpha.isRunning());
-    alpha.start();
+    alpha.startProcess();
     assertConflictEverywhere("plan.dwg", "from alpha", "from beta");
   }
 
@@ -225,11 +225,11 @@ class RaceScenarioTest extends BaseScenarioTest {
     for (int attempt = 0; attempt < 10; attempt++) {
       writeAndSync(alpha, "plan.dwg", "attempt " + attempt);
       beta.getNode().wipeStores();
-      beta.start();
+      beta.startProcess();
       beta.awaitSynced();
       beta.getNode().losePower();
       beta.getDisk().deleteFile("plan.dwg");
-      beta.start();
+      beta.startProcess();
       assertEverywhere(Map.of());
     }
   }
@@ -241,7 +241,7 @@ class RaceScenarioTest extends BaseScenarioTest {
     alpha.getDisk().deleteFile("d/plan.dwg");
     alpha.awaitAcknowledged();
     failOnce(beta, Operation.LIST, "d");
-    beta.start();
+    beta.startProcess();
     runFor(20);
     assertEverywhere(Map.of());
   }
@@ -261,17 +261,17 @@ class RaceScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "plan.dwg", "from alpha");
     beta.getNode()
         .setOperationHook((operation, _, _) -> {
-          if (operation == Operation.RENAME && beta.getDisk().stat("plan.dwg") == null) {
+          if (operation == Operation.RENAME && beta.getDisk().statPath("plan.dwg") == null) {
             beta.getNode().setOperationHook(OperationHook.NONE);
-            beta.getNode().crash();
+            beta.getNode().crashNode();
           }
         });
-    gamma.getNode().wipe();
+    gamma.getNode().wipeDisks();
     gamma.writeText("plan.dwg", "from gamma");
-    gamma.start();
+    gamma.startProcess();
     waitUntil(() -> !beta.isRunning());
     beta.writeText("plan.dwg", "from beta");
-    beta.start();
+    beta.startProcess();
     assertConflictEverywhere("plan.dwg", "from alpha", "from beta", "from gamma");
   }
 
@@ -287,9 +287,9 @@ class RaceScenarioTest extends BaseScenarioTest {
 
   @Test
   void failureToReadIgnoreFileIsRetried() throws IOException {
-    alpha.getNode().crash();
+    alpha.getNode().crashNode();
     failOnce(alpha, Operation.STAT, ".fletteignore");
-    alpha.start();
+    alpha.startProcess();
     alpha.writeText("plan.dwg", "original");
     waitUntil(() -> containsText(beta, "original"));
   }
@@ -307,9 +307,9 @@ class RaceScenarioTest extends BaseScenarioTest {
 
   @Test
   void failureToStartWatcherIsRetried() throws IOException {
-    alpha.getNode().crash();
+    alpha.getNode().crashNode();
     failOnce(alpha, Operation.WATCH, "");
-    alpha.start();
+    alpha.startProcess();
     alpha.writeText("plan.dwg", "original");
     assertEverywhere(Map.of("plan.dwg", "original"));
   }
@@ -356,7 +356,7 @@ class RaceScenarioTest extends BaseScenarioTest {
     beta.getDisk().setUsableBytes(Long.MAX_VALUE / 2);
     beta.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(20), Duration.ofMillis(20)));
     waitUntil(() -> beta.getFolderStatus().blockedCount() == 0);
-    beta.await(() ->
+    beta.awaitResult(() ->
         cluster
             .changeMembership(
                 beta,
@@ -394,16 +394,16 @@ class RaceScenarioTest extends BaseScenarioTest {
     }
     waitUntil(() -> alpha.getFolderStatus().blockedCount() == 1 + unreadablePaths.size());
     CompletableFuture<Void> wait;
-    try (FileHandle first = alpha.getDisk().open("open.txt", OpenMode.CREATE_NEW)) {
-      first.write(0, ByteBuffer.wrap("keeps the wait pending".getBytes(UTF_8)));
+    try (FileHandle first = alpha.getDisk().openFile("open.txt", OpenMode.CREATE_NEW)) {
+      first.writeBytes(0, ByteBuffer.wrap("keeps the wait pending".getBytes(UTF_8)));
       wait = alpha.getProgram().awaitAcknowledged();
       runFor(1);
       alpha.getDisk().makeAllReadable();
       for (String path : unreadablePaths) {
         alpha.getDisk().makeUnreadable(path);
       }
-      try (FileHandle second = alpha.getDisk().open("plan.dwg", OpenMode.READ_WRITE)) {
-        second.write(0, ByteBuffer.wrap("replaced".getBytes(UTF_8)));
+      try (FileHandle second = alpha.getDisk().openFile("plan.dwg", OpenMode.READ_WRITE)) {
+        second.writeBytes(0, ByteBuffer.wrap("replaced".getBytes(UTF_8)));
         waitUntil(wait::isDone);
       }
     }
@@ -430,10 +430,10 @@ class RaceScenarioTest extends BaseScenarioTest {
       alpha.getDisk().deleteRecursively(directory);
       runFor(3);
       beta.getNode().setOperationHook(OperationHook.NONE);
-      beta.restart();
+      beta.restartProcess();
       waitUntil(() -> !beta.listEntries().containsKey(directory));
       cluster.getWorld().runFor(Duration.ofMillis(300));
-      beta.restart();
+      beta.restartProcess();
       cluster.awaitSynced();
       assertThat(beta.getFolderStatus().queuedCount()).isZero();
     }

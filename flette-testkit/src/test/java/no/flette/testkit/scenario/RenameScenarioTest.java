@@ -32,7 +32,7 @@ class RenameScenarioTest extends BaseScenarioTest {
     alpha.getDisk().writeFile("old/large", createRandomBytes(3 << 20, 1));
     cluster.awaitSynced();
     List<Long> inodes = listFileInodes(beta);
-    alpha.getDisk().rename("old", "new");
+    alpha.getDisk().renamePath("old", "new");
     assertEverywhere(alpha.readAllTexts());
     assertThat(listFileInodes(beta)).containsExactlyElementsOf(inodes);
   }
@@ -44,7 +44,7 @@ class RenameScenarioTest extends BaseScenarioTest {
       runFor(1);
     }
     List<Long> inodes = listFileInodes(beta);
-    alpha.getDisk().rename("old", "new");
+    alpha.getDisk().renamePath("old", "new");
     assertEverywhere(Map.of("new/a", "same", "new/b", "same", "new/c", "same"));
     assertThat(listFileInodes(beta)).containsExactlyElementsOf(inodes);
   }
@@ -63,7 +63,7 @@ class RenameScenarioTest extends BaseScenarioTest {
             readPaths.add(path);
           }
         });
-    alpha.getDisk().rename("old", "new");
+    alpha.getDisk().renamePath("old", "new");
     assertEverywhere(alpha.readAllTexts());
     assertThat(readPaths).isEmpty();
   }
@@ -73,7 +73,7 @@ class RenameScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "old/f", "first");
     runFor(5);
     alpha.writeText("old/f", "other");
-    alpha.getDisk().rename("old", "new");
+    alpha.getDisk().renamePath("old", "new");
     assertEverywhere(Map.of("new/f", "other"));
   }
 
@@ -81,7 +81,7 @@ class RenameScenarioTest extends BaseScenarioTest {
   void saveThatRacesWithTheMoveStaysAtTheOldPath() throws IOException {
     writeAndSync(alpha, "old", "original");
     runBeforeRename(beta, "old", () -> beta.writeText("old", "racing save"));
-    alpha.getDisk().rename("old", "new");
+    alpha.getDisk().renamePath("old", "new");
     runFor(10);
     assertEverywhere(Map.of("old", "racing save", "new", "original"));
   }
@@ -91,12 +91,12 @@ class RenameScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "old", "original");
     List<FileHandle> handles = new ArrayList<>();
     runBeforeRename(
-        beta, "old", () -> handles.add(beta.getDisk().open("old", OpenMode.READ_WRITE)));
-    alpha.getDisk().rename("old", "new");
+        beta, "old", () -> handles.add(beta.getDisk().openFile("old", OpenMode.READ_WRITE)));
+    alpha.getDisk().renamePath("old", "new");
     runFor(10);
     assertThat(beta.readText("new")).isEqualTo("original");
     try (FileHandle file = handles.getFirst()) {
-      file.write(0, ByteBuffer.wrap("from beta".getBytes(UTF_8)));
+      file.writeBytes(0, ByteBuffer.wrap("from beta".getBytes(UTF_8)));
     }
     runFor(20);
     assertEverywhere(Map.of("old", "from beta", "new", "original"));
@@ -106,7 +106,7 @@ class RenameScenarioTest extends BaseScenarioTest {
   void openDocumentKeepsItsPathUntilItIsClosed() throws IOException {
     writeAndSync(alpha, "old/plan.dwg", "original");
     beta.writeText("old/plan.dwl", "lock");
-    alpha.getDisk().rename("old", "new");
+    alpha.getDisk().renamePath("old", "new");
     runFor(5);
     assertThat(beta.readText("old/plan.dwg")).isEqualTo("original");
     assertThat(beta.readText("new/plan.dwg")).isEqualTo("original");
@@ -118,7 +118,7 @@ class RenameScenarioTest extends BaseScenarioTest {
   void fileCreatedAtTheNewPathDuringTheMoveBecomesAConflict() throws IOException {
     writeAndSync(alpha, "old", "original");
     runBeforeRename(beta, "old", () -> beta.writeText("new", "from beta"));
-    alpha.getDisk().rename("old", "new");
+    alpha.getDisk().renamePath("old", "new");
     runFor(10);
     assertConflictEverywhere("new", "original", "from beta");
   }
@@ -134,7 +134,7 @@ class RenameScenarioTest extends BaseScenarioTest {
       writeAndSync(alpha, "old/edited", "first");
       runFor(5);
       losePowerAtStep(beta, step);
-      alpha.getDisk().rename("old", "new");
+      alpha.getDisk().renamePath("old", "new");
       runFor(8);
       hasCrashed = !beta.isRunning();
       beta.getNode().setOperationHook(OperationHook.NONE);

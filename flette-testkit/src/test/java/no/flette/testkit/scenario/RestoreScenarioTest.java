@@ -71,7 +71,7 @@ class RestoreScenarioTest extends BaseHistoryScenarioTest {
     beta.writeText("site/edited", "after");
     beta.writeText("site/created", "later");
     beta.writeText("site2", "later");
-    beta.getDisk().rename("site/sub", "site/moved");
+    beta.getDisk().renamePath("site/sub", "site/moved");
     for (String name : List.of("deleted", "empty", "link")) {
       beta.getDisk().deleteRecursively("site/" + name);
     }
@@ -228,7 +228,7 @@ class RestoreScenarioTest extends BaseHistoryScenarioTest {
   @Test
   void undoesAMassDeleteFromItsNotice() throws IOException {
     writeManyFiles("draft");
-    alpha.getDisk().rename("draft", "site");
+    alpha.getDisk().renamePath("draft", "site");
     writeAndSync(alpha, "notes", "old");
     assertThat(beta.getProgram().listMassDeletes()).isEmpty();
     runFor(60);
@@ -236,7 +236,7 @@ class RestoreScenarioTest extends BaseHistoryScenarioTest {
     alpha.getDisk().deleteRecursively("site");
     cluster.awaitSynced();
     writeAndSync(gamma, "notes", "later");
-    beta.restart();
+    beta.restartProcess();
     cluster.awaitSynced();
 
     assertThat(beta.getProgram().listMassDeletes()).hasSize(1);
@@ -290,7 +290,7 @@ class RestoreScenarioTest extends BaseHistoryScenarioTest {
     waitUntil(() -> restore.getStatus().totalCount() > 0);
     cluster.getWorld().runFor(Duration.ofMillis(3L * seed * seed));
     beta.getNode().losePower();
-    beta.start();
+    beta.startProcess();
     cluster.awaitSynced();
 
     assertThat(restorePath(beta, "site", time).skipped()).isEmpty();

@@ -125,14 +125,14 @@ class RetentionScenarioTest extends BaseScenarioTest {
     alpha.getDisk().writeFile("old", content);
     cluster.awaitSynced();
     gamma.setIsolated(true);
-    gamma.getDisk().rename("old", "new");
+    gamma.getDisk().renamePath("old", "new");
     alpha.getDisk().deleteFile("old");
     runFor(COLLECTION_SECONDS + 10);
     assertThat(measureSizes().volumeBytes()).isLessThan(100_000);
 
     gamma.setIsolated(false);
     gamma.awaitAcknowledged();
-    gamma.getNode().crash();
+    gamma.getNode().crashNode();
     cluster.awaitSynced();
     assertThat(beta.listEntries()).containsOnlyKeys("new");
     assertThat(beta.getDisk().readFile("new")).isEqualTo(content);
@@ -151,11 +151,11 @@ class RetentionScenarioTest extends BaseScenarioTest {
   @Test
   void truncatedVersionSurvivesWipingSevenServersTwice() throws IOException {
     byte[] content = saveVersionAndTruncateLog();
-    alpha.getNode().crash();
-    beta.getNode().crash();
+    alpha.getNode().crashNode();
+    beta.getNode().crashNode();
     List<SimulatedServer> holders = listHolders();
     for (List<SimulatedServer> wiped : List.of(holders.subList(0, 7), holders.subList(3, 10))) {
-      wiped.forEach(server -> server.getNode().wipe());
+      wiped.forEach(server -> server.getNode().wipeDisks());
       cluster.startServers();
       waitForStatus(status -> status.minShareCount() == 10);
     }
@@ -170,8 +170,8 @@ class RetentionScenarioTest extends BaseScenarioTest {
     runFor(COLLECTION_SECONDS);
     List<Integer> drained = List.of(1, 2, 3, 4);
     for (int number : drained) {
-      cluster.addServer(alpha).start();
-      alpha.await(() ->
+      cluster.addServer(alpha).startProcess();
+      alpha.awaitResult(() ->
           cluster
               .changeMembership(alpha, edit -> edit.setServerDraining(number, true))
               .thenApply(_ -> true));
@@ -180,11 +180,11 @@ class RetentionScenarioTest extends BaseScenarioTest {
     waitForStatus(status ->
         drained.stream()
             .allMatch(number -> status.servers().get(number).state() == GridStatus.State.DRAINED));
-    drained.forEach(number -> cluster.getServer(number).getNode().wipe());
+    drained.forEach(number -> cluster.getServer(number).getNode().wipeDisks());
 
-    assertThat(beta.await(() -> beta.createInspector().verifyShares()).problems()).isEmpty();
+    assertThat(beta.awaitResult(() -> beta.createInspector().verifyShares()).problems()).isEmpty();
     for (int number : drained) {
-      alpha.await(() ->
+      alpha.awaitResult(() ->
           cluster.changeMembership(alpha, edit -> edit.removeServer(number)).thenApply(_ -> true));
     }
     writeFiles(expected, 3);
@@ -218,12 +218,12 @@ class RetentionScenarioTest extends BaseScenarioTest {
 
   private void assertReadableFrom(List<SimulatedServer> survivors, byte[] content)
       throws IOException {
-    alpha.getNode().crash();
-    beta.getNode().crash();
+    alpha.getNode().crashNode();
+    beta.getNode().crashNode();
     cluster.getServers().stream()
         .filter(server -> !survivors.contains(server))
-        .forEach(server -> server.getNode().crash());
-    gamma.start();
+        .forEach(server -> server.getNode().crashNode());
+    gamma.startProcess();
     waitUntil(() -> gamma.listEntries().containsKey("plan"));
     assertThat(gamma.getDisk().readFile("plan")).isEqualTo(content);
   }
@@ -241,7 +241,7 @@ class RetentionScenarioTest extends BaseScenarioTest {
 
   private GridStatus readStatus() throws IOException {
     SimulatedServer host = cluster.getServer(0);
-    return host.await(() -> host.createInspector().readStatus());
+    return host.awaitResult(() -> host.createInspector().readStatus());
   }
 
   private void recordCheckpoint(Request request) {
@@ -249,7 +249,8 @@ class RetentionScenarioTest extends BaseScenarioTest {
       PutCheckpoint put = request.getPutCheckpoint();
       try {
         ParsedCheckpoint parsed =
-            ParsedCheckpoint.parse(Checkpoints.parse(put.getCheckpoint()), put.getHeader());
+            ParsedCheckpoint.parseCheckpoint(
+                Checkpoints.parseCheckpoint(put.getCheckpoint()), put.getHeader());
         checkpointEntryCount = parsed.checkpoint().entryCount();
         checkpointBytes =
             put.getHeader().size() + 3 * PackRanges.sumLengths(parsed.listPageRanges());
@@ -274,7 +275,7 @@ class RetentionScenarioTest extends BaseScenarioTest {
 
   /** Returns the content of the version. Wipes gamma first, so that it can join as a new device. */
   private byte[] saveVersionAndTruncateLog() throws IOException {
-    gamma.getNode().wipe();
+    gamma.getNode().wipeDisks();
     byte[] content = createRandomBytes(FILE_BYTES, 1);
     alpha.getDisk().writeFile("plan", content);
     cluster.awaitSynced();

@@ -39,7 +39,7 @@ class SlowRebuildScenarioTest extends BaseScenarioTest {
 
   @Test
   void newVersionsAndDeletesAreInstalledDuringTheHashing() throws IOException {
-    gamma.start();
+    gamma.startProcess();
     writeExpected("new/directory/file", "created");
     waitUntil(() -> containsText(gamma, "created"));
     alpha.getDisk().deleteRecursively("a/deleted");
@@ -62,7 +62,7 @@ class SlowRebuildScenarioTest extends BaseScenarioTest {
     }
     alpha.awaitAcknowledged();
     runFor(200);
-    gamma.start();
+    gamma.startProcess();
     runFor(40);
 
     assertThat(gamma.readAllTexts().keySet()).containsAll(expected.keySet());
@@ -73,7 +73,7 @@ class SlowRebuildScenarioTest extends BaseScenarioTest {
   @Test
   void unexplainedFileGetsTheNewVersionBesideIt() throws IOException {
     gamma.writeText("a/diverged", "offline edit");
-    gamma.start();
+    gamma.startProcess();
     writeExpected("a/diverged", "remote edit");
     waitUntil(() -> containsText(gamma, "remote edit"));
 
@@ -86,7 +86,7 @@ class SlowRebuildScenarioTest extends BaseScenarioTest {
 
   @Test
   void restartDuringTheHashingPublishesNoStaleFile() throws IOException {
-    gamma.start();
+    gamma.startProcess();
     writeExpected("a/edited", "second");
     waitUntil(() -> containsText(gamma, "second"));
     runFor(10);
@@ -94,8 +94,8 @@ class SlowRebuildScenarioTest extends BaseScenarioTest {
     expected.put("a/edited", "third");
     waitUntil(() -> containsText(alpha, "third"));
 
-    gamma.getNode().crash();
-    gamma.start();
+    gamma.getNode().crashNode();
+    gamma.startProcess();
     finishRebuild();
     assertEverywhere(expected);
   }

@@ -49,7 +49,7 @@ class ThreeServersScenarioTest extends BaseHistoryScenarioTest {
     byte[] content = createRandomBytes(200_000, 3);
     saveFile("draft.dwg", content);
     stopHolders("draft.dwg", 2);
-    alpha.getDisk().rename("draft.dwg", "plan.dwg");
+    alpha.getDisk().renamePath("draft.dwg", "plan.dwg");
     alpha.awaitAcknowledged();
 
     assertReadableFromAnyThree("plan.dwg", content);
@@ -75,7 +75,7 @@ class ThreeServersScenarioTest extends BaseHistoryScenarioTest {
     saveFile("plan.dwg", content);
     alpha.getDisk().deleteFile("deleted.dwg");
     runFor(90);
-    assertThat(alpha.await(() -> alpha.createInspector().readStatus()).servers())
+    assertThat(alpha.awaitResult(() -> alpha.createInspector().readStatus()).servers())
         .allMatch(server -> server.commitCount() == 0);
 
     assertReadableFromAnyThree("plan.dwg", content);
@@ -89,7 +89,7 @@ class ThreeServersScenarioTest extends BaseHistoryScenarioTest {
   /** Forces the next version onto other servers than its predecessor's. */
   private void stopHolders(String path, int count) throws IOException {
     for (int number : listVersions(alpha, path).getFirst().servers().subList(0, count)) {
-      cluster.getServer(number).getNode().crash();
+      cluster.getServer(number).getNode().crashNode();
     }
     runFor(1);
   }
@@ -97,7 +97,7 @@ class ThreeServersScenarioTest extends BaseHistoryScenarioTest {
   private void assertReadableFromAnyThree(String path, byte[] expected) throws IOException {
     HistoryEntry newest = listVersions(alpha, path).getFirst();
     assertThat(newest.servers()).hasSize(10);
-    cluster.getDevices().forEach(device -> device.getNode().crash());
+    cluster.getDevices().forEach(device -> device.getNode().crashNode());
     cluster.getServers().forEach(server -> server.getNode().losePower());
     List<SimulatedServer> holders = newest.servers().stream().map(cluster::getServer).toList();
     List<SimulatedNode.Snapshot> snapshots =
@@ -108,18 +108,18 @@ class ThreeServersScenarioTest extends BaseHistoryScenarioTest {
       for (int index = 0; index < holders.size(); index++) {
         if ((mask >> index & 1) == 1) {
           holders.get(index).getNode().restoreSnapshot(snapshots.get(index));
-          holders.get(index).start();
+          holders.get(index).startProcess();
         }
       }
-      gamma.getNode().wipe();
-      gamma.start();
+      gamma.getNode().wipeDisks();
+      gamma.startProcess();
       assertThat(
               cluster.getWorld().runUntil(() -> hasContent(path, expected), Duration.ofMinutes(1)))
           .as("read from %s", holders.stream().filter(SimulatedServer::isRunning).toList())
           .isTrue();
       assertThat(listVersions(gamma, path).getFirst().version()).isEqualTo(newest.version());
-      gamma.getNode().crash();
-      holders.forEach(server -> server.getNode().crash());
+      gamma.getNode().crashNode();
+      holders.forEach(server -> server.getNode().crashNode());
     }
   }
 

@@ -89,7 +89,7 @@ class AccessControlTest extends SharedGridTest {
     Path root = grid.joinFolder(GUEST, folder);
     grid.syncDevices(GUEST);
     assertThat(root.resolve("plan.txt")).hasContent("first");
-    assertThat(grid.run(GUEST, "status")).doesNotContain("read-only access");
+    assertThat(grid.runCommand(GUEST, "status")).doesNotContain("read-only access");
 
     Files.writeString(root.resolve("plan.txt"), "edited");
     grid.waitForOutput("read-only access", GUEST, "status");
@@ -109,8 +109,8 @@ class AccessControlTest extends SharedGridTest {
     assertThat(grid.tryRun(GUEST, "folder", "join", folder, root.toString()).errorOutput())
         .contains("is not shared with this device");
     DeviceSettings.writeFolder(grid.getHome(GUEST), folder, root, List.of(), List.of());
-    grid.run(GUEST, "reload");
-    assertThat(grid.run(GUEST, "status")).contains("is not shared with device");
+    grid.runCommand(GUEST, "reload");
+    assertThat(grid.runCommand(GUEST, "status")).contains("is not shared with device");
     assertThat(sendRequest(GUEST, READ_REQUEST)).contains("may not send GET_SHARES");
     assertThat(sendRequest(OWNER, READ_REQUEST)).isEqualTo("accepted");
     assertThat(root).isEmptyDirectory();
@@ -143,7 +143,7 @@ class AccessControlTest extends SharedGridTest {
 
   @Test
   void letsTheAdministratorInspectButNotWrite() throws IOException {
-    assertThat(grid.run("admin", "grid", "verify")).contains("Problems: 0");
+    assertThat(grid.runCommand("admin", "grid", "verify")).contains("Problems: 0");
     assertThat(sendRequest("admin", WRITE_REQUEST)).contains("the administrator may not send");
     assertThat(sendRequest("admin", Request.newBuilder().setReadLog(ReadLog.getDefaultInstance())))
         .contains("the administrator may not send");
@@ -184,11 +184,11 @@ class AccessControlTest extends SharedGridTest {
   }
 
   private Request.Builder createCommit(String signerName, String logOwnerName) throws IOException {
-    Hash hash = Hash.compute(new byte[0]);
+    Hash hash = Hash.computeHash(new byte[0]);
     Commits.Draft draft =
         new Commits.Draft(
             getFolder().id(),
-            Replica.generate(logOwnerName, new SplittableRandom(1)),
+            Replica.generateReplica(logOwnerName, new SplittableRandom(1)),
             1,
             1,
             hash,
@@ -196,9 +196,10 @@ class AccessControlTest extends SharedGridTest {
             null,
             new ServerSet(IntStream.range(0, 10).boxed().toList()),
             ByteString.EMPTY);
-    Identity signer = Identity.load(FileSystems.open(grid.getHome(signerName).directory()));
+    Identity signer =
+        Identity.loadIdentity(FileSystems.openRoot(grid.getHome(signerName).directory()));
     return Request.newBuilder()
-        .setPutCommit(PutCommit.newBuilder().setCommit(Commits.sign(signer, draft).signed()));
+        .setPutCommit(PutCommit.newBuilder().setCommit(Commits.signCommit(signer, draft).signed()));
   }
 
   private String sendRequest(String nodeName, Request.Builder request) throws IOException {
@@ -218,6 +219,6 @@ class AccessControlTest extends SharedGridTest {
   }
 
   private Membership loadMembership() throws IOException {
-    return MembershipStore.load(FileSystems.open(grid.getHome("admin").directory()));
+    return MembershipStore.loadMembership(FileSystems.openRoot(grid.getHome("admin").directory()));
   }
 }

@@ -21,22 +21,22 @@ final class DirectRequests {
   /** Returns the message of the refusal by {@code server}, or "accepted". */
   static String sendRequest(
       Home home, ServerInfo server, FolderId folderId, Request.Builder request) throws IOException {
-    Identity identity = Identity.load(FileSystems.open(home.directory()));
+    Identity identity = Identity.loadIdentity(FileSystems.openRoot(home.directory()));
     CompletableFuture<String> result = new CompletableFuture<>();
     Request hello = Request.newBuilder().setHello(Hello.newBuilder().setProtocolVersion(1)).build();
     try (EventLoop loop = new EventLoop("test", result::completeExceptionally);
         NettyNetwork network = new NettyNetwork(loop, identity.toTlsCredentials())) {
       loop.execute(() ->
-          loop.observe(
+          loop.observeFuture(
               network
-                  .connect(server.address(), server.fingerprint())
+                  .connectToPeer(server.address(), server.fingerprint())
                   .thenCompose(connection -> {
                     RpcChannel channel =
                         new RpcChannel(
                             loop.createEnvironment(),
                             connection,
                             new RefusingHandler("not a server"));
-                    channel.start();
+                    channel.startChannel();
                     return channel
                         .sendRequest(hello)
                         .thenCompose(_ ->

@@ -41,8 +41,8 @@ class FolderJoinTest extends SharedGridTest {
     grid.syncDevices(GUEST);
     Files.writeString(root.resolve("last.txt"), "saved just before leaving");
 
-    grid.run(GUEST, "folder", "leave", folder);
-    assertThat(grid.run(GUEST, "status")).doesNotContain(folder);
+    grid.runCommand(GUEST, "folder", "leave", folder);
+    assertThat(grid.runCommand(GUEST, "status")).doesNotContain(folder);
     assertThat(listNames(root)).containsExactlyInAnyOrder("plan.txt", "last.txt");
     Files.delete(root.resolve("plan.txt"));
     grid.joinFolder(GUEST, folder);
@@ -59,19 +59,19 @@ class FolderJoinTest extends SharedGridTest {
     grid.runAdmin("share", folder, GUEST);
     Path root = grid.getRoot(GUEST, folder);
 
-    grid.run(GUEST, "folder", "join", folder, root.toString(), "--include", "site");
+    grid.runCommand(GUEST, "folder", "join", folder, root.toString(), "--include", "site");
     grid.syncDevices(OWNER, GUEST);
 
     assertThat(root.resolve("site/a.txt")).hasContent("a");
     assertThat(root.resolve("archive/b.txt")).doesNotExist();
 
-    grid.run(GUEST, "folder", "join", folder, root.toString(), "--exclude", "site");
+    grid.runCommand(GUEST, "folder", "join", folder, root.toString(), "--exclude", "site");
     grid.syncDevices(GUEST, OWNER);
     assertThat(root.resolve("archive/b.txt")).hasContent("b");
     assertThat(root.resolve("site/a.txt")).doesNotExist();
     assertThat(ownerRoot.resolve("site/a.txt")).hasContent("a");
 
-    grid.run(GUEST, "folder", "leave", folder);
+    grid.runCommand(GUEST, "folder", "leave", folder);
     assertThat(grid.getHome(GUEST).getConfigFile(NodeKind.DEVICE)).content().doesNotContain(folder);
   }
 
@@ -83,10 +83,10 @@ class FolderJoinTest extends SharedGridTest {
     grid.joinFolder(GUEST, folder);
     Files.writeString(grid.joinFolder(GUEST, "templates").resolve("a3.dwt"), "never saved");
 
-    grid.run(GUEST, "folder", "leave", folder);
+    grid.runCommand(GUEST, "folder", "leave", folder);
 
-    assertThat(grid.run(GUEST, "status")).doesNotContain(folder).contains("templates");
-    grid.run(GUEST, "folder", "leave", "templates", "--force");
+    assertThat(grid.runCommand(GUEST, "status")).doesNotContain(folder).contains("templates");
+    grid.runCommand(GUEST, "folder", "leave", "templates", "--force");
   }
 
   @Test

@@ -105,12 +105,12 @@ class InstallationTest {
   }
 
   private void resolveConflictInBrowser() throws IOException {
-    grid.run("laptop-1", "pause");
+    grid.runCommand("laptop-1", "pause");
     Files.writeString(getFile("laptop-1", "plan.txt"), "edited on site");
     saveFile("desk-1", "plan.txt", "edited in the office");
-    grid.run("laptop-1", "resume");
+    grid.runCommand("laptop-1", "resume");
     grid.syncDevices(DEVICES);
-    assertThat(grid.run("laptop-2", "conflicts")).contains("plan.txt", "desk-1", "laptop-1");
+    assertThat(grid.runCommand("laptop-2", "conflicts")).contains("plan.txt", "desk-1", "laptop-1");
 
     // The page is that of a third device, so the choice must reach both authors.
     List<String> command = new ArrayList<>(hosts.getCommandPrefix("laptop-2"));
@@ -118,12 +118,12 @@ class InstallationTest {
         command,
         "node",
         CHECKOUT + "/flette-cli/src/test/js/resolve-conflict.js",
-        grid.run("laptop-2", "ui", "--no-browser").strip(),
+        grid.runCommand("laptop-2", "ui", "--no-browser").strip(),
         FOLDER + "/plan.txt",
         "laptop-1");
     runProgram(command.toArray(String[]::new));
     assertContentEverywhere("plan.txt", "edited on site");
-    assertThat(grid.run("desk-1", "status")).contains("conflicts 0");
+    assertThat(grid.runCommand("desk-1", "status")).contains("conflicts 0");
   }
 
   private void restoreFile() throws IOException {
@@ -133,11 +133,12 @@ class InstallationTest {
 
     String path = FOLDER + "/sheet-3.txt";
     String version =
-        Json.parse(grid.run("laptop-2", "history", path, "--json"), HistoryApi.History.class)
+        Json.parseValue(
+                grid.runCommand("laptop-2", "history", path, "--json"), HistoryApi.History.class)
             .versions()
             .getLast()
             .version();
-    grid.run("laptop-2", "restore", path, "--version", version);
+    grid.runCommand("laptop-2", "restore", path, "--version", version);
     assertContentEverywhere("sheet-3.txt", "sheet 3");
   }
 
@@ -150,7 +151,8 @@ class InstallationTest {
   }
 
   private void replaceLostServer() throws IOException {
-    grid.run("spare", "server", "init", "--invitation=grid.invitation", "--address=127.0.0.1:1");
+    grid.runCommand(
+        "spare", "server", "init", "--invitation=grid.invitation", "--address=127.0.0.1:1");
     assertThat(
             grid.tryRun(
                     "admin",
@@ -191,7 +193,7 @@ class InstallationTest {
     grid.addDevice("laptop-3", "--share", FOLDER);
     grid.joinFolder("laptop-3", FOLDER);
     grid.syncDevices("laptop-3", "desk-1");
-    TreeSnapshot.read(getFile("desk-1", "")).verifyTree(getFile("laptop-3", ""));
+    TreeSnapshot.readTree(getFile("desk-1", "")).verifyTree(getFile("laptop-3", ""));
     assertThat(getFile("laptop-3", "plan.txt")).hasContent("edited on site");
     assertThat(getFile("laptop-2", "later.txt")).doesNotExist();
   }
@@ -203,7 +205,7 @@ class InstallationTest {
 
   private void saveFile(String deviceName, String name, String content) throws IOException {
     Files.writeString(getFile(deviceName, name), content);
-    grid.run(
+    grid.runCommand(
         deviceName, "wait", "--until=acknowledged", "--timeout=" + ManualGrid.TIMEOUT.toSeconds());
   }
 

@@ -89,7 +89,7 @@ final class ManualGrid implements Closeable {
   /** Joins a folder at {@link #getRoot}, and returns that directory. */
   Path joinFolder(String deviceName, String folderName) throws IOException {
     Path root = getRoot(deviceName, folderName);
-    run(deviceName, "folder", "join", folderName, root.toString());
+    runCommand(deviceName, "folder", "join", folderName, root.toString());
     return root;
   }
 
@@ -110,12 +110,12 @@ final class ManualGrid implements Closeable {
   }
 
   String runAdmin(String... arguments) throws IOException {
-    return run(
+    return runCommand(
         "admin", Stream.concat(Stream.of("admin"), Stream.of(arguments)).toArray(String[]::new));
   }
 
   /** Runs a command in a node's home, and returns its output. Fails unless it succeeds. */
-  String run(String nodeName, String... arguments) throws IOException {
+  String runCommand(String nodeName, String... arguments) throws IOException {
     return tryRun(nodeName, arguments).requireSuccess();
   }
 
@@ -127,7 +127,8 @@ final class ManualGrid implements Closeable {
   void syncDevices(String... deviceNames) throws IOException {
     for (String condition : List.of("acknowledged", "synced")) {
       for (String name : deviceNames) {
-        run(name, "wait", "--until", condition, "--timeout", Long.toString(TIMEOUT.toSeconds()));
+        runCommand(
+            name, "wait", "--until", condition, "--timeout", Long.toString(TIMEOUT.toSeconds()));
       }
     }
   }
@@ -191,7 +192,8 @@ final class ManualGrid implements Closeable {
       throws IOException {
     JsonObject result =
         JsonParser.parseString(
-                run(name, kind, "init", "--invitation", "grid.invitation", option, value, "--json"))
+                runCommand(
+                    name, kind, "init", "--invitation", "grid.invitation", option, value, "--json"))
             .getAsJsonObject();
     // The request is copied, as it would be between machines; the node deletes its own.
     Files.copy(getHome(name).getRequestFile(), directory.resolve(name + ".request"));

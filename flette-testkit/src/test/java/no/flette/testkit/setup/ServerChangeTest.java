@@ -64,7 +64,7 @@ class ServerChangeTest {
 
       expectedTexts.forEach(
           (name, text) -> assertThat(root.resolve("tree").resolve(name)).hasContent(text));
-      TreeSnapshot expected = TreeSnapshot.read(root.resolve("tree"));
+      TreeSnapshot expected = TreeSnapshot.readTree(root.resolve("tree"));
       expected.verifyTree(readerRoot.resolve("tree"));
       IntStream.range(REPLACED_SERVER_COUNT, 10).forEach(number -> grid.killDaemon("s" + number));
       Path lateRoot = grid.joinFolder("late", FOLDER);

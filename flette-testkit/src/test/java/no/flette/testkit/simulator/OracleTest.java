@@ -60,7 +60,7 @@ class OracleTest {
   @Test
   void lostOptionalWriteDoesNotExcuseLossOfItsParent() {
     addWrite("a", 1);
-    history.acknowledge("a", _ -> true);
+    history.acknowledgeOperations("a", _ -> true);
     addWrite("b", 2, 1).isOptional = true;
     assertAccepted(1);
     assertAccepted(2);
@@ -90,7 +90,7 @@ class OracleTest {
   void syncedClaimCoversOnlyEarlierAcknowledgements() {
     addWrite("a", 1);
     long before = history.advanceSequence();
-    history.acknowledge("a", _ -> true);
+    history.acknowledgeOperations("a", _ -> true);
     long after = history.advanceSequence();
     oracle.checkSynced("x", Set.of(), before, _ -> false);
     assertViolation(

@@ -8,9 +8,9 @@ import org.junit.jupiter.api.Test;
 class SimulatedClusterTest {
   @Test
   void wipedServerRejoinsAfterStart() throws IOException {
-    SimulatedCluster cluster = SimulatedCluster.start(1, 12, 0);
+    SimulatedCluster cluster = SimulatedCluster.startCluster(1, 12, 0);
     SimulatedServer server = cluster.getServer(3);
-    server.getNode().wipe();
+    server.getNode().wipeDisks();
     assertThat(server.isRunning()).isFalse();
     cluster.startServers();
     assertThat(server.isReady()).isTrue();

@@ -20,15 +20,15 @@ class SimulationTest {
     for (long seed = 1; seed <= 5; seed++) {
       List<String> firstTrace = new ArrayList<>();
       List<String> secondTrace = new ArrayList<>();
-      long digest = Simulation.run(seed, firstTrace::add).traceDigest();
-      assertThat(Simulation.run(seed, secondTrace::add).traceDigest()).isEqualTo(digest);
+      long digest = Simulation.runSeed(seed, firstTrace::add).traceDigest();
+      assertThat(Simulation.runSeed(seed, secondTrace::add).traceDigest()).isEqualTo(digest);
       assertThat(secondTrace).isNotEmpty().isEqualTo(firstTrace);
-      assertThat(Simulation.run(seed, null).traceDigest()).isEqualTo(digest);
+      assertThat(Simulation.runSeed(seed, null).traceDigest()).isEqualTo(digest);
     }
   }
 
   private static void requirePass(long seed) {
-    Simulation.Result result = Simulation.run(seed, null);
+    Simulation.Result result = Simulation.runSeed(seed, null);
     if (result.failure() != null) {
       throw new AssertionError("replay with: " + result.getReplayCommand(), result.failure());
     }

@@ -47,7 +47,7 @@ class WireMonitorTest {
   }
 
   private void commitSegment(String header, int serverCount) {
-    byte[] segmentId = Hash.compute(ByteString.copyFromUtf8(header).toByteArray()).toBytes();
+    byte[] segmentId = Hash.computeHash(ByteString.copyFromUtf8(header).toByteArray()).toBytes();
     Commit commit =
         Commit.newBuilder().setSegmentId(ByteString.copyFrom(segmentId)).setRecordCount(1).build();
     Signed.Builder signed = Signed.newBuilder().setPayload(commit.toByteString());

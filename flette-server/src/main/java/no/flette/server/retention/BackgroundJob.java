@@ -10,14 +10,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs the steps of one background activity, one at a time. An idle job has no timer. */
-final class Job {
-  /** The delay that ends the job until the next {@link #wake}. */
+final class BackgroundJob {
+  /** The delay that ends the job until the next {@link #requestRun}. */
   static final long IDLE = Long.MAX_VALUE;
 
   /** The pause between two batches of index work, which leaves the event loop to requests. */
   static final long BATCH_PAUSE_MILLIS = 5;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(Job.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundJob.class);
   private static final long WAKE_DELAY_MILLIS = 1000;
   private static final long MAX_RETRY_DELAY_MILLIS = Duration.ofMinutes(2).toMillis();
 
@@ -38,7 +38,7 @@ final class Job {
   private boolean isRunning;
   private boolean isDue;
 
-  Job(Scheduler scheduler, Index index, Step step) {
+  BackgroundJob(Scheduler scheduler, Index index, Step step) {
     this.scheduler = scheduler;
     this.index = index;
     this.step = step;
@@ -49,7 +49,7 @@ final class Job {
   }
 
   /** Runs a step within a second, so that a burst of events costs one step. */
-  void wake() {
+  void requestRun() {
     if (!isDue) {
       isDue = true;
       if (!isRunning) {
@@ -67,7 +67,7 @@ final class Job {
     timer =
         effectiveMillis == IDLE
             ? null
-            : scheduler.schedule(
+            : scheduler.scheduleTask(
                 Duration.ofMillis(Math.clamp(effectiveMillis, 0, MAX_DELAY_MILLIS)),
                 this::startStep);
   }
@@ -77,7 +77,7 @@ final class Job {
     isRunning = true;
     try {
       index.requireWritable();
-      scheduler.observe(step.runStep(), this::finishStep, this::retryStep);
+      scheduler.observeFuture(step.runStep(), this::finishStep, this::retryStep);
     } catch (IOException failure) {
       retryStep(failure);
     }

@@ -17,9 +17,9 @@ import no.flette.server.repair.Peers;
 import no.flette.server.store.StoredCheckpoint;
 
 /** What each available server reported about one folder's checkpoints. */
-record CheckpointCensus(Map<Integer, List<CheckpointStatus>> statusesByServer) {
+record CheckpointReports(Map<Integer, List<CheckpointStatus>> statusesByServer) {
   /** Fails unless at least 10 servers are available and each of them answers. */
-  static CompletableFuture<CheckpointCensus> takeCensus(
+  static CompletableFuture<CheckpointReports> takeCensus(
       Peers peers, CheckpointLog checkpointLog, FolderId folderId) {
     List<Integer> servers = peers.getAvailableServers().numbers();
     if (servers.size() < Placement.HOLDER_COUNT) {
@@ -41,7 +41,7 @@ record CheckpointCensus(Map<Integer, List<CheckpointStatus>> statusesByServer) {
                         .thenAccept(response ->
                             statuses.put(server, response.getCheckpoints().getEntriesList())))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> new CheckpointCensus(statuses));
+        .thenApply(_ -> new CheckpointReports(statuses));
   }
 
   /** Returns the servers that did not confirm their share of every page of {@code stored}. */

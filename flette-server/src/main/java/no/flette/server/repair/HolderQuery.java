@@ -14,10 +14,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Asks the reachable peers which pins they hold completely. */
-final class SegmentCensus {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentCensus.class);
+final class HolderQuery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HolderQuery.class);
 
-  private SegmentCensus() {}
+  private HolderQuery() {}
 
   /** Returns, for each of {@code pins}, the peers that confirm it with all its references. */
   static CompletableFuture<List<ServerSet>> findHolders(Peers peers, List<Pin> pins) {

@@ -17,16 +17,16 @@ import no.flette.platform.fs.DirectoryEntry;
 /**
  * What applications' side files in the working copy reveal. Each listing replaces its directory's.
  */
-public final class ApplicationSigns {
+public final class SideFileState {
   private final Consumer<List<String>> onOpenPathsChange;
   private final Map<String, List<String>> openPathsByDirectory = new TreeMap<>();
   private final NavigableSet<String> worksharingDirectories = new TreeSet<>();
 
-  ApplicationSigns(Consumer<List<String>> onOpenPathsChange) {
+  SideFileState(Consumer<List<String>> onOpenPathsChange) {
     this.onOpenPathsChange = onOpenPathsChange;
   }
 
-  /** Returns whether a change of the file {@code name} can change the signs of its directory. */
+  /** Returns whether a change of the file {@code name} can change the state of its directory. */
   static boolean isSign(String name) {
     return isLock(name) || isRevitLog(name);
   }
@@ -41,7 +41,7 @@ public final class ApplicationSigns {
 
   void updateDirectory(String directory, List<DirectoryEntry> entries) {
     List<String> lockNames =
-        entries.stream().map(DirectoryEntry::name).filter(ApplicationSigns::isLock).toList();
+        entries.stream().map(DirectoryEntry::name).filter(SideFileState::isLock).toList();
     List<String> openPaths =
         lockNames.isEmpty()
             ? List.of()
@@ -51,7 +51,7 @@ public final class ApplicationSigns {
                     !isLock(name)
                         && lockNames.stream()
                             .anyMatch(lockName -> IgnoreRules.isLockFor(lockName, name)))
-                .map(name -> PathKeys.join(directory, PathKeys.normalize(name)))
+                .map(name -> PathKeys.joinPath(directory, PathKeys.normalizePath(name)))
                 .toList();
     List<String> oldPaths =
         openPaths.isEmpty()
@@ -73,7 +73,7 @@ public final class ApplicationSigns {
   }
 
   private static boolean isLock(String name) {
-    return IgnoreRules.classify(name, false) == IgnoreRules.Tier.LOCK;
+    return IgnoreRules.classifyName(name, false) == IgnoreRules.Tier.LOCK;
   }
 
   private static boolean isRevitLog(String name) {

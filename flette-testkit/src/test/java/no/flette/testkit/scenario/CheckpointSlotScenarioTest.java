@@ -11,9 +11,9 @@ import no.flette.grid.proto.Frame;
 import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 
-/** Many devices that take turns at writing the checkpoints of a busy folder. */
-class CheckpointTurnScenarioTest {
-  /** Gives turns of 10 s, and makes a checkpoint due 20 s after its predecessor. */
+/** Many devices that use time slots to write the checkpoints of a busy folder. */
+class CheckpointSlotScenarioTest {
+  /** Gives slots of 10 s, and makes a checkpoint due 20 s after its predecessor. */
   private static final Duration RETENTION = Duration.ofSeconds(160);
 
   @Test

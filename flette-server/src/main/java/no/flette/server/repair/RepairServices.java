@@ -24,7 +24,7 @@ import no.flette.server.store.Table;
 /**
  * Connects recovery, anti-entropy, repair, trimming and scrubbing to the events that drive them.
  */
-public final class SelfHealing {
+public final class RepairServices {
   static final RetryTimer.Delays RETRY_DELAYS =
       new RetryTimer.Delays(Duration.ofSeconds(2), Duration.ofMinutes(2));
 
@@ -47,7 +47,7 @@ public final class SelfHealing {
   private final List<Runnable> peerListeners = new ArrayList<>();
   private final Map<Integer, LogFollower> followers = new TreeMap<>();
 
-  public SelfHealing(
+  public RepairServices(
       Scheduler scheduler,
       Clock clock,
       Peers peers,
@@ -78,15 +78,15 @@ public final class SelfHealing {
     scrubber = new Scrubber(scheduler, clock, store, scrubLimiter, config.scrubInterval());
     commitLog.addListener(this::handleCommit);
     checkpointLog.addListener(_ -> notifier.reportChange());
-    checkpointLog.addListener(_ -> segmentRepairer.resume());
+    checkpointLog.addListener(_ -> segmentRepairer.resumeRepairs());
   }
 
-  public void start() {
+  public void startServices() {
     store.setDamageListener(() -> scheduler.execute(damageSweep::requestPass));
     recovery.addListener(notifier::reportChange);
-    recovery.start();
-    scrubber.start();
-    peers.start(
+    recovery.startRecovery();
+    scrubber.startScrubbing();
+    peers.startLinks(
         new Peers.Listener() {
           @Override
           public void onLogChange(int number) {
@@ -120,7 +120,7 @@ public final class SelfHealing {
   /** Resumes repair and trimming after pins were added or dropped. */
   public void handlePinChange() {
     segmentRepairer.expediteRetry();
-    segmentRepairer.resume();
+    segmentRepairer.resumeRepairs();
     trimSweep.requestPass();
   }
 
@@ -169,7 +169,7 @@ public final class SelfHealing {
 
   private void handleCommit(SignedCommit commit) {
     notifier.reportCommit();
-    segmentRepairer.resume();
+    segmentRepairer.resumeRepairs();
     if (store.getCommits().isPinned(commit)
         && trimmer.isCandidate(
             new Pin(PinKey.of(CommitKey.of(commit)), commit.segmentId(), commit.holders()))) {
@@ -179,7 +179,7 @@ public final class SelfHealing {
 
   private void handlePeersChange() {
     recovery.checkCompletion();
-    followers.values().forEach(LogFollower::resume);
+    followers.values().forEach(LogFollower::resumeFollowing);
     handlePinChange();
     damageSweep.requestPass();
     peerListeners.forEach(Runnable::run);

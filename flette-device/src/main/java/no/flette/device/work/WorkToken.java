@@ -3,27 +3,27 @@ package no.flette.device.work;
 import org.jspecify.annotations.Nullable;
 
 /** One unit of unfinished work in a {@link WorkTracker}. Closed exactly once. */
-public final class Ticket {
+public final class WorkToken {
   private final WorkTracker tracker;
   private final long generation;
 
-  Ticket(WorkTracker tracker, long generation) {
+  WorkToken(WorkTracker tracker, long generation) {
     this.tracker = tracker;
     this.generation = generation;
     tracker.changeCount(generation, 1);
   }
 
-  /** Returns a ticket for work that derives from this one, and is awaited by the same callers. */
-  public Ticket fork() {
-    return new Ticket(tracker, generation);
+  /** Returns a token for work that derives from this one, and is awaited by the same callers. */
+  public WorkToken forkToken() {
+    return new WorkToken(tracker, generation);
   }
 
   public void close() {
     tracker.changeCount(generation, -1);
   }
 
-  /** Closes the newer of two tickets for the same work, and returns the older. */
-  public static Ticket merge(@Nullable Ticket first, Ticket second) {
+  /** Closes the newer of two tokens for the same work, and returns the older. */
+  public static WorkToken mergeTokens(@Nullable WorkToken first, WorkToken second) {
     if (first == null) {
       return second;
     }

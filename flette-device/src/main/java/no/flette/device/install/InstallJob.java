@@ -10,7 +10,7 @@ import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
 /** One operation on its way through staging and the swap. */
-final class Job {
+final class InstallJob {
   /**
    * A complete file in the private area.
    *
@@ -27,7 +27,7 @@ final class Job {
     boolean offerFile(SwapExecutor.Displaced displaced);
 
     /** Reports that the file will not be available soon. */
-    void cancel();
+    void abortMove();
   }
 
   final Operation operation;
@@ -37,19 +37,19 @@ final class Job {
   /** Returns whether the operation may still be applied. */
   final BooleanSupplier isValid;
 
-  private final BiConsumer<Job, Outcome> onDone;
+  private final BiConsumer<InstallJob, Outcome> onDone;
 
   /** The file to swap in. After the job, it is set only if that file remains for a retry. */
   @Nullable StagedFile staged;
 
   @Nullable Move move;
 
-  Job(
+  InstallJob(
       Operation operation,
       Lane lane,
       @Nullable LocalSource source,
       BooleanSupplier isValid,
-      BiConsumer<Job, Outcome> onDone) {
+      BiConsumer<InstallJob, Outcome> onDone) {
     this.operation = operation;
     this.lane = lane;
     this.source = source;
@@ -65,7 +65,7 @@ final class Job {
     return getVersion().item().getFileSize();
   }
 
-  void finish(Outcome outcome) {
+  void finishJob(Outcome outcome) {
     onDone.accept(this, outcome);
   }
 }

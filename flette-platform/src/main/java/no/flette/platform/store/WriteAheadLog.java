@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** An append-only file of {@link CommitRecord}s. A running sync never blocks an append. */
-final class CommitLog implements Closeable {
+final class WriteAheadLog implements Closeable {
   /** The JDK copies each write through a cached direct buffer of the same size. */
   private static final int MAX_WRITE_BYTES = 256 << 10;
 
@@ -25,7 +25,7 @@ final class CommitLog implements Closeable {
   private @Nullable IOException syncFailure;
 
   /** Opens or creates the file, and locks it against other processes. */
-  CommitLog(Path path) throws IOException {
+  WriteAheadLog(Path path) throws IOException {
     channel = FileChannel.open(path, CREATE, READ, WRITE);
     try {
       if (channel.tryLock() == null) {
@@ -48,7 +48,7 @@ final class CommitLog implements Closeable {
     return content.flip();
   }
 
-  void append(ByteBuffer record) throws IOException {
+  void appendRecord(ByteBuffer record) throws IOException {
     int offset = 0;
     while (offset < record.limit()) {
       int length = Math.min(MAX_WRITE_BYTES, record.limit() - offset);
@@ -59,7 +59,7 @@ final class CommitLog implements Closeable {
   }
 
   /** Makes earlier appends durable. Concurrent callers share one fsync. */
-  void sync() throws IOException {
+  void syncLog() throws IOException {
     long requiredAppendCount = appendCount.get();
     synchronized (this) {
       // The kernel may drop the dirty pages of a failed fsync, so a retry proves nothing.
@@ -79,8 +79,10 @@ final class CommitLog implements Closeable {
     }
   }
 
-  /** Empties the log durably, once the database holds its commits. Excludes {@link #append}. */
-  void clear() throws IOException {
+  /**
+   * Empties the log durably, once the database holds its commits. Excludes {@link #appendRecord}.
+   */
+  void clearLog() throws IOException {
     if (size > 0) {
       channel.truncate(0);
       channel.force(false);
