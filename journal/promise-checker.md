@@ -129,3 +129,36 @@ manual's commands on a fresh clone broke two:
 **Not explained.** On a machine with a load average above 100 from other work, one path was installed 52 s late, and a
 3,000-file import was not complete elsewhere until two minutes after it was written. Other saves flowed meanwhile. A
 stalled bulk sync on the shared disk would explain both, but was not confirmed. Dedicated machines did not show it.
+
+## The documented plans, by commit
+
+Each cell is one run: its violations and its longest time to visibility. [guarantees.md](../docs/guarantees.md#results) has the options.
+
+| Plan | 927f6ce | 8b0fb64 | 243a382 |
+|---|---|---|---|
+| Long | 8 of 1,553 restores failed; 41 s | | None, with 1,547 restores; 38 s |
+| Power loss | None; 36 s | | None; 27 s |
+| Lost indexes | See the findings | 4 of P5: 78 and 81 s during a rebuild, 60 and 69 s after a 90 s pause | 2 of P5: 95 and 97 s during a rebuild; 46 s with an intact index |
+| Full disks and clock jumps | | None, with exits on a full disk accepted; 22 s | None, and no exit; 12 s |
+| Two wipes | None; 15 s | | None; 9 s |
+
+**P5 during a rebuild is not fixed.** The 44 and 49 s on ec1d6a6 and 9796337 suggested that it was. The run on 243a382 was not
+repeated. Its late device is d005, which has 150,000 files and lacks two imports. Times are seconds since the start:
+
+| Event on d005 | ec1d6a6 | 9796337 | 243a382 |
+|---|---|---|---|
+| The pause ends, shortly after a start with a rolled-back index | 394 | 394 | 394 |
+| Duration of the checkpoint merge | 42 s | 15 s | 26 s, until 432 |
+| Its own import, begun at 420, is written | 438 | 431 | 434 |
+| The two missing imports are complete | 436, 438 | 419, 443 | 490, 505 |
+
+The cause is not established. These are the leads:
+
+- `MissingFileSweep` starts only after the barrier, so after the checkpoint and the whole log are merged. In the earlier runs the
+  imports were complete at about the end of the merge and of the local import. In this one they completed 58 and 73 s after
+  the merge, and probably shared 2 cores with the hashing and the local import.
+- The two other devices that merged a checkpoint of that size took 5 s. The hypervisor withheld about 8% of the CPU time that
+  d005's machine requested, averaged since its start.
+- Five of the 15 servers were down from 425 to 441, and d005 logged two unreadable segments then. Their replicas began
+  at about 200, before that checkpoint, so they were probably truncated.
+- The commits after 9796337 changed the transfer windows and the syncing of staged files. One run cannot exclude a regression.
