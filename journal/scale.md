@@ -44,11 +44,26 @@ At `af4b9d4`, one round each:
 - **Messages per subscriber** were the cost that grew: [subscriptions.md](subscriptions.md).
 - **The import takes 29 to 33 s to reach 26 readers, and 19 to 23 s to reach 2 or 3.** The cause of the difference was not measured.
 
+## Two rounds were too few
+
+At `072e0e8`, two rounds gave an import p99 of 845 and 1,066 ms with 130 devices, and 913 and 648 ms with 10. That looked like a
+ratio safely under 2. Three rounds at `243a382` gave 0.7, 2.9 and 0.5, because the small cluster alone ranges from 562 to 1,567 ms.
+A round has 1,100 to 2,100 saves at 70 per second, so a stall of one device can set its p99. The p50 is steadier, and is about twice as
+high with 26 readers as with 2 or 3. The changes between the two commits did not lower this tail, and the reconnect took 3.0 to 3.5 s
+instead of 2.3 to 2.5 s. Neither was traced.
+
+At `243a382` the one-machine run above verified again, at a load average of about 30. Its import phase has only 4 saves, so its ratio
+of 1.9 means little.
+
 ## 1,000 devices
 
 The simulator runs 1,000 devices and 100 servers with production code. It counts messages exactly and no CPU time, so
 [capacity.md](../docs/capacity.md#1000-devices) combines its counts with the CPU times of the real runs. The servers' 0.13 ms per
 further message comes from two points: 107 ms per save at 482 messages, and 70 ms at 194.
+
+The window matters. With 12 s, 130 devices cost 238 messages per save at `243a382`, against 194 before. Barriers and commit lookups
+are 40 of them, and match the check for lost commits that each device makes 15 s after it connects. A 60 s window has almost none
+of those and gives 211, with checkpoints. The 1,000-device run fails with the harness's default heap of 4 GiB.
 
 Its save p99 is 184 ms, against 9 ms with 130 devices, although nothing fails and computation is free. The busiest file is then
 saved about 40 times a second, which is the likely cause; it was not examined.
