@@ -20,6 +20,21 @@ group of runs. The four preparations of S2 and S6 ran at the same time. So 2.0.1
 impractical to prepare. Its cost per file grows with the folder: a reader used 7 ms of CPU time per file for 1,500 files and
 25 ms for 5,000, on a loaded machine.
 
+### S5 and S5R with three seeds
+
+Once the rename was a row of its own, 2.0.15 could run S5, and it wins. It sends the whole file after an insert, which on loopback is
+faster than the search for shifted blocks in 1.30.0. The ratio of 39 that was first reported for the insert was against the wrong
+version. These runs have seeds 201 to 203, on an idle machine with an uncontended host:
+
+| Figure | 1.30.0 | 2.0.15 |
+|---|---|---|
+| Overwrite | 5.43, 2.78, 2.74 s | 5.25, 2.39, 2.44 s |
+| Insert | 35.5, 34.3, 34.9 s | 2.06, 2.20, 2.25 s |
+| Sent for the insert | 1.1 MB | 1,075 MB |
+| Rename | 53.1, 57.1, 56.9 s | Not run |
+
+The earlier rename of 127 s, on a contended host, overstated the time by more than a factor of 2.
+
 ## What changed in the harness
 
 - **Syncthing can miss a save.** In S1, 1.30.0 left one file unsynced for the whole timeout of 400 s, presumably until its
