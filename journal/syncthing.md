@@ -35,7 +35,8 @@ version. These runs have seeds 201 to 203, on an idle machine with an uncontende
 
 The earlier rename of 127 s, on a contended host, overstated the time by more than a factor of 2. In S4, 1.30.0 keeps the better median:
 6.10, 4.40 and 3.32 s against 6.96, 5.14 and 3.09 s. Three S6 preparations of 1.30.0, beside six other clusters, were stopped
-unfinished after 560 s, so S6 has no side-by-side figure.
+unfinished after 560 s, so S6 has no side-by-side figure. Alone on another machine they took 374 s, and the restarts
+11.0, 14.2 and 15.7 s.
 
 ## What changed in the harness
 
