@@ -83,10 +83,19 @@ public final class SimulatedNode {
 
   public KeyValueStore.Factory getStores() {
     SimulatedProcess owner = process;
-    return storeName -> {
-      owner.requireAlive();
-      return new SimulatedStore(
-          owner, storeName, stores.computeIfAbsent(storeName, _ -> new StoreState()));
+    return new KeyValueStore.Factory() {
+      @Override
+      public KeyValueStore openStore(String storeName) {
+        owner.requireAlive();
+        return new SimulatedStore(
+            owner, storeName, stores.computeIfAbsent(storeName, _ -> new StoreState()));
+      }
+
+      @Override
+      public void deleteStore(String storeName) {
+        owner.requireAlive();
+        stores.remove(storeName);
+      }
     };
   }
 

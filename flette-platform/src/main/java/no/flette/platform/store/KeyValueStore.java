@@ -13,11 +13,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Reads see all earlier writes. The writes between two commits are atomic. A process crash keeps
  * every commit. A power loss keeps a prefix of the commits that includes each one made before the
  * last completed {@link #syncCommits} began. A storage failure throws {@link UncheckedIOException}.
+ * Its cause is a {@link StoreDamagedException} if durable data is lost or altered.
  */
 public interface KeyValueStore extends Closeable {
   /** Opens or creates the stores of one node by name. */
   interface Factory {
     KeyValueStore openStore(String name) throws IOException;
+
+    /** Durably deletes a store that is not open. A crash leaves it whole, damaged or deleted. */
+    void deleteStore(String name) throws IOException;
   }
 
   /** A key and its value. */

@@ -78,7 +78,7 @@ public final class SqliteStore implements KeyValueStore {
 
   /** Returns a factory of stores in {@code directory}, which it creates if necessary. */
   public static Factory createFactory(Path directory) {
-    return name -> openStore(directory.toAbsolutePath().resolve(name + ".db"), false);
+    return new SqliteFactory(directory.toAbsolutePath(), false);
   }
 
   /**
@@ -86,7 +86,7 @@ public final class SqliteStore implements KeyValueStore {
    * starts during a rewrite can stall, so a server's large index is not compacted.
    */
   public static Factory createCompactingFactory(Path directory) {
-    return name -> openStore(directory.toAbsolutePath().resolve(name + ".db"), true);
+    return new SqliteFactory(directory.toAbsolutePath(), true);
   }
 
   @Override
@@ -288,6 +288,21 @@ public final class SqliteStore implements KeyValueStore {
       } catch (SQLException closeFailure) {
         throw describeFailure(path, closeFailure);
       }
+    }
+  }
+
+  private record SqliteFactory(Path directory, boolean isCompacting) implements Factory {
+    @Override
+    public KeyValueStore openStore(String name) throws IOException {
+      return SqliteStore.openStore(directory.resolve(name + ".db"), isCompacting);
+    }
+
+    @Override
+    public void deleteStore(String name) throws IOException {
+      for (String suffix : List.of("-log0", "-log1", "-wal", "-shm", "")) {
+        Files.deleteIfExists(directory.resolve(name + ".db" + suffix));
+      }
+      FileSystems.openRoot(directory).syncPaths(List.of(""));
     }
   }
 
