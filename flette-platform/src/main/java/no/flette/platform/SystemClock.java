@@ -1,5 +1,7 @@
 package no.flette.platform;
 
+import no.flette.platform.fs.Uptime;
+
 /** The operating system's clocks. */
 public final class SystemClock implements Clock {
   @Override
@@ -10,5 +12,10 @@ public final class SystemClock implements Clock {
   @Override
   public long getWallMillis() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public long getUptimeMillis() {
+    return Uptime.readMillis();
   }
 }

@@ -14,6 +14,7 @@ import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.Watcher;
+import no.flette.platform.fs.WriterState;
 import no.flette.simulation.OperationHook.Operation;
 import org.jspecify.annotations.Nullable;
 
@@ -98,9 +99,9 @@ final class ProcessFileSystem implements FileSystem {
   }
 
   @Override
-  public boolean isOpenForWriting(String path) throws IOException {
+  public WriterState probeWriters(String path) throws IOException {
     runHook(Operation.STAT, path);
-    return disk.isOpenForWriting(path);
+    return disk.probeWriters(path);
   }
 
   @Override

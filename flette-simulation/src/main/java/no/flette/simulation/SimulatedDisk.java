@@ -22,6 +22,7 @@ import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.Watcher;
+import no.flette.platform.fs.WriterState;
 import no.flette.simulation.Inode.Location;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class SimulatedDisk implements FileSystem {
   private final InodeTree tree;
   private final SplittableRandom random;
   private WatcherFaults watcherFaults = WatcherFaults.NONE;
+  private boolean areWritersUnknown;
 
   SimulatedDisk(Clock clock, FileSystemProfile profile, SplittableRandom random) {
     this.tree = new InodeTree(profile, clock);
@@ -173,8 +175,12 @@ public final class SimulatedDisk implements FileSystem {
   }
 
   @Override
-  public boolean isOpenForWriting(String path) throws IOException {
-    return tree.requireInode(path).writerCount > 0;
+  public WriterState probeWriters(String path) throws IOException {
+    Inode inode = tree.requireInode(path);
+    if (areWritersUnknown) {
+      return WriterState.UNKNOWN;
+    }
+    return inode.writerCount > 0 ? WriterState.OPEN : WriterState.CLOSED;
   }
 
   @Override
@@ -315,6 +321,11 @@ public final class SimulatedDisk implements FileSystem {
   /** Sets the granularity of timestamps. The default is 4 ms. */
   public void setTimestampTick(Duration tick) {
     tree.timestampTickNanos = tick.toNanos();
+  }
+
+  /** Makes {@link #probeWriters} return {@link WriterState#UNKNOWN}, as on a network drive. */
+  public void setWritersUnknown(boolean areWritersUnknown) {
+    this.areWritersUnknown = areWritersUnknown;
   }
 
   public void setWatcherFaults(WatcherFaults faults) {

@@ -47,6 +47,7 @@ public final class SimulatedNode {
   private Predicate<RuntimeException> isExpectedExit = _ -> false;
   private DelayRange workDelay = DEFAULT_WORK_DELAY;
   private long wallOffsetMillis;
+  private long bootNanos;
 
   SimulatedNode(SimulatedWorld world, String name) {
     this.world = world;
@@ -142,9 +143,10 @@ public final class SimulatedNode {
     exitListeners.forEach(Runnable::run);
   }
 
-  /** Kills the process without notice to its peers, and drops part of the unsynced writes. */
+  /** Reboots without notice to the peers, and drops part of the unsynced writes. */
   public void losePower() {
     world.traceMessage(name + " loses power");
+    bootNanos = world.getNanos();
     replaceProcess(true);
     disks.values().forEach(SimulatedDisk::losePower);
     stores.values().forEach(store -> store.losePower(random));
@@ -226,6 +228,11 @@ public final class SimulatedNode {
     @Override
     public long getMonotonicNanos() {
       return world.getNanos();
+    }
+
+    @Override
+    public long getUptimeMillis() {
+      return world.getNanos() / 1_000_000 - bootNanos / 1_000_000;
     }
 
     @Override

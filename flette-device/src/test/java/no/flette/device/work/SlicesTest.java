@@ -31,6 +31,11 @@ class SlicesTest {
           }
 
           @Override
+          public long getUptimeMillis() {
+            return 0;
+          }
+
+          @Override
           public long getWallMillis() {
             return 0;
           }

@@ -72,8 +72,13 @@ public interface FileSystem {
    */
   void syncPaths(Collection<String> paths) throws IOException;
 
-  /** Returns whether the operating system shows that some process has the file open for writing. */
-  boolean isOpenForWriting(String path) throws IOException;
+  /** Asks the operating system whether some process has the file open for writing. */
+  WriterState probeWriters(String path) throws IOException;
+
+  /** Returns whether the file is known to be open for writing. */
+  default boolean isOpenForWriting(String path) throws IOException {
+    return probeWriters(path) == WriterState.OPEN;
+  }
 
   /** Returns why this file system cannot store the path component {@code name}, if it cannot. */
   Optional<String> findNameProblem(String name);

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 
 /** Opens directory trees on the host's file systems. */
 public final class FileSystems {
+  public static final boolean IS_WINDOWS = System.getProperty("os.name").startsWith("Windows");
+
   private FileSystems() {}
 
   /**
@@ -23,7 +25,7 @@ public final class FileSystems {
     if (system.startsWith("Mac")) {
       return new NioFileSystem(canonicalRoot, new MacHost());
     }
-    if (system.startsWith("Windows")) {
+    if (IS_WINDOWS) {
       return new NioFileSystem(canonicalRoot, new WindowsHost());
     }
     throw new IOException("unsupported platform: " + system + " on " + architecture);

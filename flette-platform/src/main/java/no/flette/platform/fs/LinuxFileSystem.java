@@ -153,16 +153,19 @@ final class LinuxFileSystem implements FileSystem {
 
   /**
    * The kernel refuses a read lease on a file that is open for writing. It also refuses, with
-   * another error, a lease on another user's file, for which the answer is then false.
+   * another error, a lease on another user's file.
    */
   @Override
-  public boolean isOpenForWriting(String path) throws IOException {
+  public WriterState probeWriters(String path) throws IOException {
     try (Descriptor file = root.openIfPresent(path, Descriptor.READ_FLAGS)) {
       if (file == null) {
         if (root.statEntry(path) == null) {
           throw Errno.createException(-Errno.ENOENT, root.resolvePath(path), null);
         }
-        return false;
+        return WriterState.CLOSED;
+      }
+      if (!root.getMount().type().hasReliableLeases()) {
+        return WriterState.UNKNOWN;
       }
       // A writer that opens the file during the lease raises a signal. The default, SIGIO, would
       // terminate the process; SIGURG is ignored.
@@ -170,8 +173,9 @@ final class LinuxFileSystem implements FileSystem {
       long result = Syscall.FCNTL.invoke(file.number(), F_SETLEASE, F_RDLCK);
       if (result == 0) {
         Syscall.FCNTL.invoke(file.number(), F_SETLEASE, F_UNLCK);
+        return root.getMount().type().isLocal() ? WriterState.CLOSED : WriterState.UNKNOWN;
       }
-      return result == -Errno.EAGAIN && Statfs.readDescriptor(file).hasReliableLeases();
+      return result == -Errno.EAGAIN ? WriterState.OPEN : WriterState.UNKNOWN;
     }
   }
 

@@ -111,8 +111,8 @@ class MacHost implements NioHost {
 
   /** macOS has neither leases nor share modes. */
   @Override
-  public boolean isOpenForWriting(Path file) {
-    return false;
+  public WriterState probeWriters(Path file) {
+    return WriterState.UNKNOWN;
   }
 
   @Override

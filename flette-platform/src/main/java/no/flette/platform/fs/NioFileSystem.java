@@ -160,9 +160,9 @@ final class NioFileSystem implements FileSystem {
   }
 
   @Override
-  public boolean isOpenForWriting(String path) throws IOException {
+  public WriterState probeWriters(String path) throws IOException {
     Path file = resolveEntry(path);
-    return readType(file) == FileStat.Type.FILE && host.isOpenForWriting(file);
+    return readType(file) == FileStat.Type.FILE ? host.probeWriters(file) : WriterState.CLOSED;
   }
 
   @Override

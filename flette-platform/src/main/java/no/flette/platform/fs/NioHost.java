@@ -24,7 +24,7 @@ interface NioHost {
   /** Makes regular files and directories at or below {@code root} durable. */
   void syncEntries(Path root, List<Path> paths) throws IOException;
 
-  boolean isOpenForWriting(Path file) throws IOException;
+  WriterState probeWriters(Path file) throws IOException;
 
   Optional<String> findNameProblem(String name);
 

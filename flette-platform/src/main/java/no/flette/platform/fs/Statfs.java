@@ -17,6 +17,10 @@ record Statfs(int magic, long usableBytes) {
   private static final int SMB2 = 0xFE534D42;
   private static final int VFAT = 0x4D44;
   private static final int EXFAT = 0x2011BAB0;
+  private static final int NTFS3 = 0x7366746E;
+  private static final int ZFS = 0x2FC12FC1;
+  private static final int BCACHEFS = 0xCA451A4E;
+  private static final int ECRYPTFS = 0xF15F;
 
   static Statfs readDescriptor(Descriptor descriptor) throws IOException {
     Region structure = NativeBuffers.getForThread().structure;
@@ -35,6 +39,14 @@ record Statfs(int magic, long usableBytes) {
     return switch (magic) {
       case EXT4, XFS, BTRFS, F2FS, TMPFS, OVERLAY -> true;
       default -> false;
+    };
+  }
+
+  /** Returns whether only this machine can write. FUSE and unknown types may be remote. */
+  boolean isLocal() {
+    return switch (magic) {
+      case VFAT, EXFAT, NTFS3, ZFS, BCACHEFS, ECRYPTFS -> true;
+      default -> isNative();
     };
   }
 

@@ -96,16 +96,16 @@ final class WindowsHost implements NioHost {
 
   /** An open that does not share write access fails while another handle has that access. */
   @Override
-  public boolean isOpenForWriting(Path file) throws IOException {
+  public WriterState probeWriters(Path file) throws IOException {
     Result handle = openHandle(file, GENERIC_READ, 0);
     if (handle.value() != INVALID_HANDLE_VALUE) {
       callKernel("CloseHandle", handle.value());
-      return false;
+      return WriterState.CLOSED;
     }
     if (handle.errorCode() != ERROR_SHARING_VIOLATION) {
       throw createException(handle.errorCode(), file, null);
     }
-    return true;
+    return WriterState.OPEN;
   }
 
   @Override
@@ -168,7 +168,7 @@ final class WindowsHost implements NioHost {
     }
   }
 
-  private static Result callKernel(String name, Object... arguments) {
+  static Result callKernel(String name, Object... arguments) {
     return Kernel32.LIBRARY.callFunction(name, arguments);
   }
 }

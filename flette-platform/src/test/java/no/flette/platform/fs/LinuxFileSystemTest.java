@@ -56,9 +56,9 @@ class LinuxFileSystemTest extends HostFileSystemContract {
   void detectsWritersButNotReaders() throws IOException {
     writeFile("file", "a");
     try (var _ = Files.newInputStream(root.resolve("file"))) {
-      assertThat(fileSystem.isOpenForWriting("file")).isFalse();
+      assertThat(fileSystem.probeWriters("file")).isEqualTo(WriterState.CLOSED);
       try (var _ = Files.newOutputStream(root.resolve("file"))) {
-        assertThat(fileSystem.isOpenForWriting("file")).isTrue();
+        assertThat(fileSystem.probeWriters("file")).isEqualTo(WriterState.OPEN);
       }
     }
   }
