@@ -37,8 +37,10 @@ import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.MembershipEdit;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.grid.trust.Replica;
+import no.flette.grid.trust.ServerInfo;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.net.Address;
+import no.flette.platform.net.Network;
 import no.flette.server.config.ServerConfig;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedNode;
@@ -140,6 +142,15 @@ final class TestGrid {
               node.getStores(),
               config));
     }
+  }
+
+  /** Returns the network of a server's node, for a test that takes the role of that server. */
+  Network getNetwork(int number) {
+    return nodes.get(number).getNetwork(getServerInfo(number).fingerprint());
+  }
+
+  ServerInfo getServerInfo(int number) {
+    return initialMembership.findServer(number).orElseThrow();
   }
 
   void crashServers(List<Integer> numbers) {
@@ -294,7 +305,7 @@ final class TestGrid {
     final List<Announcement> announcements = new ArrayList<>();
 
     final List<CheckpointStatus> checkpoints = new ArrayList<>();
-    private final SimulatedNode node;
+    final SimulatedNode node;
     private final MembershipStore membership;
     private final Map<Integer, ServerLink> links = new TreeMap<>();
 

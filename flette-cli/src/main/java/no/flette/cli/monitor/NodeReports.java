@@ -79,6 +79,11 @@ public final class NodeReports {
     if (status.getIsFull()) {
       report.addProblem("the disk is full");
     }
+    if (status.getIncompatibleServersCount() > 0) {
+      report.addProblem(
+          "servers %s use another protocol version; upgrade all servers to one release"
+              .formatted(status.getIncompatibleServersList()));
+    }
     return report;
   }
 }

@@ -76,6 +76,13 @@ public final class GridServer implements CongestionWindow.Destination {
         : Optional.empty();
   }
 
+  /** Returns the server's refusal of this device's protocol version, if there is one. */
+  Optional<String> findIncompatibility() {
+    return interactiveLink.isIncompatible()
+        ? Optional.of(this + " is incompatible: " + interactiveLink.getLastFailure().getMessage())
+        : Optional.empty();
+  }
+
   /** Returns the index of the latest interactive connection among all that the pool has opened. */
   public long getConnectionNumber() {
     return connectionNumber;

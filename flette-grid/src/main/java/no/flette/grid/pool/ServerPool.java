@@ -124,8 +124,15 @@ public final class ServerPool {
             .formatted(servers.size()));
   }
 
+  /** An incompatible server is this device's problem only if too few others remain. */
   public Optional<String> findRefusal() {
-    return servers.values().stream().flatMap(server -> server.findRefusal().stream()).findFirst();
+    return servers.values().stream()
+        .flatMap(server ->
+            server
+                .findRefusal()
+                .or(() -> server.findIncompatibility().filter(_ -> findQuorumProblem().isPresent()))
+                .stream())
+        .findFirst();
   }
 
   /** Returns the numbers of the reachable servers that accept new shares. */

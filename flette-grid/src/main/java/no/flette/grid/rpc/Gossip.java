@@ -16,7 +16,6 @@ import no.flette.platform.net.Fingerprint;
 
 /** The Hello exchange, which makes both ends of a channel hold the union of their statements. */
 final class Gossip {
-  static final int PROTOCOL_VERSION = 1;
 
   private static final int MAX_BATCH_BYTES = Membership.MAX_STATEMENT_BYTES;
   private static final int MAX_ROUND_COUNT = 1024;
@@ -34,7 +33,7 @@ final class Gossip {
                   ? store.getMembership().findEnrollment(self)
                   : Optional.empty();
           return enrollment.isEmpty()
-              ? CompletableFuture.failedFuture(cause)
+              ? CompletableFuture.failedFuture(ProtocolVersion.explainRefusal(cause))
               : sendHello(
                   channel, createHello(store.getMembership()).addStatements(enrollment.get()));
         })
@@ -71,7 +70,7 @@ final class Gossip {
 
   private static Hello.Builder createHello(Membership membership) {
     return Hello.newBuilder()
-        .setProtocolVersion(PROTOCOL_VERSION)
+        .setProtocolVersion(ProtocolVersion.CURRENT)
         .setMembershipDigest(encodeDigest(membership));
   }
 
@@ -83,13 +82,13 @@ final class Gossip {
 
   private static CompletableFuture<Void> continueExchange(
       RpcChannel channel, MembershipStore store, Hello received, int round) {
-    if (received.getProtocolVersion() != PROTOCOL_VERSION) {
+    if (received.getProtocolVersion() != ProtocolVersion.CURRENT) {
       return CompletableFuture.failedFuture(
           new IOException(
               "server uses protocol version "
                   + received.getProtocolVersion()
                   + "; expected "
-                  + PROTOCOL_VERSION));
+                  + ProtocolVersion.CURRENT));
     }
     return store
         .mergeStatements(received.getStatementsList())

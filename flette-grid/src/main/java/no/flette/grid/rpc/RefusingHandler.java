@@ -7,7 +7,7 @@ import no.flette.grid.proto.Notification;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
 
-/** The handler of a channel that only exchanges membership statements. */
+/** The handler of a channel that serves no request. */
 public record RefusingHandler(String reason) implements RpcChannel.Handler {
   @Override
   public CompletableFuture<Response> onRequest(Request request) {

@@ -191,13 +191,29 @@ public final class RpcServer implements Closeable {
     }
 
     private CompletableFuture<Response> answerHello(Hello hello) {
-      if (hello.getProtocolVersion() != Gossip.PROTOCOL_VERSION) {
-        return RpcChannel.refuseRequest(
-            Failure.Code.UNSUPPORTED_VERSION,
-            "client uses protocol version %s; the server supports %s"
-                .formatted(hello.getProtocolVersion(), Gossip.PROTOCOL_VERSION));
+      if (hello.getProtocolVersion() != ProtocolVersion.CURRENT) {
+        return refuseVersion(hello);
       }
       return store.mergeStatements(hello.getStatementsList()).thenCompose(_ -> admitPeer(hello));
+    }
+
+    /**
+     * A server of the first protocol counts a peer that fails its Hello as missing, and then
+     * replaces its shares and collects without it. So its Hello is echoed, and each later request
+     * is refused.
+     */
+    private CompletableFuture<Response> refuseVersion(Hello hello) {
+      RemoteException refusal = ProtocolVersion.createRefusal(hello.getProtocolVersion());
+      if (hello.getProtocolVersion() != ProtocolVersion.FIRST
+          || store.getMembership().findServer(channel.getPeer()).isEmpty()) {
+        return CompletableFuture.failedFuture(refusal);
+      }
+      if (handler == null) {
+        admissionTimer.cancel();
+        handler = new RefusingHandler(String.valueOf(refusal.getMessage()));
+      }
+      Hello.Builder echo = hello.toBuilder().clearStatementIds().clearStatements();
+      return CompletableFuture.completedFuture(Response.newBuilder().setHello(echo).build());
     }
 
     private CompletableFuture<Response> admitPeer(Hello hello) {

@@ -107,6 +107,11 @@ public final class ServerLink {
         : Optional.empty();
   }
 
+  /** Returns whether the link is down because the server has another protocol version. */
+  public boolean isIncompatible() {
+    return !isUp() && ProtocolVersion.isMismatch(lastFailure);
+  }
+
   /** Returns why the last connection or attempt ended. */
   public IOException getLastFailure() {
     return lastFailure;

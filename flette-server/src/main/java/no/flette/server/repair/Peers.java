@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import no.flette.core.ServerSet;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.proto.Request;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A link to every other server. A peer is <em>missing</em> once it has been unreachable for the
- * repair delay while a majority was reachable; a server that is itself cut off misses nobody.
+ * repair delay while a majority was reachable; a server that is itself cut off misses nobody. A
+ * peer of another protocol version is running and keeps its shares, so it is never missing.
  */
 public final class Peers {
   private static final Logger LOGGER = LoggerFactory.getLogger(Peers.class);
@@ -97,6 +99,11 @@ public final class Peers {
     return peers.keySet().stream().filter(this::isReachable).toList();
   }
 
+  /** Returns the peers that refuse this server's protocol version. */
+  ServerSet getIncompatibleServers() {
+    return selectPeers(peer -> peer.isIncompatible);
+  }
+
   boolean isReachable(int number) {
     Peer peer = peers.get(number);
     return peer != null && peer.link.isUp();
@@ -123,6 +130,10 @@ public final class Peers {
     return result;
   }
 
+  private ServerSet selectPeers(Predicate<Peer> filter) {
+    return new ServerSet(peers.values().stream().filter(filter).map(peer -> peer.number).toList());
+  }
+
   private void applyMembership() {
     for (int number : listNumbers()) {
       if (membership.getMembership().findServer(number).isEmpty()) {
@@ -147,7 +158,7 @@ public final class Peers {
     }
     boolean hasMajority = 2 * (listReachable().size() + 1) > peers.size() + 1;
     for (Peer peer : peers.values()) {
-      if (!hasMajority || peer.link.isUp()) {
+      if (!hasMajority || peer.link.isUp() || peer.isIncompatible) {
         peer.cancelTimer();
       } else if (peer.timer == null && !peer.isMissing) {
         peer.timer = scheduler.scheduleTask(repairAfter, peer::markMissing);
@@ -161,6 +172,7 @@ public final class Peers {
     private final ServerLink link;
     private Scheduler.@Nullable Timer timer;
     private boolean isMissing;
+    private boolean isIncompatible;
 
     Peer(int number) {
       this.number = number;
@@ -171,12 +183,26 @@ public final class Peers {
     @Override
     public void onUp(RpcChannel channel) {
       isMissing = false;
+      isIncompatible = false;
       applyReachability();
       reportLogChange();
     }
 
     @Override
     public void onDown(IOException cause) {
+      applyReachability();
+    }
+
+    @Override
+    public void onConnectFailure(int serverNumber) {
+      if (isIncompatible == link.isIncompatible()) {
+        return;
+      }
+      isIncompatible = link.isIncompatible();
+      if (isIncompatible) {
+        LOGGER.warn("Server {} is incompatible: {}", number, link.getLastFailure().getMessage());
+        isMissing = false;
+      }
       applyReachability();
     }
 

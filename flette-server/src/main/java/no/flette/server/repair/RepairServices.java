@@ -155,6 +155,10 @@ public final class RepairServices {
     return new ServerSet(replaced);
   }
 
+  public ServerSet getIncompatibleServers() {
+    return peers.getIncompatibleServers();
+  }
+
   private boolean isRescanning() {
     return peers.listReachable().stream().anyMatch(peer -> getFollower(peer).isRescanning());
   }

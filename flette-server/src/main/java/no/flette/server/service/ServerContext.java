@@ -32,6 +32,7 @@ public record ServerContext(
             .setIsRecovering(repairServices.getRecovery().isRecovering())
             .setShareBytes(store.getExtents().getShareBytes())
             .setCommitCount(store.getCommits().getCommitCount())
+            .addAllIncompatibleServers(repairServices.getIncompatibleServers().numbers())
             .setPendingRepairCount(repairServices.countPendingRepairs())
             .setReplacedServers(WireTypes.toProto(repairServices.getReplacedServers()));
     return store

@@ -6,6 +6,7 @@ import no.flette.cli.home.Home;
 import no.flette.grid.FolderId;
 import no.flette.grid.proto.Hello;
 import no.flette.grid.proto.Request;
+import no.flette.grid.rpc.ProtocolVersion;
 import no.flette.grid.rpc.RefusingHandler;
 import no.flette.grid.rpc.RpcChannel;
 import no.flette.grid.trust.Identity;
@@ -23,7 +24,10 @@ final class DirectRequests {
       Home home, ServerInfo server, FolderId folderId, Request.Builder request) throws IOException {
     Identity identity = Identity.loadIdentity(FileSystems.openRoot(home.directory()));
     CompletableFuture<String> result = new CompletableFuture<>();
-    Request hello = Request.newBuilder().setHello(Hello.newBuilder().setProtocolVersion(1)).build();
+    Request hello =
+        Request.newBuilder()
+            .setHello(Hello.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT))
+            .build();
     try (EventLoop loop = new EventLoop("test", result::completeExceptionally);
         NettyNetwork network = new NettyNetwork(loop, identity.toTlsCredentials())) {
       loop.execute(() ->
