@@ -13,8 +13,8 @@ import java.util.function.Function;
 import no.flette.core.PathKeys;
 import no.flette.device.DeviceApi.Status;
 import no.flette.device.history.HistoryApi;
+import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.QueueBudgets;
-import no.flette.device.work.TransferLimits;
 import no.flette.grid.FolderId;
 import no.flette.grid.client.GridClient;
 import no.flette.grid.trust.Identity;
@@ -79,8 +79,8 @@ public final class Device implements DeviceApi, Closeable {
             environment,
             deviceName,
             grid,
-            new TransferLimits(scheduler),
-            new TransferLimits(scheduler),
+            new TransferSlots(scheduler),
+            new TransferSlots(scheduler),
             QueueBudgets.createDefault());
     KeyValueStore settings = stores.openStore(SETTINGS_STORE_NAME);
     FolderTable folders = new FolderTable(shared, identity, membership, stores, settings);

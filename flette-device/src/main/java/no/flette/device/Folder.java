@@ -17,12 +17,14 @@ import no.flette.device.history.HistoryApi;
 import no.flette.device.history.MassDeletes;
 import no.flette.device.index.Counter;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.transfer.FolderTransfers;
+import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.QueueBudgets;
 import no.flette.device.work.SwapLocks;
-import no.flette.device.work.TransferLimits;
 import no.flette.device.work.WorkTracker;
 import no.flette.grid.client.GridClient;
+import no.flette.grid.content.FolderContent;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.platform.Environment;
 import no.flette.platform.Errors;
@@ -39,8 +41,8 @@ final class Folder implements Closeable {
       Environment environment,
       String deviceName,
       GridClient grid,
-      TransferLimits uploadLimits,
-      TransferLimits downloadLimits,
+      TransferSlots uploadSlots,
+      TransferSlots downloadSlots,
       QueueBudgets budgets) {}
 
   private final Shared shared;
@@ -156,6 +158,8 @@ final class Folder implements Closeable {
 
   private void startSync(WorkingCopy workingCopy) {
     Environment environment = shared.environment();
+    PrivateArea privateArea = new PrivateArea(environment.random());
+    FolderContent content = shared.grid().openContent(access.id());
     FolderContext context =
         new FolderContext(
             environment,
@@ -164,10 +168,11 @@ final class Folder implements Closeable {
             index,
             workingCopy,
             new PathFilter(selection),
-            new PrivateArea(environment.random()),
+            privateArea,
             new SwapLocks(),
             shared.grid().openLog(access.id()),
-            shared.grid().openContent(access.id()),
+            content,
+            new FolderTransfers(environment, workingCopy, privateArea, content),
             shared.grid().openNotices(access.id()),
             new WorkTracker(environment.scheduler()),
             new WorkTracker(environment.scheduler()),
@@ -177,8 +182,8 @@ final class Folder implements Closeable {
           new FolderSync(
               context,
               shared.grid().openSearch(access.id()),
-              shared.uploadLimits(),
-              shared.downloadLimits());
+              shared.uploadSlots(),
+              shared.downloadSlots());
     } catch (IOException e) {
       retryOpen(e);
       return;

@@ -17,8 +17,8 @@ import no.flette.device.publish.OrphanRescuer;
 import no.flette.device.publish.Spool;
 import no.flette.device.scan.ChangeMonitor;
 import no.flette.device.scan.Scanner;
+import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.TransferLimits;
 import no.flette.device.work.WorkToken;
 import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.grid.history.LogSearch;
@@ -49,14 +49,14 @@ final class FolderSync implements Closeable {
   FolderSync(
       FolderContext context,
       LogSearch search,
-      TransferLimits uploadLimits,
-      TransferLimits downloadLimits)
+      TransferSlots uploadSlots,
+      TransferSlots downloadSlots)
       throws IOException {
     this.context = context;
     this.ignoreFile = new IgnoreFileLoader(context, this::applyIgnoreRules);
     this.spool = new Spool(context);
-    this.changes = new ChangeQueue(context, uploadLimits, spool, new ChangeListener());
-    this.installer = new Installer(context, downloadLimits, new InstallerView());
+    this.changes = new ChangeQueue(context, uploadSlots, spool, new ChangeListener());
+    this.installer = new Installer(context, downloadSlots, new InstallerView());
     this.monitor =
         new ChangeMonitor(context, changes, installer::retryDirectory, ignoreFile::reloadRules);
     this.scanner = monitor.getScanner();

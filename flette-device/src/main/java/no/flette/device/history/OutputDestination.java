@@ -14,12 +14,14 @@ import no.flette.core.Content;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
+import no.flette.device.disk.OpenFiles;
 import no.flette.device.index.Entry;
 import no.flette.device.work.BatchQueue;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.Permits;
+import no.flette.grid.Priority;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
+import no.flette.platform.Permits;
 import no.flette.platform.Scheduler;
 import no.flette.platform.Workers;
 import no.flette.platform.fs.FileHandle;
@@ -123,10 +125,9 @@ final class OutputDestination implements Destination {
   private CompletableFuture<Void> downloadLargeFile(Download download) {
     return completeDownloads(
         List.of(download),
-        context.useFile(
-            fileSystem,
-            download.temporaryPath(),
-            FileSystem.OpenMode.CREATE_NEW,
+        OpenFiles.useFile(
+            context.getScheduler(),
+            () -> fileSystem.openFile(download.temporaryPath(), FileSystem.OpenMode.CREATE_NEW),
             file ->
                 context
                     .content()
@@ -139,7 +140,9 @@ final class OutputDestination implements Destination {
   private CompletableFuture<Void> downloadSmallFiles(List<Download> batch) {
     Lane lane = batch.getLast().lane();
     List<CompletableFuture<byte[]>> contents =
-        context.content().downloadBatch(lane, batch.stream().map(Download::version).toList());
+        context
+            .content()
+            .downloadBatch(Priority.of(lane, 0), batch.stream().map(Download::version).toList());
     return completeDownloads(
         batch,
         CompletableFuture.allOf(contents.toArray(CompletableFuture<?>[]::new))

@@ -6,6 +6,7 @@ import java.util.function.BooleanSupplier;
 import no.flette.core.Dot;
 import no.flette.core.Version;
 import no.flette.device.index.Snapshot;
+import no.flette.device.transfer.FileStager;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +19,6 @@ final class InstallJob {
    */
   record StagedFile(String path, Dot dot, Snapshot snapshot, boolean needsSync) {}
 
-  /** A local file that probably has some or all of the content. */
-  record LocalSource(String diskPath, Version version) {}
-
   /** The new path of a renamed file, as seen by the job that removes the old path. */
   interface Move {
     /** Offers the removed file, whose content is verified. Returns whether it was accepted. */
@@ -32,7 +30,7 @@ final class InstallJob {
 
   final Operation operation;
   final Lane lane;
-  final @Nullable LocalSource source;
+  final FileStager.@Nullable LocalSource source;
 
   /** Returns whether the operation may still be applied. */
   final BooleanSupplier isValid;
@@ -47,7 +45,7 @@ final class InstallJob {
   InstallJob(
       Operation operation,
       Lane lane,
-      @Nullable LocalSource source,
+      FileStager.@Nullable LocalSource source,
       BooleanSupplier isValid,
       BiConsumer<InstallJob, Outcome> onDone) {
     this.operation = operation;

@@ -9,9 +9,9 @@ import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Snapshot;
+import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.TransferLimits;
 import no.flette.device.work.WorkToken;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +61,7 @@ public final class Installer {
   private final JobRunner runner;
   private final TaskPlanner planner;
 
-  public Installer(FolderContext context, TransferLimits limits, LocalChanges localChanges) {
+  public Installer(FolderContext context, TransferSlots limits, LocalChanges localChanges) {
     this.context = context;
     this.index = context.index();
     this.localChanges = localChanges;

@@ -10,6 +10,7 @@ import no.flette.core.Item;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.install.Outcome.Kind;
+import no.flette.device.transfer.FileStager;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
@@ -168,7 +169,7 @@ final class JobRunner {
   }
 
   /** Returns a local file with the same content or, failing that, the file being replaced. */
-  private InstallJob.@Nullable LocalSource findSource(Task task, Operation operation) {
+  private FileStager.@Nullable LocalSource findSource(Task task, Operation operation) {
     if (task.failureCount > 1) {
       return null; // The source may be what fails.
     }
@@ -178,14 +179,14 @@ final class JobRunner {
     if (task.renameSource != null) {
       paths.add(task.renameSource);
     }
-    InstallJob.LocalSource source = null;
+    FileStager.LocalSource source = null;
     for (String path : paths) {
       LocalFile local = index.getEntry(path).local();
       if (local != null
           && local.version() != null
           && local.snapshot().isFile()
           && (source == null || local.snapshot().hasContentOf(item))) {
-        source = new InstallJob.LocalSource(index.getDiskPath(path), local.version());
+        source = new FileStager.LocalSource(index.getDiskPath(path), local.version());
       }
     }
     return source;

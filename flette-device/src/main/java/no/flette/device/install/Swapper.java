@@ -20,12 +20,12 @@ import no.flette.device.install.Outcome.Kind;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.BatchQueue;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.Permits;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Slices;
 import no.flette.device.work.WorkToken;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
+import no.flette.platform.Permits;
 import no.flette.platform.Scheduler;
 import no.flette.platform.Workers;
 

@@ -13,12 +13,14 @@ import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.publish.Activity.QueuedPath;
+import no.flette.device.transfer.TransferQueue;
+import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
-import no.flette.device.work.TransferLimits;
 import no.flette.device.work.WorkToken;
+import no.flette.grid.Priority;
 import no.flette.platform.Errors;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
@@ -61,7 +63,7 @@ public final class ChangeQueue {
   private final Spool spool;
   private final Sealer sealer;
   private final Capturer capturer;
-  private final TransferLimits.TransferQueue<Change> captures;
+  private final TransferQueue<Change> captures;
   private final RenameTracker renames = new RenameTracker();
   private final RenamePairs renamePairs;
   private final ChangeTable table;
@@ -69,7 +71,7 @@ public final class ChangeQueue {
   private final BlockedPaths unreadable = new BlockedPaths();
   private @Nullable String lastFailure;
 
-  public ChangeQueue(FolderContext context, TransferLimits limits, Spool spool, Listener listener) {
+  public ChangeQueue(FolderContext context, TransferSlots limits, Spool spool, Listener listener) {
     this.context = context;
     this.listener = listener;
     this.spool = spool;
@@ -261,7 +263,7 @@ public final class ChangeQueue {
               Objects.requireNonNullElseGet(change.rescanToken, context.localWork()::openToken));
       change.rescanToken = null;
     }
-    captures.addTransfer(change, change.lane, change.size);
+    captures.addElement(change, Priority.of(change.lane, change.size), change.size);
   }
 
   /** Captures again after {@code delay}, or at once if the path was nominated meanwhile. */
@@ -348,10 +350,10 @@ public final class ChangeQueue {
   }
 
   /** A postponed batch returns its permit, which other folders share. */
-  private CompletableFuture<Void> captureBatch(Lane lane, List<Change> batch) {
+  private CompletableFuture<Void> captureBatch(Priority priority, List<Change> batch) {
     CompletableFuture<Void> allowed = listener.awaitBulkCaptures();
     if (allowed.isDone() || batch.stream().anyMatch(change -> change.lane == Lane.INTERACTIVE)) {
-      return capturer.processBatch(lane, batch);
+      return capturer.processBatch(priority.getLane(), batch);
     }
     context
         .getScheduler()

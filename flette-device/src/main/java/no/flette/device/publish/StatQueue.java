@@ -8,11 +8,11 @@ import java.util.function.Consumer;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.BatchQueue;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.Permits;
 import no.flette.device.work.Slices;
 import no.flette.device.work.WorkToken;
 import no.flette.device.work.WorkTracker;
 import no.flette.platform.Lane;
+import no.flette.platform.Permits;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileStat;
 

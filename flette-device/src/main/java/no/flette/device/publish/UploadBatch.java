@@ -19,15 +19,16 @@ import no.flette.core.Version;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
+import no.flette.device.transfer.LargeFileUploader;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
+import no.flette.grid.Priority;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.content.Upload;
 import no.flette.platform.Errors;
 import no.flette.platform.Lane;
 import no.flette.platform.Workers;
 import no.flette.platform.fs.FileStat;
-import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,7 +123,7 @@ final class UploadBatch {
                       Objects.requireNonNull(capture.bytes()),
                       Objects.requireNonNull(capture.hash())))
               .toList();
-      futures.add(submitSmallFiles(content.uploadBatch(lane, files), synced));
+      futures.add(submitSmallFiles(content.uploadBatch(Priority.of(lane, 0), files), synced));
     }
     reusesByHolders.forEach((holders, reuses) -> {
       // If the grid has lost the content, the retry sends it again.
@@ -133,8 +134,7 @@ final class UploadBatch {
               content.reuseContents(lane, reuses.stream().map(Reuse::content).toList(), holders),
               synced));
     });
-    largeFiles.forEach(
-        source -> futures.add(submitWhenStored(List.of(source), uploadLargeFile(source), synced)));
+    largeFiles.forEach(source -> futures.add(uploadLargeFile(source, synced)));
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
   }
 
@@ -180,42 +180,36 @@ final class UploadBatch {
     }
   }
 
-  private CompletableFuture<Upload> uploadLargeFile(Source source) {
-    FileStat stat = source.getCapture().stat();
-    Version predecessor = findPredecessor(source.change());
-    return context.useFile(
-        source.diskPath(),
-        FileSystem.OpenMode.READ,
-        file ->
-            context
-                .content()
-                .uploadFile(file, stat.size(), predecessor)
-                .thenCompose(upload ->
-                    context
-                        .getScheduler()
-                        .offloadWork(
-                            lane,
-                            () -> {
-                              verifyUnchanged(file.getStat(), stat, source.diskPath());
-                              return upload;
-                            })));
-  }
-
-  /** A save that renames the file away changes only its ctime, and leaves the bytes consistent. */
-  private void verifyUnchanged(FileStat after, FileStat before, String diskPath)
-      throws IOException {
-    if (after.inode() == before.inode()
-        && after.size() == before.size()
-        && after.modifiedNanos() == before.modifiedNanos()) {
-      FileStat atPath =
-          after.changeNanos() == before.changeNanos()
-              ? null
-              : context.getFileSystem().statPath(diskPath);
-      if (atPath == null || atPath.inode() != before.inode()) {
-        return;
-      }
-    }
-    throw new IOException(diskPath + " changed while it was uploaded");
+  private CompletableFuture<Void> uploadLargeFile(Source source, CompletableFuture<Void> synced) {
+    Change change = source.change();
+    Capture.Present capture = source.getCapture();
+    LargeFileUploader.Request request =
+        new LargeFileUploader.Request(
+            change.path,
+            source.diskPath(),
+            capture.stat(),
+            !capture.isRacy() || source.spooled() != null,
+            findPredecessor(change),
+            Priority.of(change.lane, capture.stat().size()));
+    return FolderContext.recoverFromFailure(
+        context
+            .transfers()
+            .getUploader()
+            .uploadFile(request)
+            .thenAcceptBoth(
+                synced,
+                (result, _) -> {
+                  Snapshot snapshot = result.snapshot();
+                  Capture.Present uploaded =
+                      new Capture.Present(
+                          snapshot.stat(), snapshot.hash(), snapshot.isRacy(), null);
+                  submitSource(
+                      new Source(
+                          change, source.diskPath(), source.diskName(), uploaded, source.spooled()),
+                      result.upload().getContents().getFirst(),
+                      result.upload());
+                }),
+        error -> retrySources(List.of(source), error));
   }
 
   private void submitSource(Source source, Content content, @Nullable Upload upload) {

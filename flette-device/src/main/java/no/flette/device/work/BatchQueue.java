@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import no.flette.grid.content.FolderContent;
+import no.flette.platform.Permits;
 import no.flette.platform.Scheduler;
 
 /**

@@ -6,12 +6,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Snapshot;
+import no.flette.device.transfer.FolderTransfers;
 import no.flette.grid.client.OpenNotices;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.log.FolderLog;
@@ -20,9 +20,7 @@ import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.Workers;
-import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the components of one running folder share.
@@ -41,6 +39,7 @@ public record FolderContext(
     SwapLocks swapLocks,
     FolderLog log,
     FolderContent content,
+    FolderTransfers transfers,
     OpenNotices notices,
     WorkTracker localWork,
     WorkTracker remoteWork,
@@ -87,29 +86,6 @@ public record FolderContext(
                   getScheduler(), Lane.BULK, () -> workingCopy.discardFiles(privatePaths)),
               _ -> {});
     }
-  }
-
-  /** Opens a file on a worker, runs {@code action}, and closes the file however that ends. */
-  public <T extends @Nullable Object> CompletableFuture<T> useFile(
-      String path, FileSystem.OpenMode mode, Function<FileHandle, CompletableFuture<T>> action) {
-    return useFile(getFileSystem(), path, mode, action);
-  }
-
-  /** The same for a file outside the working copy. */
-  public <T extends @Nullable Object> CompletableFuture<T> useFile(
-      FileSystem fileSystem,
-      String path,
-      FileSystem.OpenMode mode,
-      Function<FileHandle, CompletableFuture<T>> action) {
-    return getScheduler()
-        .offloadWork(Lane.BULK, () -> fileSystem.openFile(path, mode))
-        .thenCompose(file -> {
-          CompletableFuture<T> result = action.apply(file);
-          return result
-              .handle((_, _) -> file)
-              .thenCompose(_ -> Workers.runAction(getScheduler(), Lane.BULK, file::close))
-              .thenCompose(_ -> result);
-        });
   }
 
   /**

@@ -6,6 +6,7 @@ import no.flette.core.Content;
 import no.flette.core.Hash;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
+import no.flette.grid.Priority;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileHandle;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ public interface FolderContent {
    * Packs and stores a batch. A small interactive batch is not sent yet: it is sent with the
    * Prepare request of its segment.
    */
-  CompletableFuture<Upload> uploadBatch(Lane lane, List<SmallFile> files);
+  CompletableFuture<Upload> uploadBatch(Priority priority, List<SmallFile> files);
 
   /**
    * Streams the first {@code size} bytes of {@code source} to the grid. Chunks that {@code
@@ -54,7 +55,7 @@ public interface FolderContent {
    * Reads and verifies file versions of at most {@link Content#MAX_CHUNK_BYTES} each, coalescing
    * adjacent ranges. Returns one future per version, so one unreadable version fails no other.
    */
-  List<CompletableFuture<byte[]>> downloadBatch(Lane lane, List<Version> versions);
+  List<CompletableFuture<byte[]>> downloadBatch(Priority priority, List<Version> versions);
 
   /**
    * Streams and verifies a file version into {@code target}, reading only chunks not in {@code

@@ -16,6 +16,7 @@ import no.flette.core.Item;
 import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
+import no.flette.grid.Priority;
 import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.coding.Pack;
 import no.flette.grid.coding.PackBuilder;
@@ -49,13 +50,14 @@ public final class GridFolderContent implements FolderContent {
   }
 
   @Override
-  public CompletableFuture<Upload> uploadBatch(Lane lane, List<SmallFile> files) {
+  public CompletableFuture<Upload> uploadBatch(Priority priority, List<SmallFile> files) {
     long totalSize = files.stream().mapToLong(file -> file.bytes().length).sum();
     if (totalSize > MAX_BATCH_BYTES) {
       throw new IllegalArgumentException(
           "the batch has " + totalSize + " bytes; the limit is " + MAX_BATCH_BYTES);
     }
     CompletableFuture<Upload> result = new CompletableFuture<>();
+    Lane lane = priority.getLane();
     TransferWindow window = budget.getUploadWindow(lane);
     window.acquirePermit(
         (int) totalSize,
@@ -98,8 +100,8 @@ public final class GridFolderContent implements FolderContent {
   }
 
   @Override
-  public List<CompletableFuture<byte[]>> downloadBatch(Lane lane, List<Version> versions) {
-    return reader.readSmallFiles(lane, versions);
+  public List<CompletableFuture<byte[]>> downloadBatch(Priority priority, List<Version> versions) {
+    return reader.readSmallFiles(priority.getLane(), versions);
   }
 
   @Override

@@ -21,6 +21,7 @@ import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
+import no.flette.grid.Priority;
 import no.flette.grid.coding.ContentHasher;
 import no.flette.grid.content.FolderContent.LocalCopy;
 import no.flette.grid.content.FolderContent.SmallFile;
@@ -160,7 +161,8 @@ class GridFolderContentTest {
     store.addPack(upload.deferredPacks().getFirst(), upload.holders());
     Version version = createVersion(upload.contents().getFirst(), upload.holders());
     assertThat(
-            world.awaitResult(folder.downloadBatch(Lane.INTERACTIVE, List.of(version)).getFirst()))
+            world.awaitResult(
+                folder.downloadBatch(Priority.SMALL_SAVE, List.of(version)).getFirst()))
         .isEqualTo(bytes);
     assertThat(uploadBatch(Lane.BULK, bytes).deferredPacks()).isEmpty();
   }
@@ -176,7 +178,7 @@ class GridFolderContentTest {
         List.of(lost, mislabeled, Content.EMPTY, intact, intact, intact, intact, intact).stream()
             .map(content -> createVersion(content, FIRST_PLACEMENT))
             .toList();
-    List<CompletableFuture<byte[]>> results = folder.downloadBatch(Lane.BULK, versions);
+    List<CompletableFuture<byte[]>> results = folder.downloadBatch(Priority.IMPORT, versions);
     assertThatThrownBy(() -> world.awaitResult(results.get(0))).hasMessage("missing pack");
     assertThatThrownBy(() -> world.awaitResult(results.get(1)))
         .hasMessageContaining("does not match");
@@ -225,7 +227,7 @@ class GridFolderContentTest {
     store.uplinkBytesPerSecond = 500_000_000;
     world.awaitResult(
         content.uploadBatch(
-            Lane.INTERACTIVE,
+            Priority.SMALL_SAVE,
             List.of(new FolderContent.SmallFile(new byte[1], Hash.computeHash(new byte[1])))));
     Arrays.setAll(uploads, _ -> content.uploadFile(source, ORIGINAL.length, null));
     world.awaitResult(CompletableFuture.allOf(uploads));
@@ -255,7 +257,7 @@ class GridFolderContentTest {
   private PackUpload uploadBatch(Lane lane, byte[]... files) throws IOException {
     List<SmallFile> batch =
         Arrays.stream(files).map(bytes -> new SmallFile(bytes, Hash.computeHash(bytes))).toList();
-    return (PackUpload) world.awaitResult(folder.uploadBatch(lane, batch));
+    return (PackUpload) world.awaitResult(folder.uploadBatch(Priority.of(lane, 0), batch));
   }
 
   private Version uploadFile(byte[] bytes, Version predecessor) throws IOException {

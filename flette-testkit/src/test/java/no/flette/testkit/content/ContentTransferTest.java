@@ -14,11 +14,11 @@ import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
+import no.flette.grid.Priority;
 import no.flette.grid.client.GridClient;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.content.FolderContent.SmallFile;
 import no.flette.grid.content.Upload;
-import no.flette.platform.Lane;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.SimulatedDisk;
@@ -121,7 +121,7 @@ class ContentTransferTest {
         uploadBatch(files).getContents().stream()
             .map(content -> createVersion(content, ServerSet.EMPTY))
             .toList();
-    List<CompletableFuture<byte[]>> results = folder.downloadBatch(Lane.BULK, versions);
+    List<CompletableFuture<byte[]>> results = folder.downloadBatch(Priority.IMPORT, versions);
     for (int index = 0; index < files.length; index++) {
       assertThat(world.awaitResult(results.get(index))).isEqualTo(files[index]);
     }
@@ -149,7 +149,7 @@ class ContentTransferTest {
   private Upload uploadBatch(byte[]... files) throws IOException {
     List<SmallFile> batch =
         Arrays.stream(files).map(bytes -> new SmallFile(bytes, Hash.computeHash(bytes))).toList();
-    return world.awaitResult(folder.uploadBatch(Lane.BULK, batch));
+    return world.awaitResult(folder.uploadBatch(Priority.IMPORT, batch));
   }
 
   private CompletableFuture<Upload> startUpload(byte[] bytes, Version predecessor)

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Item;
 import no.flette.core.ServerSet;
+import no.flette.grid.Priority;
 import no.flette.grid.content.Upload;
 import no.flette.grid.log.FolderLog.PreparedSegment;
 import no.flette.grid.proto.Frame;
@@ -56,7 +57,7 @@ class SegmentReadingTest {
 
     List<CompletableFuture<byte[]>> results =
         reader.content.downloadBatch(
-            Lane.BULK,
+            Priority.IMPORT,
             IntStream.range(0, 3)
                 .mapToObj(index -> TestClient.getVersion(segment, index))
                 .toList());

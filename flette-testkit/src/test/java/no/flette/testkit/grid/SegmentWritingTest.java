@@ -21,6 +21,7 @@ import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.core.Segment;
 import no.flette.core.ServerSet;
+import no.flette.grid.Priority;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.content.Upload;
 import no.flette.grid.format.SegmentCodec;
@@ -160,7 +161,7 @@ class SegmentWritingTest {
         List.of(new FolderContent.SmallFile(large, Hash.computeHash(large)));
     long initialBytes = network.getSentBytes();
 
-    CompletableFuture<Upload> upload = writer.content.uploadBatch(Lane.BULK, batch);
+    CompletableFuture<Upload> upload = writer.content.uploadBatch(Priority.IMPORT, batch);
     writer.saveFiles(FILE);
 
     assertThat(network.getSentBytes() - initialBytes)

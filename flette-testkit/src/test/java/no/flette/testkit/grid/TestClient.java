@@ -20,6 +20,7 @@ import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.core.Version;
 import no.flette.grid.FolderId;
+import no.flette.grid.Priority;
 import no.flette.grid.checkpoint.CheckpointReader;
 import no.flette.grid.client.GridClient;
 import no.flette.grid.content.FolderContent;
@@ -160,7 +161,7 @@ final class TestClient implements FolderLog.Listener, CommitStore {
     for (byte[] bytes : files) {
       batch.add(new FolderContent.SmallFile(bytes, Hash.computeHash(bytes)));
     }
-    return host.awaitResult(() -> content.uploadBatch(lane, batch));
+    return host.awaitResult(() -> content.uploadBatch(Priority.of(lane, 0), batch));
   }
 
   /** Prepares one record per content of {@code uploads}. */
@@ -194,7 +195,9 @@ final class TestClient implements FolderLog.Listener, CommitStore {
 
   byte[] readContent(CommittedSegment committed, int index) throws IOException {
     return host.awaitResult(() ->
-        content.downloadBatch(Lane.INTERACTIVE, List.of(getVersion(committed, index))).getFirst());
+        content
+            .downloadBatch(Priority.SMALL_SAVE, List.of(getVersion(committed, index)))
+            .getFirst());
   }
 
   void awaitBarrier() throws IOException {

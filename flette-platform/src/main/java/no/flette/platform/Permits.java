@@ -1,8 +1,7 @@
-package no.flette.device.work;
+package no.flette.platform;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import no.flette.platform.Scheduler;
 
 /** A fair counting semaphore for the event loop. */
 public final class Permits {
@@ -16,7 +15,7 @@ public final class Permits {
   }
 
   /** Runs {@code holder} as a new task once it has a permit. */
-  void acquirePermit(Runnable holder) {
+  public void acquirePermit(Runnable holder) {
     if (availableCount > 0) {
       availableCount--;
       scheduler.execute(holder);
@@ -25,7 +24,7 @@ public final class Permits {
     }
   }
 
-  void releasePermit() {
+  public void releasePermit() {
     if (waiters.isEmpty()) {
       availableCount++;
     } else {
