@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Every version of a run with the operations that displaced it. It uses no vector and prunes
@@ -27,7 +28,13 @@ final class Ancestry {
     /** The original writer first. */
     final List<Operation> writers = new ArrayList<>();
 
+    /** The operations that may have written the content again, concurrently with a displacer. */
+    final Set<Operation> possibleWriters = new HashSet<>();
+
     final List<Operation> displacers = new ArrayList<>();
+
+    /** Whether the content was written at another path, and has followed a rename to this one. */
+    boolean hasFollowedRename;
 
     Version(FileContent key) {
       this.key = key;
@@ -39,8 +46,10 @@ final class Ancestry {
     }
   }
 
+  final RenamedPaths paths;
   private final Map<FileContent, Version> versions = new LinkedHashMap<>();
   private final Map<String, List<Version>> versionsByPath = new HashMap<>();
+  private final Map<String, List<Version>> versionsByContentId = new HashMap<>();
   private final Set<String> operationIds = new HashSet<>();
 
   /** Resolutions and incomplete operations, which may displace more than they recorded. */
@@ -49,6 +58,7 @@ final class Ancestry {
   private final Map<String, List<Operation>> inexactOperationsByPath = new HashMap<>();
 
   Ancestry(List<Operation> operations) {
+    paths = new RenamedPaths(operations);
     for (Operation operation : operations) {
       operationIds.add(operation.start().id());
       if (!operation.isComplete() || operation.getKind() == OperationKind.RESOLVE) {
@@ -57,7 +67,7 @@ final class Ancestry {
       if (operation.getKind().isSave()) {
         addVersion(new FileContent(operation.start().path(), operation.start().id()), operation);
       } else if (operation.getKind().isRename()) {
-        operation.written().forEach(key -> addVersion(key, operation));
+        operation.written().forEach(written -> addVersion(written.toVersionKey(), operation));
       }
     }
     for (Operation operation : operations) {
@@ -68,8 +78,7 @@ final class Ancestry {
       for (FileContent displaced : operation.displaced()) {
         // Deleting an incoming copy deletes nothing.
         findVersion(displaced)
-            .filter(version ->
-                version.key.equals(displaced) || !FileNames.isIncomingCopy(displaced.file()))
+            .filter(_ -> !FileNames.isIncomingCopy(displaced.file()))
             .ifPresent(version -> version.displacers.add(operation));
       }
     }
@@ -85,35 +94,74 @@ final class Ancestry {
 
   /** Returns the version that a file shows, or nothing if no operation explains the file. */
   Optional<Version> findVersion(FileContent shown) {
-    String file = shown.file();
-    Version version = versions.get(shown);
-    if (version == null) {
-      version = versions.get(new FileContent(FileNames.getOriginalPath(file), shown.contentId()));
-    }
-    if (version != null || !operationIds.contains(shown.contentId())) {
+    FileContent key = shown.toVersionKey();
+    Version version = versions.get(key);
+    if (version != null || !operationIds.contains(key.contentId())) {
       return Optional.ofNullable(version);
     }
-    return inexactOperations.stream()
-        .filter(rename ->
-            rename.getKind().isRename() && FileNames.isWithin(file, rename.start().target()))
-        .findAny()
-        .map(rename -> addVersion(shown, rename));
+    for (Operation rename : inexactOperations) {
+      if (rename.getKind().isRename() && FileNames.isWithin(key.file(), rename.start().target())) {
+        return Optional.of(addVersion(key, rename));
+      }
+    }
+    for (Version source : versionsByContentId.getOrDefault(key.contentId(), List.of())) {
+      if (paths.canFollow(source.key.file(), key.file())) {
+        Version moved = addVersion(key, source.writers.getFirst());
+        moved.hasFollowedRename = true;
+        return Optional.of(moved);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns {@code version} and the same content under the other names of its file. */
+  List<Version> listAliases(Version version) {
+    String origin = paths.findOrigin(version.key.file());
+    return versionsByContentId.getOrDefault(version.key.contentId(), List.of()).stream()
+        .filter(alias -> paths.findOrigin(alias.key.file()).equals(origin))
+        .toList();
+  }
+
+  /** Returns the operations that may have written {@code version} again, under any name. */
+  List<Operation> listRepeatedWriters(Version version) {
+    return listAliases(version).stream()
+        .flatMap(
+            alias -> Stream.concat(alias.writers.stream().skip(1), alias.possibleWriters.stream()))
+        .toList();
+  }
+
+  /** Returns whether {@code operation} worked on a path whose origin is {@code origin}. */
+  boolean canAffect(Operation operation, String origin) {
+    return FileNames.isWithin(origin, paths.findOrigin(operation.start().path()));
   }
 
   /** Returns the earliest time at which what {@code writer} wrote may have been displaced. */
   long findFirstDisplacementMillis(Version version, Operation writer) {
     List<Operation> inexact =
         inexactOperationsByPath.computeIfAbsent(
-            version.key.file(),
-            path ->
+            paths.findOrigin(version.key.file()),
+            origin ->
                 inexactOperations.stream()
-                    .filter(operation -> FileNames.isWithin(path, operation.start().path()))
+                    .filter(operation -> canAffect(operation, origin))
                     .toList());
+    List<Operation> aliasDisplacers = new ArrayList<>();
+    long writeMillis = writer.getStartMillis();
+    for (Version alias : listAliases(version)) {
+      if (!alias.equals(version)) {
+        alias.displacers.stream()
+            .filter(displacer -> canFollowRename(displacer, alias, writer))
+            .forEach(aliasDisplacers::add);
+      }
+      // A rename keeps the version, so whatever displaced it before the rename counts too.
+      if (writer.getKind().isRename()) {
+        writeMillis = Math.min(writeMillis, alias.writers.getFirst().getStartMillis());
+      }
+    }
     long firstMillis = Long.MAX_VALUE;
-    for (List<Operation> candidates : List.of(version.displacers, inexact)) {
+    for (List<Operation> candidates : List.of(version.displacers, aliasDisplacers, inexact)) {
       for (Operation operation : candidates) {
         if (!operation.equals(writer)
-            && operation.endMillis() + CLOCK_TOLERANCE_MILLIS >= writer.getStartMillis()) {
+            && operation.endMillis() + CLOCK_TOLERANCE_MILLIS >= writeMillis) {
           firstMillis = Math.min(firstMillis, operation.getStartMillis());
         }
       }
@@ -141,11 +189,34 @@ final class Ancestry {
     return visited.contains(descendant);
   }
 
+  /**
+   * Returns whether {@code displacer} of {@code alias} can also remove what {@code writer} wrote. A
+   * rename removes nothing under other names, and a renamed file survives a delete of its old name.
+   */
+  private static boolean canFollowRename(Operation displacer, Version alias, Operation writer) {
+    if (displacer.getKind() == OperationKind.RENAME_DIRECTORY) {
+      return false;
+    }
+    if (displacer.isEdit()
+        || !displacer.isIsolated()
+        || !displacer.displaced().contains(alias.key)) {
+      return true;
+    }
+    return displacer.getKind() != OperationKind.RENAME
+        && !(writer.getKind() == OperationKind.RENAME && writer.displaced().contains(alias.key));
+  }
+
   private Version addVersion(FileContent key, Operation writer) {
+    // A directory can be renamed while both a copy and the main file show one version.
+    Version existing = versions.get(key);
+    if (existing != null) {
+      return existing;
+    }
     Version version = new Version(key);
     version.writers.add(writer);
     versions.put(key, version);
     versionsByPath.computeIfAbsent(key.file(), _ -> new ArrayList<>()).add(version);
+    versionsByContentId.computeIfAbsent(key.contentId(), _ -> new ArrayList<>()).add(version);
     return version;
   }
 }

@@ -178,7 +178,7 @@ final class Checker {
                   version.writers.stream()
                       .anyMatch(writer -> writer.device().equals(listed.device())))
               .toList();
-      if (matches.size() == 1 && matches.getFirst().writers.size() == 1) {
+      if (matches.size() == 1 && ancestry.listRepeatedWriters(matches.getFirst()).isEmpty()) {
         identified.add(matches.getFirst());
       }
     }
@@ -209,17 +209,22 @@ final class Checker {
   /** Each path has one file under its own name, and is flagged exactly if it has more files. */
   private void checkFinalNames(DeviceView view, List<Conflict> conflicts) {
     Map<String, Set<String>> filesByPath = new TreeMap<>();
-    view.finalFiles.forEach((file, version) ->
-        filesByPath.computeIfAbsent(version.key.file(), _ -> new TreeSet<>()).add(file));
     Map<String, Set<String>> flaggedByPath = new TreeMap<>();
     for (Conflict conflict : conflicts) {
-      filesByPath.putIfAbsent(conflict.path(), Set.of());
+      filesByPath.putIfAbsent(conflict.path(), new TreeSet<>());
       flaggedByPath.put(
           conflict.path(),
           conflict.versions().stream()
               .map(ConflictVersion::file)
               .collect(toCollection(TreeSet::new)));
     }
+    view.finalFiles.forEach((file, version) -> {
+      String path = version.key.file();
+      boolean isOrdinaryFile =
+          ancestry.paths.isRepublishableCopy(file)
+              && !flaggedByPath.getOrDefault(path, Set.of()).contains(file);
+      filesByPath.computeIfAbsent(isOrdinaryFile ? file : path, _ -> new TreeSet<>()).add(file);
+    });
     filesByPath.forEach((path, files) -> {
       Set<String> flagged = flaggedByPath.getOrDefault(path, Set.of());
       if (!files.contains(path)

@@ -23,12 +23,14 @@ final class DeviceView {
   /** The version of each file in the last scan. */
   final Map<String, Version> finalFiles = new TreeMap<>();
 
+  private final Ancestry ancestry;
   private final List<Synced> barriers;
   private final Map<Version, List<Span>> spansByVersion = new HashMap<>();
 
   /** Reports each file that no operation explains to {@code report}. */
   DeviceView(NodeHistory history, Ancestry ancestry, Report report) {
     this.history = history;
+    this.ancestry = ancestry;
     this.scans = history.listEvents(Scanned.class);
     this.barriers = NodeHistory.keepAscendingStarts(history.listEvents(Synced.class));
     Map<String, OpenSpan> openSpans = new HashMap<>();
@@ -64,6 +66,7 @@ final class DeviceView {
       closeSpan(file, span, scans.size());
       finalFiles.put(file, span.version());
     });
+    history.operations.forEach(this::addPossibleWrites);
   }
 
   /** Returns the indices of the scans that show {@code version} under any name. */
@@ -104,9 +107,7 @@ final class DeviceView {
     int index = NodeHistory.findFirst(scans, scan -> scan.startMillis() >= operation.endMillis());
     return operation.getKind() != OperationKind.RESOLVE
         && !operation.displaced().contains(version.key)
-        && spansByVersion.getOrDefault(version, List.of()).stream()
-            .filter(span -> span.file().equals(version.key.file()))
-            .anyMatch(span -> span.firstIndex() <= index && index < span.endIndex());
+        && isShownAsMainFile(version, index, index);
   }
 
   /** Returns the end of scan {@code index}, or of the last scan if there are fewer. */
@@ -114,13 +115,41 @@ final class DeviceView {
     return scans.get(Math.min(index, scans.size() - 1)).timeMillis();
   }
 
+  /** Removing a conflict copy acts as a resolution, which writes the main file's content again. */
+  private void addPossibleWrites(Operation operation) {
+    int firstIndex =
+        NodeHistory.findFirst(scans, scan -> scan.timeMillis() >= operation.getStartMillis());
+    int lastIndex =
+        NodeHistory.findFirst(scans, scan -> scan.startMillis() >= operation.acknowledgedMillis());
+    for (FileContent displaced : operation.displaced()) {
+      if (!FileNames.isCopy(displaced.file())
+          || operation.getKind() == OperationKind.RENAME_DIRECTORY
+          || operation.getKind() == OperationKind.RESOLVE) {
+        continue;
+      }
+      for (Version main : ancestry.listVersions(FileNames.getOriginalPath(displaced.file()))) {
+        if (isShownAsMainFile(main, firstIndex, lastIndex)
+            && !main.key.equals(displaced.toVersionKey())) {
+          main.possibleWriters.add(operation);
+        }
+      }
+    }
+  }
+
+  private boolean isShownAsMainFile(Version version, int firstIndex, int lastIndex) {
+    return spansByVersion.getOrDefault(version, List.of()).stream()
+        .filter(span -> span.file().equals(version.key.file()))
+        .anyMatch(span -> span.firstIndex() <= lastIndex && firstIndex < span.endIndex());
+  }
+
   private boolean isPathInUse(String path, Synced barrier) {
+    String origin = ancestry.paths.findOrigin(path);
     List<Operation> operations = history.operations;
     int firstIndex =
         NodeHistory.findFirst(operations, item -> item.endMillis() >= barrier.startMillis());
     return operations.subList(firstIndex, operations.size()).stream()
         .takeWhile(operation -> operation.getStartMillis() <= barrier.timeMillis())
-        .anyMatch(operation -> FileNames.isWithin(path, operation.start().path()));
+        .anyMatch(operation -> ancestry.canAffect(operation, origin));
   }
 
   /** A truncated list can hide any path. A blocked download has the P5 limit for its retry. */

@@ -39,7 +39,19 @@ sealed interface Event {
    */
   record OperationStarted(
       long timeMillis, String id, OperationKind kind, String path, String target, int size)
-      implements Event {}
+      implements Event {
+    boolean hasRelatedPath(OperationStarted other) {
+      return listPaths().stream()
+          .anyMatch(first ->
+              other.listPaths().stream()
+                  .anyMatch(second ->
+                      FileNames.isWithin(first, second) || FileNames.isWithin(second, first)));
+    }
+
+    private List<String> listPaths() {
+      return kind.isRename() ? List.of(path, target) : List.of(path);
+    }
+  }
 
   /**
    * The effect of an operation.

@@ -68,7 +68,7 @@ final class HistoryChecks {
 
   private List<Version> listRetainedSaves(String path, long timeMillis) {
     return ancestry.listVersions(path).stream()
-        .filter(HistoryChecks::isSave)
+        .filter(version -> isSave(version) && !version.hasFollowedRename)
         .filter(version ->
             version.writers.getFirst().getStartMillis() > timeMillis - plan.retentionMillis())
         .toList();

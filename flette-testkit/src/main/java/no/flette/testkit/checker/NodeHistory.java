@@ -117,26 +117,41 @@ final class NodeHistory {
     Map<String, OperationEnded> endsById = new HashMap<>();
     listEvents(OperationEnded.class).forEach(end -> endsById.put(end.id(), end));
     List<OperationStarted> starts = listEvents(OperationStarted.class);
+    List<Long> endTimes = new ArrayList<>();
+    for (int index = 0; index < starts.size(); index++) {
+      Event next = index + 1 < starts.size() ? starts.get(index + 1) : events.getLast();
+      Event end = endsById.get(starts.get(index).id());
+      endTimes.add((end != null ? end : next).timeMillis());
+    }
+    List<Long> acknowledgedTimes = endTimes.stream().map(this::findAcknowledgedMillis).toList();
     for (int index = 0; index < starts.size(); index++) {
       OperationStarted start = starts.get(index);
       OperationEnded end = endsById.get(start.id());
-      long endMillis =
-          end != null
-              ? end.timeMillis()
-              : (index + 1 < starts.size() ? starts.get(index + 1) : events.getLast()).timeMillis();
-      long acknowledgedMillis = findAcknowledgedMillis(endMillis);
+      long acknowledgedMillis = acknowledgedTimes.get(index);
       boolean hasBase = !hasIndexLoss(start.timeMillis(), acknowledgedMillis);
       operations.add(
           new Operation(
               name,
               start,
-              endMillis,
+              endTimes.get(index),
               acknowledgedMillis,
               end != null,
               hasBase,
+              isIsolated(start, starts, acknowledgedTimes, acknowledgedMillis),
               end == null ? List.of() : end.written(),
               end == null ? List.of() : end.displaced()));
     }
+  }
+
+  private static boolean isIsolated(
+      OperationStarted start,
+      List<OperationStarted> starts,
+      List<Long> acknowledgedTimes,
+      long acknowledgedMillis) {
+    int firstIndex = findFirst(acknowledgedTimes, timeMillis -> timeMillis > start.timeMillis());
+    int endIndex = findFirst(starts, other -> other.timeMillis() > acknowledgedMillis);
+    return starts.subList(firstIndex, endIndex).stream()
+        .noneMatch(other -> !other.equals(start) && other.hasRelatedPath(start));
   }
 
   /** Returns the spans from each loss of the index until the new index has acknowledged a wait. */

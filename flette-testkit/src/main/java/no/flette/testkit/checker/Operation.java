@@ -12,6 +12,8 @@ import no.flette.testkit.checker.Event.OperationStarted;
  * @param isComplete whether {@code written} and {@code displaced} are its known effect
  * @param hasBase false if the device lost its index around that time. The edit may then be
  *     published as concurrent with what it displaced, and a delete or resolution may be undone.
+ * @param isIsolated whether no other unacknowledged operation of the device had a related path. The
+ *     device may publish several such operations as their net effect.
  */
 record Operation(
     String device,
@@ -20,6 +22,7 @@ record Operation(
     long acknowledgedMillis,
     boolean isComplete,
     boolean hasBase,
+    boolean isIsolated,
     List<FileContent> written,
     List<FileContent> displaced) {
   long getStartMillis() {

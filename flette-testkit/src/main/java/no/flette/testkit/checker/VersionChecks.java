@@ -3,10 +3,12 @@ package no.flette.testkit.checker;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import no.flette.testkit.checker.Ancestry.Version;
 
@@ -33,7 +35,9 @@ final class VersionChecks {
 
   void checkVersion(Version version) {
     for (Operation writer : version.writers) {
-      if (writer.isCertainWrite() && writer.acknowledgedMillis() != Long.MAX_VALUE) {
+      if (!version.hasFollowedRename
+          && writer.isCertainWrite()
+          && writer.acknowledgedMillis() != Long.MAX_VALUE) {
         checkPresence(version, writer);
       }
     }
@@ -49,7 +53,12 @@ final class VersionChecks {
     long displacedMillis = ancestry.findFirstDisplacementMillis(version, writer);
     List<String> lackingDevices = new ArrayList<>();
     for (DeviceView view : views.values()) {
-      BitSet showingScans = view.findShowingScans(version);
+      BitSet showingScans = new BitSet();
+      for (Version alias : ancestry.listAliases(version)) {
+        if (ancestry.paths.canFollow(version.key.file(), alias.key.file())) {
+          showingScans.or(view.findShowingScans(alias));
+        }
+      }
       // A scan is not atomic, so one scan can miss a version that moves to another name.
       int endIndex =
           NodeHistory.findFirst(
@@ -136,7 +145,9 @@ final class VersionChecks {
     Comparator<Operation> byAcknowledgement =
         Comparator.comparingLong(Operation::acknowledgedMillis);
     List<Operation> firstDisplacers = new ArrayList<>();
-    for (Operation writer : version.writers) {
+    Set<Operation> writers = new HashSet<>(version.writers);
+    writers.addAll(ancestry.listRepeatedWriters(version));
+    for (Operation writer : writers) {
       Optional<Operation> first =
           version.displacers.stream()
               .filter(Operation::hasBase)
@@ -154,7 +165,10 @@ final class VersionChecks {
 
   /** Content does not show which of its writes was seen, but every later one replaces the first. */
   private boolean hasSeenWrite(Operation displacer, Version version, Operation writer) {
-    if (writer.equals(version.writers.getFirst())) {
+    if (writer.equals(version.writers.getFirst())
+        || (writer.isComplete()
+            && writer.device().equals(displacer.device())
+            && writer.endMillis() <= displacer.endMillis())) {
       return true;
     }
     DeviceView view = getView(displacer);

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import no.flette.core.PathKeys;
 import no.flette.device.DeviceApi;
 import no.flette.device.UnreadableChangesException;
 import no.flette.device.work.BlockedPath;
@@ -153,10 +154,10 @@ final class DeviceChecks {
     }
   }
 
-  /** A new index cannot recognize a copy of a collected version, and publishes it as a file. */
-  private boolean isRepublishedCopy(ShownVersion file) {
+  /** Returns whether {@code file} has the name of a copy, but is an ordinary file. */
+  boolean isRepublishedCopy(ShownVersion file) {
     return !file.diskPath().equals(file.key().path())
-        && context.expiredDiskPaths.contains(file.diskPath())
+        && context.republishableCopyNames.contains(PathKeys.getName(file.diskPath()))
         && workstation.device.listConflicts().stream()
             .filter(conflict -> conflict.path().equals(file.publishedPath()))
             .flatMap(conflict -> conflict.versions().stream())
@@ -175,7 +176,7 @@ final class DeviceChecks {
       contentIds.add(workstation.reader.identifyContent(path));
     }
     for (Write write : workstation.displacedWrites) {
-      if (!contentIds.contains(write.contentId) && !Oracle.isAccountedFor(write, shown)) {
+      if (!contentIds.contains(write.contentId) && !context.oracle.isAccountedFor(write, shown)) {
         throw new Violation(Invariant.P6_INTACT, workstation.name + " dropped displaced " + write);
       }
     }
@@ -217,11 +218,12 @@ final class DeviceChecks {
     List<VersionKey> keys = new ArrayList<>();
     for (DeviceApi.ConflictVersion version : conflict.versions()) {
       List<Write> candidates =
-          context.history.getWrites(conflict.path()).stream()
+          context.history.getWrites().stream()
               .filter(write -> context.contents.getBytes(write.contentId).length == version.size())
+              .filter(write -> context.history.renames.canAppearAt(write, conflict.path()))
               .toList();
       if (candidates.size() == 1 && version.size() > 0) {
-        keys.add(candidates.getFirst().getKey());
+        keys.add(new VersionKey(conflict.path(), candidates.getFirst().contentId));
       }
     }
     return keys;

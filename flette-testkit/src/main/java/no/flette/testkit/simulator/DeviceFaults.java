@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import no.flette.core.PathKeys;
 import no.flette.device.DeviceApi;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.SimulatedDisk;
@@ -177,7 +178,7 @@ final class DeviceFaults {
             for (Write version : context.history.findVersions(file.key())) {
               if (context.history.mayBeCollected(version, context.scenario.retention())) {
                 version.isRepeatable = true;
-                context.expiredDiskPaths.add(file.diskPath());
+                context.republishableCopyNames.add(PathKeys.getName(file.diskPath()));
               }
             }
           }

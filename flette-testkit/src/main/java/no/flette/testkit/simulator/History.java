@@ -17,6 +17,7 @@ import java.util.function.Predicate;
  * it. The history has no dots, vectors or merge rule, and shares no code with the product.
  */
 final class History {
+  final RenameGraph renames = new RenameGraph();
   private final List<Write> writes = new ArrayList<>();
   private final Map<String, List<Write>> writesByPath = new TreeMap<>();
   private final LongSupplier getNanos;
@@ -39,8 +40,34 @@ final class History {
     return writesByPath.getOrDefault(path, List.of());
   }
 
+  /** Returns the writes that a file with the path and content of {@code key} may show. */
   List<Write> findVersions(VersionKey key) {
-    return getWrites(key.path()).stream().filter(w -> w.contentId == key.contentId()).toList();
+    return writes.stream()
+        .filter(w -> w.contentId == key.contentId() && renames.canAppearAt(w, key.path()))
+        .toList();
+  }
+
+  /** Records that {@code delete} and {@code target} are the two halves of {@code rename}. */
+  void pairWrites(RenameGraph.Rename rename, Write delete, Write target) {
+    delete.pairedWrite = target;
+    target.rename = rename;
+    for (Write source : writes) {
+      if (source.possibleChildren.contains(delete)) {
+        source.renameTargets.add(target);
+        target.renameSources.add(source);
+      }
+    }
+  }
+
+  /** A delete and a later save at its path can be published as one edit. */
+  boolean mayBecomeEdit(Write delete) {
+    return getWrites(delete.path).stream()
+        .anyMatch(save ->
+            !save.isDelete()
+                && save.sequence > delete.sequence
+                && (delete.isRepeatable
+                    || (save.machine.equals(delete.machine)
+                        && save.sequence < delete.acknowledgedSequence)));
   }
 
   /** Records a write whose user saw {@code seen}. An edge is certain if its key is unambiguous. */
@@ -71,7 +98,7 @@ final class History {
   void removeWrite(Write write) {
     writes.remove(write);
     getWrites(write.path).remove(write);
-    getWrites(write.path).forEach(other -> other.possibleChildren.remove(write));
+    writes.forEach(other -> other.possibleChildren.remove(write));
   }
 
   List<Write> listUnacknowledged(String machine) {
@@ -108,7 +135,7 @@ final class History {
 
   /** The saves that {@code write} overwrote before any acknowledgement can vanish with it. */
   private void markOverwrittenOptional(Write write) {
-    for (Write earlier : getWrites(write.path)) {
+    for (Write earlier : writes) {
       if (earlier.machine.equals(write.machine)
           && !earlier.isAcknowledged()
           && earlier.possibleChildren.contains(write)) {

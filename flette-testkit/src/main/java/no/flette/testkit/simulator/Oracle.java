@@ -34,7 +34,10 @@ final class Oracle {
     checkPaths(
         machine,
         shown,
-        path -> !isOpen.test(path) && unsettled.stream().noneMatch(p -> areRelated(p, path)));
+        start ->
+            history.renames.listConnectedPaths(start).stream()
+                .noneMatch(path ->
+                    isOpen.test(path) || unsettled.stream().anyMatch(p -> areRelated(p, path))));
   }
 
   /** Checks that each acknowledged version, or something that replaced it, is shown. */
@@ -92,12 +95,15 @@ final class Oracle {
       if (!write.isOptional && !isAccountedFor(write, shown)) {
         throw new Violation(classifyLoss(write), machine + " lacks " + write);
       }
-      if (shown.contains(write.getKey())
-          && history.findVersions(write.getKey()).stream()
-              .allMatch(version -> replaced.contains(version) && !version.isRepeatable)) {
-        throw new Violation(
-            Invariant.P2_REPLACED,
-            machine + " shows " + write + ", which was replaced by " + write.possibleChildren);
+      for (VersionKey key : shown) {
+        if (isShownAs(write, key)
+            && history.findVersions(key).stream()
+                .allMatch(version -> replaced.contains(version) && !version.isRepeatable)) {
+          throw new Violation(
+              Invariant.P2_REPLACED,
+              "%s shows %s as %s, which was replaced by %s"
+                  .formatted(machine, write, key, write.possibleChildren));
+        }
       }
     }
   }
@@ -113,10 +119,52 @@ final class Oracle {
     return replaced;
   }
 
-  static boolean isAccountedFor(Write write, Set<VersionKey> shown) {
-    return write.isDelete()
-        || shown.contains(write.getKey())
-        || write.possibleChildren.stream().anyMatch(child -> isAccountedFor(child, shown));
+  /** Returns whether {@code write}, or something that may have replaced it, is shown. */
+  boolean isAccountedFor(Write write, Set<VersionKey> shown) {
+    return isAccountedFor(write, shown, new HashSet<>());
+  }
+
+  private boolean isAccountedFor(Write write, Set<VersionKey> shown, Set<Write> visited) {
+    if (write.isDelete()) {
+      return true;
+    }
+    if (!visited.add(write)) {
+      return false;
+    }
+    Set<Write> oldNames = RenameGraph.listRenameAncestors(write);
+    oldNames.remove(write);
+    for (Write alias : RenameGraph.listAliases(write)) {
+      if (!oldNames.contains(alias) && shown.stream().anyMatch(key -> isShownAs(alias, key))) {
+        return true;
+      }
+      for (Write child : alias.possibleChildren) {
+        if ((alias.equals(write) || canFollowRename(child, write))
+            && isAccountedFor(child, shown, visited)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether a {@code change} that was made under another name can replace {@code version}.
+   * An edit follows every rename, and a delete only that of a directory. A second rename deletes
+   * nothing once its new name is acknowledged.
+   */
+  private boolean canFollowRename(Write change, Write version) {
+    if (!change.isDelete() || history.mayBecomeEdit(change)) {
+      return true;
+    }
+    Write newName = change.pairedWrite;
+    return (version.rename == null || version.rename.isDirectory)
+        && (newName == null
+            || !newName.isAcknowledged()
+            || !RenameGraph.listAliases(version).contains(newName));
+  }
+
+  private boolean isShownAs(Write version, VersionKey key) {
+    return version.contentId == key.contentId() && history.renames.canAppearAt(version, key.path());
   }
 
   /** Names the promise by the most likely cause of the loss. */

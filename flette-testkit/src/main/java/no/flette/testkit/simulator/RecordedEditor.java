@@ -2,7 +2,10 @@ package no.flette.testkit.simulator;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import no.flette.core.PathKeys;
 import no.flette.platform.fs.FileStat;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.WorkingCopyReader.Role;
@@ -103,18 +106,21 @@ final class RecordedEditor {
   }
 
   void renameFile(ShownVersion source, String target) throws IOException {
-    recordDelete(source);
-    moveOver(source.diskPath(), target, source.key().contentId());
+    Write delete = recordDelete(source);
+    Write save = moveOver(source.diskPath(), target, source.key().contentId());
+    context.history.pairWrites(
+        context.history.renames.addRename(source.diskPath(), target, false), delete, save);
   }
 
   /** Renames {@code source}, which holds {@code contentId}, over {@code target}. */
-  void moveOver(String source, String target, int contentId) throws IOException {
+  Write moveOver(String source, String target, int contentId) throws IOException {
     ShownVersion seen = workstation.reader.findVersion(target);
     context.world.traceMessage(workstation.name + " renames " + source + " to " + target);
     workstation.disk.renameReplacing(source, target);
     boolean mayBeUnobservable = undoesInheritedWrite(new VersionKey(target, contentId));
-    recordSave(target, contentId, seen);
-    context.history.getWrites(target).getLast().isOptional |= mayBeUnobservable;
+    Write save = recordSave(target, contentId, seen);
+    save.isOptional |= mayBeUnobservable;
+    return save;
   }
 
   /**
@@ -133,27 +139,33 @@ final class RecordedEditor {
     context.world.traceMessage(workstation.name + " renames " + source + " to " + target);
     workstation.disk.renamePath(source, target);
     syncDirectories(target);
+    Map<Write, Write> savesByDelete = new LinkedHashMap<>();
     for (ShownVersion version : moved) {
-      recordDelete(version);
-      String path = target + version.diskPath().substring(source.length());
-      recordSave(path, version.key().contentId(), null);
+      if (version.role() == Role.CONFLICT_COPY) {
+        context.republishableCopyNames.add(PathKeys.getName(version.diskPath()));
+      }
+      String path = target + version.key().path().substring(source.length());
+      savesByDelete.put(recordDelete(version), recordSave(path, version.key().contentId(), null));
     }
+    RenameGraph.Rename rename = context.history.renames.addRename(source, target, true);
+    savesByDelete.forEach((delete, save) -> context.history.pairWrites(rename, delete, save));
   }
 
   /** Saving over a conflict copy deletes that sibling and creates an ordinary file. */
-  void recordSave(String diskPath, int contentId, @Nullable ShownVersion seen) throws IOException {
+  Write recordSave(String diskPath, int contentId, @Nullable ShownVersion seen) throws IOException {
     boolean replacesSeen = seen != null && seen.key().path().equals(diskPath);
     if (seen != null && !replacesSeen) {
       recordDelete(seen);
     }
-    recordWrite(
+    return recordWrite(
         new VersionKey(diskPath, contentId),
         seen != null && replacesSeen ? List.of(seen.key()) : List.of());
   }
 
   /**
    * While a version moves from a conflict copy to the main name both show it, and removing the copy
-   * may then mean no more than removing a duplicate.
+   * may then mean no more than removing a duplicate. Otherwise it acts as a resolve, which writes
+   * the main file's content again.
    */
   Write recordDelete(ShownVersion seen) throws IOException {
     Write write =
@@ -164,6 +176,9 @@ final class RecordedEditor {
               ? null
               : workstation.reader.findVersion(seen.key().path());
       write.isOptional |= isRacing || (main != null && main.key().equals(seen.key()));
+      if (main != null) {
+        recordWrite(main.key(), List.of(main.key())).isOptional = true;
+      }
     }
     return write;
   }

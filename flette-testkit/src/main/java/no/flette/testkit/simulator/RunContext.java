@@ -27,8 +27,11 @@ final class RunContext {
   /** The lock and temporary files of the run. They can keep a deleted directory on one device. */
   final Set<String> applicationPaths = new LinkedHashSet<>();
 
-  /** Where a device without an index showed a version that may have been collected. */
-  final Set<String> expiredDiskPaths = new HashSet<>();
+  /**
+   * The names of conflict copies that may be published as ordinary files, because a device without
+   * an index showed a collected version, or because a user renamed their directory.
+   */
+  final Set<String> republishableCopyNames = new HashSet<>();
 
   int acknowledgedCount;
   int faultCount;

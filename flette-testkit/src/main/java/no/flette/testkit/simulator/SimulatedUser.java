@@ -235,6 +235,7 @@ final class SimulatedUser {
   private List<ShownVersion> listSiblings(String path) throws IOException {
     return workstation.reader.listVersions(_ -> true).stream()
         .filter(version -> version.key().path().equals(path))
+        .filter(version -> !workstation.checks.isRepublishedCopy(version))
         .toList();
   }
 

@@ -48,17 +48,17 @@ final class WorkingCopyReader {
   private final SimulatedDevice device;
   private final History history;
   private final ContentRegistry contents;
-  private final Set<String> expiredDiskPaths;
+  private final Set<String> republishableCopyNames;
 
   WorkingCopyReader(
       SimulatedDevice device,
       History history,
       ContentRegistry contents,
-      Set<String> expiredDiskPaths) {
+      Set<String> republishableCopyNames) {
     this.device = device;
     this.history = history;
     this.contents = contents;
-    this.expiredDiskPaths = expiredDiskPaths;
+    this.republishableCopyNames = republishableCopyNames;
   }
 
   static Set<VersionKey> collectKeys(List<ShownVersion> shown) {
@@ -140,7 +140,9 @@ final class WorkingCopyReader {
         return new ShownVersion(diskPath, key, ownerPath, role, type);
       }
       ShownVersion republished =
-          expiredDiskPaths.contains(ownerPath) ? identifyCopy(ownerPath, contentId, type) : null;
+          republishableCopyNames.contains(PathKeys.getName(ownerPath))
+              ? identifyCopy(ownerPath, contentId, type)
+              : null;
       if (republished != null) {
         return new ShownVersion(diskPath, republished.key(), ownerPath, role, type);
       }

@@ -75,7 +75,8 @@ final class Workstation {
     disk = device.getDisk();
     supervisor = new Supervisor(context, device);
     reader =
-        new WorkingCopyReader(device, context.history, context.contents, context.expiredDiskPaths);
+        new WorkingCopyReader(
+            device, context.history, context.contents, context.republishableCopyNames);
     editor = new RecordedEditor(context, this);
     saves = new ApplicationSaves(context, this);
     checks = new DeviceChecks(context, this);

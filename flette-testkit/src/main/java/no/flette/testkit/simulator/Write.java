@@ -2,6 +2,7 @@ package no.flette.testkit.simulator;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One save or delete of one path by a simulated user, and its edges in the ancestry graph. */
 final class Write {
@@ -21,6 +22,18 @@ final class Write {
 
   /** The writes that may have replaced this version; a superset of the certain ones. */
   final List<Write> possibleChildren = new ArrayList<>();
+
+  /** For the new name in a rename, the versions that the old name may have shown. */
+  final List<Write> renameSources = new ArrayList<>();
+
+  /** The inverse of {@link #renameSources}. */
+  final List<Write> renameTargets = new ArrayList<>();
+
+  /** The rename that gave this version its path. */
+  RenameGraph.@Nullable Rename rename;
+
+  /** For the delete of the old name in a rename, the write of the new name. */
+  @Nullable Write pairedWrite;
 
   /** When the user's action ended; later than {@link #sequence} for a command. */
   long completedSequence;

@@ -24,6 +24,7 @@ class CheckerTest {
   private static final String SECOND = "d001";
   private static final String READER = "d002";
   private static final String PATH = "shared/plan.dwg";
+  private static final String RENAMED_PATH = "shared/final.dwg";
   private static final String COPY = "shared/plan.conflict-d001-20270107-101500-3fa9c1.dwg";
   private static final String NO_SPACE = "No space left on device";
   private static final long RETENTION_MILLIS = 60_000;
@@ -319,6 +320,68 @@ class CheckerTest {
     assertThat(String.join("\n", PathTrace.formatTrace(createPlan(), eventsByNode, PATH)))
         .containsSubsequence("d000 SAVE_BY_SWAP v1", "d001 shows " + PATH, "PAUSE", COPY)
         .doesNotContain("other.dwg");
+  }
+
+  @Test
+  void acceptsAnEditThatFollowsARename() {
+    renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
+    saveFile(SECOND, "v2", "v1");
+
+    assertThat(finishWith(Map.of(RENAMED_PATH, "v2"))).isEmpty();
+  }
+
+  @Test
+  void rejectsARenameThatDropsAConcurrentEdit() {
+    renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
+    saveFile(SECOND, "v2", "v1");
+
+    assertThat(finishWith(Map.of(RENAMED_PATH, "v1"))).containsExactly(Promise.P1);
+  }
+
+  @Test
+  void rejectsAVersionAtAPathToWhichNoRenameLeads() {
+    renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
+
+    assertThat(finishWith(Map.of("shared/other.dwg", "v1"))).contains(Promise.INTEGRITY);
+  }
+
+  @Test
+  void rejectsADeleteThatFollowsTheRenameOfItsFile() {
+    renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
+    runOperation(SECOND, OperationKind.DELETE, "delete", "v1");
+
+    assertThat(finishWith(Map.of())).containsExactly(Promise.P1);
+  }
+
+  @Test
+  void acceptsADeleteThatFollowsTheRenameOfItsDirectory() {
+    renamePath(FIRST, OperationKind.RENAME_DIRECTORY, "shared", "final");
+    runOperation(SECOND, OperationKind.DELETE, "delete", "v1");
+
+    assertThat(finishWith(Map.of())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void requiresOneNameAfterTwoRenames(boolean isShown) {
+    renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
+    renamePath(SECOND, OperationKind.RENAME, PATH, "shared/issued.dwg");
+
+    assertThat(finishWith(isShown ? Map.of(RENAMED_PATH, "v1") : Map.of()))
+        .isEqualTo(isShown ? List.of() : List.of(Promise.P1));
+  }
+
+  /** Renames {@code PATH}, which holds the first version, or its directory. */
+  private void renamePath(String device, OperationKind kind, String source, String target) {
+    addEvent(device, new Event.OperationStarted(advanceTime(), target, kind, source, target, 0));
+    addEvent(
+        device,
+        new Event.OperationEnded(
+            advanceTime(),
+            target,
+            List.of(new FileContent(PATH.replace(source, target), "v1")),
+            List.of(new FileContent(PATH, "v1"))));
+    addEvent(device, new Event.Acknowledged(advanceTime(), advanceTime()));
   }
 
   /** Lets {@code FIRST} show a replaced version after a wait that reports {@code blocked}. */

@@ -23,9 +23,9 @@ class WorkingCopyReaderTest {
   private final SimulatedDevice device = new SimulatedCluster(1, 10, 1).getDevice(0);
   private final History history = new History(() -> 0);
   private final ContentRegistry contents = new ContentRegistry(new SplittableRandom(1));
-  private final Set<String> expiredDiskPaths = new HashSet<>();
+  private final Set<String> republishableCopyNames = new HashSet<>();
   private final WorkingCopyReader reader =
-      new WorkingCopyReader(device, history, contents, expiredDiskPaths);
+      new WorkingCopyReader(device, history, contents, republishableCopyNames);
   private final VersionKey key = new VersionKey("a.dwg", contents.createContent(64));
 
   @BeforeEach
@@ -36,7 +36,7 @@ class WorkingCopyReaderTest {
 
   @Test
   void copyOfAnExpiredCopyShowsTheOriginalVersion() throws IOException {
-    expiredDiskPaths.add(COPY_PATH);
+    republishableCopyNames.add(COPY_PATH);
     assertThat(reader.findVersion(NESTED_COPY_PATH))
         .isEqualTo(
             new ShownVersion(
@@ -51,7 +51,7 @@ class WorkingCopyReaderTest {
 
   @Test
   void copyOfAnExpiredCopyWithOtherBytesIsRejected() throws IOException {
-    expiredDiskPaths.add(COPY_PATH);
+    republishableCopyNames.add(COPY_PATH);
     device.getDisk().writeFile(NESTED_COPY_PATH, contents.getBytes(contents.createContent(64)));
     assertThatThrownBy(() -> reader.findVersion(NESTED_COPY_PATH))
         .hasMessageContaining("which no user saved");

@@ -1,0 +1,69 @@
+package no.flette.testkit.checker;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import no.flette.core.PathKeys;
+
+/**
+ * Relates the paths of a run. Each rename changes one path component to a name never used before.
+ */
+final class RenamedPaths {
+  private final Map<String, String> oldNamesByNewName = new HashMap<>();
+  private final Set<String> republishableCopyNames = new HashSet<>();
+
+  RenamedPaths(List<Operation> operations) {
+    for (Operation operation : operations) {
+      // A renamed copy becomes a new file.
+      if (operation.getKind().isRename() && !FileNames.isCopy(operation.start().path())) {
+        oldNamesByNewName.put(
+            PathKeys.getName(operation.start().target()),
+            PathKeys.getName(operation.start().path()));
+        operation.written().stream()
+            .map(written -> PathKeys.getName(written.file()))
+            .filter(FileNames::isCopy)
+            .forEach(republishableCopyNames::add);
+      }
+    }
+  }
+
+  /**
+   * Returns the path that {@code file}, or the file of which it is a copy, had before any rename.
+   */
+  String findOrigin(String file) {
+    return Stream.of(splitPath(file)).map(this::findFirstName).collect(joining("/"));
+  }
+
+  /**
+   * Returns whether renames can carry a version that was written at {@code source} to {@code file}.
+   */
+  boolean canFollow(String source, String file) {
+    String[] sourceNames = splitPath(source);
+    String[] names = splitPath(file);
+    return findOrigin(source).equals(findOrigin(file))
+        && IntStream.range(0, names.length)
+            .allMatch(index ->
+                names[index].equals(sourceNames[index])
+                    || oldNamesByNewName.containsKey(names[index]));
+  }
+
+  /** Returns whether a rename of its directory may have made the copy an ordinary file. */
+  boolean isRepublishableCopy(String file) {
+    return republishableCopyNames.contains(PathKeys.getName(file));
+  }
+
+  private String findFirstName(String name) {
+    String oldName = oldNamesByNewName.get(name);
+    return oldName == null ? name : findFirstName(oldName);
+  }
+
+  private static String[] splitPath(String file) {
+    return FileNames.getOriginalPath(file).split("/", -1);
+  }
+}

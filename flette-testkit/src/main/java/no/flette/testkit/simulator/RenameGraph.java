@@ -1,0 +1,114 @@
+package no.flette.testkit.simulator;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * The users' renames, and the paths to which they can carry a version.
+ *
+ * <p>Whether a rename is published as a move, or as a delete and a create, depends on what the
+ * device had scanned and merged. No user sees that, so the graph allows both. {@link RenameRaces}
+ * checks the exact outcomes from known states.
+ */
+final class RenameGraph {
+  /** One rename of a file, or of a directory with everything below it. */
+  static final class Rename {
+    final String source;
+    final String target;
+    final boolean isDirectory;
+
+    private Rename(String source, String target, boolean isDirectory) {
+      this.source = source;
+      this.target = target;
+      this.isDirectory = isDirectory;
+    }
+
+    private Stream<String> mapPath(String path, String from, String to) {
+      return path.equals(from) || (isDirectory && path.startsWith(from + "/"))
+          ? Stream.of(to + path.substring(from.length()))
+          : Stream.empty();
+    }
+  }
+
+  private final List<Rename> renames = new ArrayList<>();
+
+  /** A directory's {@code target} must be a new top-level name, which keeps the graph finite. */
+  Rename addRename(String source, String target, boolean isDirectory) {
+    renames.add(new Rename(source, target, isDirectory));
+    return renames.getLast();
+  }
+
+  /** Returns {@code path} and every path that renames connect it with, in either direction. */
+  Set<String> listConnectedPaths(String path) {
+    return listConnectedPaths(path, renames);
+  }
+
+  /** Returns whether {@code version} was written at {@code path}, or can follow renames to it. */
+  boolean canAppearAt(Write version, String path) {
+    if (version.path.equals(path)) {
+      return true;
+    }
+    if (renames.isEmpty() || !hasSameExtension(version.path, path)) {
+      return false;
+    }
+    // A rename that is known to have carried the version has a write of its own for its target.
+    List<Rename> usable = new ArrayList<>(renames);
+    if (!version.isRepeatable) {
+      version.renameTargets.stream()
+          .filter(target -> target.renameSources.size() == 1)
+          .forEach(target -> usable.remove(target.rename));
+    }
+    Set<String> connected = listConnectedPaths(version.path, usable);
+    listRenameAncestors(version).forEach(ancestor -> usable.remove(ancestor.rename));
+    return usable.stream()
+        .flatMap(rename -> rename.mapPath(path, rename.target, rename.source))
+        .anyMatch(connected::contains);
+  }
+
+  /** Returns {@code version} and the writes that may be the same version under other names. */
+  static List<Write> listAliases(Write version) {
+    return computeClosure(
+            version, w -> Stream.concat(w.renameSources.stream(), w.renameTargets.stream()))
+        .stream()
+        .filter(alias -> hasSameExtension(alias.path, version.path))
+        .toList();
+  }
+
+  /** Returns {@code version} and the writes that it was renamed from. */
+  static Set<Write> listRenameAncestors(Write version) {
+    return computeClosure(version, write -> write.renameSources.stream());
+  }
+
+  private static Set<String> listConnectedPaths(String start, List<Rename> renames) {
+    return computeClosure(
+        start,
+        path ->
+            renames.stream()
+                .flatMap(rename ->
+                    Stream.concat(
+                        rename.mapPath(path, rename.source, rename.target),
+                        rename.mapPath(path, rename.target, rename.source))));
+  }
+
+  /** Nothing follows a change of the extension, such as a rename to a backup name. */
+  private static boolean hasSameExtension(String first, String second) {
+    return getExtension(first).equals(getExtension(second));
+  }
+
+  private static String getExtension(String path) {
+    int dotIndex = path.lastIndexOf('.');
+    return dotIndex > path.lastIndexOf('/') ? path.substring(dotIndex) : "";
+  }
+
+  private static <T> Set<T> computeClosure(T start, Function<T, Stream<T>> listNeighbors) {
+    Set<T> visited = new LinkedHashSet<>(List.of(start));
+    for (List<T> pending = new ArrayList<>(visited); !pending.isEmpty(); ) {
+      listNeighbors.apply(pending.removeLast()).filter(visited::add).forEach(pending::add);
+    }
+    return visited;
+  }
+}

@@ -1,0 +1,101 @@
+package no.flette.testkit.simulator;
+
+import static no.flette.testkit.simulator.OracleTest.assertViolation;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import java.util.List;
+import java.util.Set;
+import no.flette.testkit.simulator.Violation.Invariant;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Feeds the oracle good and bad outcomes of changes that all start from content 1 at one path. */
+class RenameOracleTest {
+  private static final String PATH = "draft/a.dwg";
+  private static final VersionKey ORIGINAL = new VersionKey(PATH, 1);
+
+  private final History history = new History(() -> 0);
+  private final Oracle oracle = new Oracle(history);
+
+  @BeforeEach
+  void writeOriginal() {
+    history.addWrite("w", ORIGINAL, List.of());
+  }
+
+  @Test
+  void editMayFollowButMustSurvive() {
+    renamePath("x", PATH, "b.dwg");
+    changeOriginal("y", 2);
+    assertAccepted(new VersionKey("b.dwg", 2));
+    assertRejected(Invariant.P4_UNSEEN_KEPT, new VersionKey("b.dwg", 1));
+  }
+
+  @Test
+  void versionAppearsOnlyWhereRenamesLead() {
+    renamePath("x", "draft", "final");
+    renamePath("y", PATH, "draft/b.dwg");
+    renamePath("z", PATH, "draft/a.bak");
+    changeOriginal("w", 2);
+    assertThat(history.findVersions(new VersionKey("final/b.dwg", 2))).hasSize(1);
+    assertThat(history.findVersions(new VersionKey("final/c.dwg", 2))).isEmpty();
+    assertThat(history.findVersions(new VersionKey("draft/a.bak", 2))).isEmpty();
+  }
+
+  @Test
+  void oldNameMustDisappear() {
+    renamePath("x", PATH, "b.dwg");
+    assertRejected(Invariant.P2_REPLACED, ORIGINAL, new VersionKey("b.dwg", 1));
+  }
+
+  @Test
+  void editAfterARenameReplacesTheVersion() {
+    renamePath("x", PATH, "b.dwg");
+    history.addWrite("y", new VersionKey("b.dwg", 2), List.of(new VersionKey("b.dwg", 1)));
+    assertRejected(Invariant.P2_REPLACED, new VersionKey("b.dwg", 1), new VersionKey("b.dwg", 2));
+  }
+
+  @Test
+  void twoRenamesMustLeaveOneName() {
+    renamePath("x", "draft", "final");
+    renamePath("y", "draft", "issued");
+    assertAccepted(new VersionKey("issued/a.dwg", 1));
+    assertRejected(Invariant.P5_VISIBLE);
+  }
+
+  @Test
+  void deleteMayFollowADirectory() {
+    renamePath("x", "draft", "final");
+    changeOriginal("y", Write.NO_CONTENT);
+    assertAccepted();
+  }
+
+  @Test
+  void renamedFileMustSurviveADelete() {
+    renamePath("x", PATH, "b.dwg");
+    changeOriginal("y", Write.NO_CONTENT);
+    assertAccepted(new VersionKey("b.dwg", 1));
+    assertRejected(Invariant.P5_VISIBLE);
+  }
+
+  private Write changeOriginal(String machine, int contentId) {
+    return history.addWrite(machine, new VersionKey(PATH, contentId), List.of(ORIGINAL));
+  }
+
+  private void renamePath(String machine, String source, String target) {
+    Write delete = changeOriginal(machine, Write.NO_CONTENT);
+    Write save =
+        history.addWrite(machine, new VersionKey(PATH.replace(source, target), 1), List.of());
+    history.pairWrites(
+        history.renames.addRename(source, target, !source.equals(PATH)), delete, save);
+    history.acknowledgeOperations(machine, _ -> true);
+  }
+
+  private void assertAccepted(VersionKey... shown) {
+    assertThatCode(() -> oracle.checkConverged("r", Set.of(shown))).doesNotThrowAnyException();
+  }
+
+  private void assertRejected(Invariant expected, VersionKey... shown) {
+    assertViolation(expected, () -> oracle.checkConverged("r", Set.of(shown)));
+  }
+}
