@@ -1,5 +1,6 @@
 package no.flette.simulation;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,10 +87,24 @@ public final class SimulatedNode {
     SimulatedProcess owner = process;
     return new KeyValueStore.Factory() {
       @Override
-      public KeyValueStore openStore(String storeName) {
+      public KeyValueStore openStore(String storeName) throws IOException {
         owner.requireAlive();
-        return new SimulatedStore(
-            owner, storeName, stores.computeIfAbsent(storeName, _ -> new StoreState()));
+        StoreState state = stores.computeIfAbsent(storeName, _ -> new StoreState());
+        state.requireIntact(storeName);
+        return new SimulatedStore(owner, storeName, state);
+      }
+
+      @Override
+      public List<KeyValueStore.Row> salvageRows(String storeName, byte[] fromKey, byte[] toKey) {
+        owner.requireAlive();
+        return stores
+            .getOrDefault(storeName, new StoreState())
+            .rows
+            .subMap(fromKey, toKey)
+            .entrySet()
+            .stream()
+            .map(row -> new KeyValueStore.Row(row.getKey(), row.getValue()))
+            .toList();
       }
 
       @Override
@@ -98,6 +113,12 @@ public final class SimulatedNode {
         stores.remove(storeName);
       }
     };
+  }
+
+  /** Makes each store report damage at its next commit or open, as the real store would. */
+  public void damageStores() {
+    world.traceMessage(name + " has damaged stores");
+    stores.values().forEach(state -> state.isDamaged = true);
   }
 
   /** Returns the size of all keys and values in this node's stores. */

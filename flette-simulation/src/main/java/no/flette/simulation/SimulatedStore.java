@@ -60,6 +60,7 @@ final class SimulatedStore implements KeyValueStore, SimulatedProcess.Resource {
   public void commitWrites() {
     requireOpen();
     try {
+      state.requireIntact(name);
       process.beforeOperation(Operation.STORE_COMMIT, name, "");
     } catch (IOException e) {
       state.rollBack();
@@ -75,6 +76,12 @@ final class SimulatedStore implements KeyValueStore, SimulatedProcess.Resource {
       throw createClosedException();
     }
     state.syncCommits();
+  }
+
+  @Override
+  public void markDamaged() {
+    process.requireAlive();
+    state.isDamaged = true;
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import no.flette.platform.store.StoreDamagedException;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a key-value store, with an undo log that reaches back to the last sync. */
@@ -14,11 +15,18 @@ final class StoreState {
 
   final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private final List<List<Undo>> unsyncedCommits = new ArrayList<>();
+  boolean isDamaged;
   private List<Undo> transaction = new ArrayList<>();
 
   /** Sets the value of {@code key}, or deletes the row if {@code value} is null. */
   void writeValue(byte[] key, byte @Nullable [] value) {
     transaction.add(new Undo(key, setRow(key, value)));
+  }
+
+  void requireIntact(String name) throws StoreDamagedException {
+    if (isDamaged) {
+      throw new StoreDamagedException("store " + name + " is damaged");
+    }
   }
 
   void commitWrites() {
@@ -49,6 +57,7 @@ final class StoreState {
   StoreState copyCommitted() {
     StoreState copy = new StoreState();
     copy.rows.putAll(rows);
+    copy.isDamaged = isDamaged;
     copy.undoWrites(transaction);
     return copy;
   }

@@ -61,6 +61,11 @@ final class ChecksummedStore implements KeyValueStore {
   }
 
   @Override
+  public void markDamaged() {
+    store.markDamaged();
+  }
+
+  @Override
   public void close() throws IOException {
     store.close();
   }

@@ -1,6 +1,9 @@
 package no.flette.platform.store;
 
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,9 @@ final class CommitRecord {
   private static final int HEADER_BYTES = 16;
   private static final int INITIAL_CAPACITY_BYTES = 1024;
   private static final int DELETE = -1;
+
+  /** Lets a search for records reject most offsets without computing a checksum. */
+  private static final long MAX_COMMIT_NUMBER = 1L << 44;
 
   private ByteBuffer bytes = ByteBuffer.allocate(INITIAL_CAPACITY_BYTES).position(HEADER_BYTES);
 
@@ -52,22 +58,45 @@ final class CommitRecord {
   static long replayLog(ByteBuffer log, long lastCommit, WriteBuffer target) {
     long appliedCommit = lastCommit;
     int offset = 0;
-    while (log.limit() - offset >= HEADER_BYTES) {
-      int length = log.getInt(offset + LENGTH_OFFSET);
-      if (length < HEADER_BYTES || length > log.limit() - offset) {
-        break;
-      }
-      ByteBuffer record = log.slice(offset, length);
-      if (record.getInt(0) != computeChecksum(record)) {
-        break;
-      }
+    for (ByteBuffer record; (record = findRecord(log, offset)) != null; offset += record.limit()) {
       if (record.getLong(COMMIT_NUMBER_OFFSET) == appliedCommit + 1) {
         applyWrites(record.position(HEADER_BYTES), target);
         appliedCommit++;
       }
-      offset += length;
     }
     return appliedCommit;
+  }
+
+  /** Returns the writes of all intact records of damaged {@code logs}, skipping any gaps. */
+  static WriteBuffer salvageLogs(List<ByteBuffer> logs) {
+    Map<Long, ByteBuffer> recordsByNumber = new TreeMap<>();
+    for (ByteBuffer log : logs) {
+      int offset = 0;
+      while (offset < log.limit()) {
+        ByteBuffer record = findRecord(log, offset);
+        if (record != null) {
+          recordsByNumber.put(record.getLong(COMMIT_NUMBER_OFFSET), record);
+        }
+        offset += record == null ? 1 : record.limit();
+      }
+    }
+    var writes = new WriteBuffer();
+    recordsByNumber.values().forEach(record -> applyWrites(record.position(HEADER_BYTES), writes));
+    return writes;
+  }
+
+  /** Returns the record at {@code offset}, or null unless an intact one starts there. */
+  private static @Nullable ByteBuffer findRecord(ByteBuffer log, int offset) {
+    int remainingBytes = log.limit() - offset;
+    int length = remainingBytes < HEADER_BYTES ? 0 : log.getInt(offset + LENGTH_OFFSET);
+    if (length < HEADER_BYTES
+        || length > remainingBytes
+        || Long.compareUnsigned(log.getLong(offset + COMMIT_NUMBER_OFFSET), MAX_COMMIT_NUMBER)
+            > 0) {
+      return null;
+    }
+    ByteBuffer record = log.slice(offset, length);
+    return record.getInt(0) == computeChecksum(record) ? record : null;
   }
 
   private static void applyWrites(ByteBuffer writes, WriteBuffer target) {

@@ -20,6 +20,12 @@ public interface KeyValueStore extends Closeable {
   interface Factory {
     KeyValueStore openStore(String name) throws IOException;
 
+    /**
+     * Returns what is readable of a key range of a damaged store that is not open. Rows can be
+     * missing, stale or altered.
+     */
+    List<Row> salvageRows(String name, byte[] fromKey, byte[] toKey) throws IOException;
+
     /** Durably deletes a store that is not open. A crash leaves it whole, damaged or deleted. */
     void deleteStore(String name) throws IOException;
   }
@@ -50,6 +56,9 @@ public interface KeyValueStore extends Closeable {
 
   /** Hints that the store is idle. Does not block, and changes neither content nor durability. */
   default void releaseMemory() {}
+
+  /** Makes the next open fail with a {@link StoreDamagedException}, after a wrong row was read. */
+  void markDamaged();
 
   /** Blocks until earlier commits are durable. Thread-safe; call it on a worker thread. */
   void syncCommits() throws IOException;

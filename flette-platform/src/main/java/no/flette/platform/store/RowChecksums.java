@@ -3,7 +3,7 @@ package no.flette.platform.store;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
-/** Appends to a row's value the CRC32C of its key and payload. A store verifies nothing itself. */
+/** Appends to a row's value the CRC32C of its key and payload. A store verifies no single read. */
 public final class RowChecksums {
   private RowChecksums() {}
 
@@ -23,7 +23,7 @@ public final class RowChecksums {
         : -1;
   }
 
-  private static int computeChecksum(byte[] key, byte[] payload, int length) {
+  static int computeChecksum(byte[] key, byte[] payload, int length) {
     CRC32C checksum = new CRC32C();
     checksum.update(key);
     checksum.update(payload, 0, length);

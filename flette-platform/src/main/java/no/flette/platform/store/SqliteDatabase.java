@@ -11,10 +11,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import no.flette.platform.store.KeyValueStore.Row;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.sqlite.SQLiteConfig;
+import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
 import org.sqlite.SQLiteOpenMode;
 
 /**
@@ -24,7 +28,11 @@ import org.sqlite.SQLiteOpenMode;
  * query. Its monitor is never held during a write or an fsync.
  */
 final class SqliteDatabase implements AutoCloseable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final int VERIFIED_SLICE_ROWS = 4096;
+  private static final String SELECT_VALUE = "SELECT value FROM entries WHERE key = ?";
+  private static final String SELECT_RANGE =
+      "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key";
   private static final int CACHE_KIB = 1024;
   private static final int MAX_BATCH_ROWS = 1024;
 
@@ -41,33 +49,79 @@ final class SqliteDatabase implements AutoCloseable {
   /** The bytes to flush until the next check. It reads the file, so it costs 4 bytes per byte. */
   private final AtomicLong bytesUntilCompactionCheck = new AtomicLong();
 
+  /**
+   * Excludes the users of {@link #writer} and {@link #digest}. Fair, so no scan starves a flush.
+   */
+  private final ReentrantLock writerLock = new ReentrantLock(true);
+
+  private final RowDigest digest;
+
+  /** Stays set after a failed flush, whose rollback must not look like damage. */
+  private boolean isDigestUncommitted;
+
+  /** Opens the file, and creates or migrates its schema. */
   SqliteDatabase(Path path) throws IOException, SQLException {
-    SqliteLibrary.loadLibrary();
     writer = openConnection(path);
+    Connection connection = null;
     try {
       initializeSchema();
-      reader = openConnection(path);
+      digest = new RowDigest(queryLong(writer, "SELECT row_digest FROM progress"));
+      connection = openConnection(path);
+      connection.setAutoCommit(false);
+      selectValue = connection.prepareStatement(SELECT_VALUE);
+      selectRange = connection.prepareStatement(SELECT_RANGE);
     } catch (IOException | SQLException e) {
-      writer.close();
-      throw e;
+      try (writer;
+          var _ = connection) {
+        throw e;
+      }
     }
-    reader.setAutoCommit(false);
-    selectValue = reader.prepareStatement("SELECT value FROM entries WHERE key = ?");
-    selectRange =
-        reader.prepareStatement(
-            "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key");
+    reader = connection;
+  }
+
+  /** Returns whether the file exists and needs no migration. Fails for an unknown version. */
+  static boolean hasCurrentFormat(Path path) throws IOException, SQLException {
+    try (Connection connection = openConnection(path)) {
+      return readVersion(connection) == FORMAT_VERSION;
+    }
+  }
+
+  /** Returns whether {@code error} shows that the file or its schema is corrupt. */
+  static boolean isCorruption(SQLException error) {
+    // The statements are constant, so SQLITE_ERROR means a missing table or column.
+    return Stream.of(
+            SQLiteErrorCode.SQLITE_CORRUPT,
+            SQLiteErrorCode.SQLITE_NOTADB,
+            SQLiteErrorCode.SQLITE_ERROR)
+        .anyMatch(code -> code.code == error.getErrorCode());
+  }
+
+  /** Returns the rows of a range of a damaged file, up to the first that is unreadable. */
+  static List<Row> salvageRange(Path path, byte[] fromKey, byte[] toKey) throws IOException {
+    List<Row> rows = new ArrayList<>();
+    try (Connection connection = openConnection(path);
+        PreparedStatement select = connection.prepareStatement(SELECT_RANGE)) {
+      select.setBytes(1, fromKey);
+      select.setBytes(2, toKey);
+      try (ResultSet result = select.executeQuery()) {
+        for (Row row; (row = readRow(result)) != null; ) {
+          rows.add(row);
+        }
+      }
+    } catch (SQLException e) {
+      LoggerFactory.getLogger(SqliteDatabase.class)
+          .warn("cannot salvage all rows of {}: {}", path, e.getMessage());
+    }
+    return rows;
   }
 
   /** Returns the number of the last commit that the database holds. */
   long readFlushedCommit() throws SQLException {
-    return queryLong("SELECT flushed_commit FROM progress");
+    return queryLong(writer, "SELECT flushed_commit FROM progress");
   }
 
   synchronized byte @Nullable [] readValue(byte[] key) throws SQLException {
-    selectValue.setBytes(1, key);
-    try (ResultSet result = selectValue.executeQuery()) {
-      return result.next() ? result.getBytes(1) : null;
-    }
+    return queryValue(selectValue, key);
   }
 
   /** Returns the first {@code limit} rows of a range as they are after {@code buffers} apply. */
@@ -76,8 +130,7 @@ final class SqliteDatabase implements AutoCloseable {
     selectRange.setBytes(1, fromKey);
     selectRange.setBytes(2, toKey);
     try (ResultSet result = selectRange.executeQuery()) {
-      RowCursor cursor =
-          () -> result.next() ? new Row(result.getBytes(1), result.getBytes(2)) : null;
+      RowCursor cursor = () -> readRow(result);
       for (WriteBuffer buffer : buffers) {
         cursor = new RowCursor.Overlay(buffer, fromKey, toKey, cursor);
       }
@@ -101,12 +154,49 @@ final class SqliteDatabase implements AutoCloseable {
 
   /** Applies {@code buffer} in one durable transaction, which later reads see. */
   void flushBuffer(WriteBuffer buffer, long lastCommit) throws SQLException {
-    executeSql("BEGIN IMMEDIATE");
-    writeEntries(buffer);
-    executeSql("UPDATE progress SET flushed_commit = " + lastCommit);
-    executeSql("COMMIT");
-    bytesUntilCompactionCheck.addAndGet(-buffer.getWrittenBytes());
-    truncateWal();
+    writerLock.lock();
+    try {
+      executeSql("BEGIN IMMEDIATE");
+      isDigestUncommitted = true;
+      writeEntries(buffer);
+      executeSql(
+          "UPDATE progress SET flushed_commit = "
+              + lastCommit
+              + ", row_digest = "
+              + digest.getExpectedSum());
+      executeSql("COMMIT");
+      isDigestUncommitted = false;
+      bytesUntilCompactionCheck.addAndGet(-buffer.getWrittenBytes());
+      truncateWal();
+    } finally {
+      writerLock.unlock();
+    }
+  }
+
+  /** Continues the comparison of the rows with their digest. Returns whether rows remain. */
+  boolean verifySlice() throws SQLException, StoreDamagedException {
+    writerLock.lock();
+    try (var select =
+        writer.prepareStatement("SELECT key, value FROM entries WHERE key >= ? ORDER BY key")) {
+      if (isDigestUncommitted) {
+        return false;
+      }
+      select.setBytes(1, digest.getCursorKey());
+      try (ResultSet result = select.executeQuery()) {
+        for (int rowCount = 0; rowCount < VERIFIED_SLICE_ROWS; rowCount++) {
+          Row row = readRow(result);
+          if (row == null) {
+            digest.finishScan();
+            executeSql("PRAGMA shrink_memory");
+            return false;
+          }
+          digest.scanRow(row);
+        }
+        return true;
+      }
+    } finally {
+      writerLock.unlock();
+    }
   }
 
   boolean isCompactionCheckDue() {
@@ -115,9 +205,18 @@ final class SqliteDatabase implements AutoCloseable {
 
   /** Rewrites the file if much of it is unused, because SQLite never joins half-empty pages. */
   void compactIfSparse() throws SQLException {
-    long pageBytes = queryLong("PRAGMA page_size");
-    long fileBytes = pageBytes * queryLong("PRAGMA page_count");
-    long usedBytes = queryLong("SELECT sum(pgsize - unused) FROM dbstat");
+    writerLock.lock();
+    try {
+      vacuumIfSparse();
+    } finally {
+      writerLock.unlock();
+    }
+  }
+
+  private void vacuumIfSparse() throws SQLException {
+    long pageBytes = queryLong(writer, "PRAGMA page_size");
+    long fileBytes = pageBytes * queryLong(writer, "PRAGMA page_count");
+    long usedBytes = queryLong(writer, "SELECT sum(pgsize - unused) FROM dbstat");
     bytesUntilCompactionCheck.set(Math.max(MIN_COMPACTION_BYTES, usedBytes / 4));
     if (fileBytes >= MIN_COMPACTION_BYTES && usedBytes < (1 - MAX_UNUSED_SHARE) * fileBytes) {
       try {
@@ -154,11 +253,15 @@ final class SqliteDatabase implements AutoCloseable {
 
   /** Keys are distinct, so the order between puts and deletes does not matter. */
   private void writeEntries(WriteBuffer buffer) throws SQLException {
-    try (var put = writer.prepareStatement("INSERT OR REPLACE INTO entries VALUES (?, ?)");
+    try (var select = writer.prepareStatement(SELECT_VALUE);
+        var put = writer.prepareStatement("INSERT OR REPLACE INTO entries VALUES (?, ?)");
         var delete = writer.prepareStatement("DELETE FROM entries WHERE key = ?")) {
       int rowCount = 0;
       for (Map.Entry<byte[], byte[]> entry : buffer.getEntries().entrySet()) {
-        if (WriteBuffer.isTombstone(entry.getValue())) {
+        boolean isDelete = WriteBuffer.isTombstone(entry.getValue());
+        digest.replaceRow(
+            entry.getKey(), queryValue(select, entry.getKey()), isDelete ? null : entry.getValue());
+        if (isDelete) {
           delete.setBytes(1, entry.getKey());
           delete.addBatch();
         } else {
@@ -176,22 +279,59 @@ final class SqliteDatabase implements AutoCloseable {
   }
 
   private void initializeSchema() throws IOException, SQLException {
-    long version = queryLong("PRAGMA user_version");
-    if (version != 0 && version != FORMAT_VERSION) {
-      throw new IOException(
-          "format version " + version + " is not supported; expected " + FORMAT_VERSION);
-    }
+    long version = readVersion(writer);
     executeSql("PRAGMA journal_mode = WAL");
     executeSql("PRAGMA synchronous = FULL");
     executeSql("PRAGMA fullfsync = ON");
     executeSql("PRAGMA wal_autocheckpoint = 0");
+    if (version == FORMAT_VERSION) {
+      return;
+    }
+    executeSql("BEGIN IMMEDIATE");
     if (version == 0) {
-      executeSql("BEGIN IMMEDIATE");
       executeSql("CREATE TABLE entries (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID");
       executeSql("CREATE TABLE progress AS SELECT 0 AS flushed_commit");
-      executeSql("PRAGMA user_version = " + FORMAT_VERSION);
-      executeSql("COMMIT");
     }
+    RowDigest initial = new RowDigest(0);
+    try (Statement statement = writer.createStatement();
+        ResultSet result = statement.executeQuery("SELECT key, value FROM entries")) {
+      for (Row row; (row = readRow(result)) != null; ) {
+        initial.replaceRow(row.key(), null, row.value());
+      }
+    }
+    executeSql("ALTER TABLE progress ADD COLUMN row_digest INTEGER");
+    executeSql("UPDATE progress SET row_digest = " + initial.getExpectedSum());
+    executeSql("PRAGMA user_version = " + FORMAT_VERSION);
+    executeSql("COMMIT");
+  }
+
+  private static long readVersion(Connection connection) throws IOException, SQLException {
+    long version = queryLong(connection, "PRAGMA user_version");
+    if (version < 0 || version > FORMAT_VERSION) {
+      throw new IOException(
+          "format version " + version + " is not supported; expected at most " + FORMAT_VERSION);
+    }
+    return version;
+  }
+
+  private static byte @Nullable [] queryValue(PreparedStatement select, byte[] key)
+      throws SQLException {
+    select.setBytes(1, key);
+    try (ResultSet result = select.executeQuery()) {
+      return result.next() ? result.getBytes(1) : null;
+    }
+  }
+
+  private static @Nullable Row readRow(ResultSet result) throws SQLException {
+    if (!result.next()) {
+      return null;
+    }
+    byte[] key = result.getBytes(1);
+    byte[] value = result.getBytes(2);
+    if (key == null || value == null) {
+      throw new SQLiteException("a row has a NULL column", SQLiteErrorCode.SQLITE_CORRUPT);
+    }
+    return new Row(key, value);
   }
 
   private void executeSql(String sql) throws SQLException {
@@ -200,17 +340,18 @@ final class SqliteDatabase implements AutoCloseable {
     }
   }
 
-  private long queryLong(String sql) throws SQLException {
-    try (Statement statement = writer.createStatement();
+  private static long queryLong(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(sql)) {
       if (!result.next()) {
-        throw new SQLException("no row returned by: " + sql);
+        throw new SQLiteException("no row returned by: " + sql, SQLiteErrorCode.SQLITE_CORRUPT);
       }
       return result.getLong(1);
     }
   }
 
-  private static Connection openConnection(Path path) throws SQLException {
+  private static Connection openConnection(Path path) throws IOException, SQLException {
+    SqliteLibrary.loadLibrary();
     var config = new SQLiteConfig();
     config.setCacheSize(-CACHE_KIB);
     config.setGetGeneratedKeys(false);

@@ -1,9 +1,8 @@
 package no.flette.platform.store;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -11,8 +10,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import no.flette.platform.fs.FileSystems;
+import no.flette.platform.Errors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The production {@link KeyValueStore}: a SQLite database behind a write buffer and a commit log.
@@ -44,53 +44,59 @@ public final class SqliteStore implements KeyValueStore {
   /** Writes that need this long to fill half of a buffer are no burst. */
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A server verifies a larger database while it runs, so that its start takes constant time. */
+  private static final long MAX_SERVER_VERIFIED_OPEN_BYTES = 64 << 20;
+
   private final Path path;
   private final boolean isCompacting;
   private final SqliteDatabase database;
-  private final WriteAheadLog firstLog;
-  private final WriteAheadLog secondLog;
+  private final Closeable lock;
+  private final StoreLog log;
+  private final StoreScrubber scrubber;
 
   /** Held from the start of a flush to its end. */
   private final Semaphore flushPermit = new Semaphore(1);
 
-  private WriteAheadLog activeLog;
   private WriteBuffer activeBuffer = new WriteBuffer();
   private @Nullable CommitRecord transaction;
-  private long lastCommit;
+
   private Duration backpressure = Duration.ZERO;
   private long halfFullNanos;
   private volatile WriteBuffer flushingBuffer = NO_WRITES;
   private volatile @Nullable IOException failure;
 
-  private SqliteStore(
+  SqliteStore(
       Path path,
       boolean isCompacting,
-      SqliteDatabase database,
-      WriteAheadLog firstLog,
-      WriteAheadLog secondLog) {
+      boolean isVerified,
+      Closeable lock,
+      StoreLog log,
+      SqliteDatabase database) {
     this.path = path;
     this.isCompacting = isCompacting;
+    this.lock = lock;
+    this.log = log;
     this.database = database;
-    this.firstLog = firstLog;
-    this.secondLog = secondLog;
-    this.activeLog = firstLog;
+    this.scrubber = new StoreScrubber(database, isVerified, this::recordFailure);
   }
 
   /** Returns a factory of stores in {@code directory}, which it creates if necessary. */
   public static Factory createFactory(Path directory) {
-    return new SqliteFactory(directory.toAbsolutePath(), false);
+    return new SqliteFactory(directory.toAbsolutePath(), false, MAX_SERVER_VERIFIED_OPEN_BYTES);
   }
 
   /**
    * The same for stores that rewrite their file after a burst has left it sparse. A burst that
-   * starts during a rewrite can stall, so a server's large index is not compacted.
+   * starts during a rewrite can stall, so a server's large index is not compacted. These stores are
+   * verified before they open, because a device would publish the effect of a lost row.
    */
   public static Factory createCompactingFactory(Path directory) {
-    return new SqliteFactory(directory.toAbsolutePath(), true);
+    return new SqliteFactory(directory.toAbsolutePath(), true, Long.MAX_VALUE);
   }
 
   @Override
   public byte @Nullable [] getValue(byte[] key) {
+    throwIfDamaged();
     byte[] value = activeBuffer.getEntries().get(key);
     if (value == null) {
       value = flushingBuffer.getEntries().get(key);
@@ -101,12 +107,13 @@ public final class SqliteStore implements KeyValueStore {
     try {
       return database.readValue(key);
     } catch (SQLException e) {
-      throw toUnchecked(describeFailure(path, e));
+      throw toUnchecked(recordFailure(e));
     }
   }
 
   @Override
   public List<Row> scanRows(byte[] fromKey, byte[] toKey, int limit) {
+    throwIfDamaged();
     if (Arrays.compareUnsigned(fromKey, toKey) >= 0) {
       return List.of();
     }
@@ -114,7 +121,7 @@ public final class SqliteStore implements KeyValueStore {
       // The result is the same whether or not the database already holds the flushing buffer.
       return database.readRange(fromKey, toKey, limit, List.of(flushingBuffer, activeBuffer));
     } catch (SQLException e) {
-      throw toUnchecked(describeFailure(path, e));
+      throw toUnchecked(recordFailure(e));
     }
   }
 
@@ -137,14 +144,13 @@ public final class SqliteStore implements KeyValueStore {
     if (transaction == null) {
       return;
     }
-    ByteBuffer record = transaction.encodeRecord(++lastCommit);
-    transaction = null;
+    int recordBytes;
     try {
-      activeLog.appendRecord(record);
+      recordBytes = log.appendCommit(transaction);
     } catch (IOException e) {
-      failure = describeFailure(path, e);
-      throwIfFailed();
+      throw toUnchecked(recordFailure(e));
     }
+    transaction = null;
     long bufferBytes = activeBuffer.getWrittenBytes();
     if (halfFullNanos == 0 && bufferBytes >= FLUSH_THRESHOLD_BYTES / 2) {
       halfFullNanos = System.nanoTime();
@@ -155,7 +161,7 @@ public final class SqliteStore implements KeyValueStore {
     } else if (bufferBytes >= FLUSH_THRESHOLD_BYTES && flushPermit.tryAcquire()) {
       startFlush(System.nanoTime() - halfFullNanos >= QUIET_NANOS);
     } else if (bufferBytes >= THROTTLE_THRESHOLD_BYTES) {
-      backpressure = Duration.ofNanos(record.limit() * THROTTLE_NANOS_PER_BYTE);
+      backpressure = Duration.ofNanos(recordBytes * THROTTLE_NANOS_PER_BYTE);
     }
   }
 
@@ -176,30 +182,50 @@ public final class SqliteStore implements KeyValueStore {
     try {
       database.clearReadCache();
     } catch (SQLException e) {
-      throw toUnchecked(describeFailure(path, e));
+      throw toUnchecked(recordFailure(e));
     }
   }
 
   @Override
   public void syncCommits() throws IOException {
+    IOException cause = failure;
+    if (cause != null) {
+      throw cause;
+    }
     try {
-      firstLog.syncLog();
-      secondLog.syncLog();
+      log.syncCommits();
     } catch (IOException e) {
-      throw describeFailure(path, e);
+      throw recordFailure(e);
     }
   }
 
-  /** Discards uncommitted writes. The next open replays the commits that are only in the log. */
+  @Override
+  public void markDamaged() {
+    try {
+      log.markDamaged();
+    } catch (IOException e) {
+      LoggerFactory.getLogger(SqliteStore.class)
+          .warn("cannot mark {} as damaged: {}", path, Errors.describeError(e));
+    }
+  }
+
+  /** Discards uncommitted writes, and syncs the rest so that the next open detects any loss. */
   @Override
   public void close() throws IOException {
+    scrubber.close();
     flushPermit.acquireUninterruptibly();
-    try (firstLog;
-        secondLog) {
-      database.close();
-    } catch (SQLException e) {
+    try (lock;
+        log;
+        database) {
+      if (failure == null) {
+        log.syncCommits();
+      }
+    } catch (StoreDamagedException _) {
+      // Another program has replaced or deleted the files. The next open examines what it left.
+    } catch (IOException | SQLException e) {
       throw describeFailure(path, e);
     } finally {
+      failure = new IOException("store " + path + " is closed");
       flushPermit.release();
     }
   }
@@ -217,46 +243,47 @@ public final class SqliteStore implements KeyValueStore {
       flushPermit.release();
       throwIfFailed();
     }
-    WriteAheadLog log = activeLog;
-    long flushedCommit = lastCommit;
+    WriteAheadLog flushedLog = log.switchLog();
+    long flushedCommit = log.getLastCommit();
     flushingBuffer = activeBuffer;
     activeBuffer = new WriteBuffer();
     halfFullNanos = 0;
-    activeLog = log == firstLog ? secondLog : firstLog;
+
     Thread.ofPlatform()
         .name("store-flush")
         .daemon()
-        .start(() -> runFlush(log, flushedCommit, isQuiet));
+        .start(() -> runFlush(flushedLog, flushedCommit, isQuiet));
   }
 
-  private void runFlush(WriteAheadLog log, long flushedCommit, boolean isQuiet) {
+  private void runFlush(WriteAheadLog flushedLog, long flushedCommit, boolean isQuiet) {
     try {
       database.flushBuffer(flushingBuffer, flushedCommit);
       flushingBuffer = NO_WRITES;
-      log.clearLog();
+      log.releaseLog(flushedLog, flushedCommit);
       if (isCompacting && isQuiet && database.isCompactionCheckDue()) {
         database.compactIfSparse();
       }
     } catch (Throwable e) {
-      failure = describeFailure(path, e);
+      recordFailure(e);
     } finally {
       flushPermit.release();
     }
   }
 
-  /** Moves the longest gapless run of logged commits into the database, and drops the rest. */
-  private void recoverCommits() throws IOException, SQLException {
-    var recovered = new WriteBuffer();
-    ByteBuffer firstRecords = firstLog.readAll();
-    lastCommit = database.readFlushedCommit();
-    // Either log can be the older one.
-    for (ByteBuffer records : List.of(firstRecords, secondLog.readAll(), firstRecords)) {
-      lastCommit = CommitRecord.replayLog(records, lastCommit, recovered);
+  /** Fails all later commits and syncs, and after damage also the next open. Thread-safe. */
+  private IOException recordFailure(Throwable cause) {
+    IOException error = describeFailure(path, cause);
+    if (error instanceof StoreDamagedException) {
+      markDamaged();
     }
-    // Also without recovered writes: a killed flush may have left its transaction unsynced.
-    database.flushBuffer(recovered, lastCommit);
-    firstLog.clearLog();
-    secondLog.clearLog();
+    failure = error;
+    return error;
+  }
+
+  private void throwIfDamaged() {
+    if (failure instanceof StoreDamagedException damage) {
+      throw toUnchecked(damage);
+    }
   }
 
   private void throwIfFailed() {
@@ -266,56 +293,12 @@ public final class SqliteStore implements KeyValueStore {
     }
   }
 
-  private static SqliteStore openStore(Path path, boolean isCompacting) throws IOException {
-    Path directory = path.resolveSibling("");
-    WriteAheadLog firstLog = null;
-    WriteAheadLog secondLog = null;
-    SqliteDatabase database = null;
-    try {
-      createDurableDirectory(directory);
-      firstLog = new WriteAheadLog(path.resolveSibling(path.getFileName() + "-log0"));
-      secondLog = new WriteAheadLog(path.resolveSibling(path.getFileName() + "-log1"));
-      database = new SqliteDatabase(path);
-      var store = new SqliteStore(path, isCompacting, database, firstLog, secondLog);
-      store.recoverCommits();
-      FileSystems.openRoot(directory).syncPaths(List.of(""));
-      return store;
-    } catch (IOException | SQLException e) {
-      try (var _ = firstLog;
-          var _ = secondLog;
-          var _ = database) {
-        throw describeFailure(path, e);
-      } catch (SQLException closeFailure) {
-        throw describeFailure(path, closeFailure);
-      }
+  static IOException describeFailure(Path path, Throwable cause) {
+    if (cause instanceof StoreDamagedException
+        || (cause instanceof SQLException error && SqliteDatabase.isCorruption(error))) {
+      return new StoreDamagedException(
+          "store " + path + " is damaged: " + cause.getMessage(), cause);
     }
-  }
-
-  private record SqliteFactory(Path directory, boolean isCompacting) implements Factory {
-    @Override
-    public KeyValueStore openStore(String name) throws IOException {
-      return SqliteStore.openStore(directory.resolve(name + ".db"), isCompacting);
-    }
-
-    @Override
-    public void deleteStore(String name) throws IOException {
-      for (String suffix : List.of("-log0", "-log1", "-wal", "-shm", "")) {
-        Files.deleteIfExists(directory.resolve(name + ".db" + suffix));
-      }
-      FileSystems.openRoot(directory).syncPaths(List.of(""));
-    }
-  }
-
-  private static void createDurableDirectory(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDurableDirectory(parent);
-      Files.createDirectories(directory);
-      FileSystems.openRoot(parent).syncPaths(List.of(""));
-    }
-  }
-
-  private static IOException describeFailure(Path path, Throwable cause) {
     return new IOException("store " + path + " failed: " + cause, cause);
   }
 

@@ -1,60 +1,39 @@
 package no.flette.platform.store;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
 
 /** An append-only file of {@link CommitRecord}s. A running sync never blocks an append. */
 final class WriteAheadLog implements Closeable {
-  /** The JDK copies each write through a cached direct buffer of the same size. */
-  private static final int MAX_WRITE_BYTES = 256 << 10;
-
-  private final FileChannel channel;
+  private final FileHandle file;
   private final AtomicLong appendCount = new AtomicLong();
   private long size;
   private long syncedAppendCount;
   private @Nullable IOException syncFailure;
 
-  /** Opens or creates the file, and locks it against other processes. */
-  WriteAheadLog(Path path) throws IOException {
-    channel = FileChannel.open(path, CREATE, READ, WRITE);
-    try {
-      if (channel.tryLock() == null) {
-        throw new OverlappingFileLockException();
-      }
-      size = channel.size();
-    } catch (OverlappingFileLockException e) {
-      channel.close();
-      throw new IOException("the store is already open: " + path + " is locked", e);
-    }
+  /** Opens or creates the file. */
+  WriteAheadLog(FileSystem files, String name) throws IOException {
+    FileStat stat = files.statPath(name);
+    size = stat == null ? 0 : stat.size();
+    file =
+        files.openFile(
+            name, stat == null ? FileSystem.OpenMode.CREATE_NEW : FileSystem.OpenMode.READ_WRITE);
   }
 
   ByteBuffer readAll() throws IOException {
-    ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(size));
-    while (content.hasRemaining()) {
-      if (channel.read(content, content.position()) < 0) {
-        break;
-      }
-    }
-    return content.flip();
+    byte[] content = new byte[Math.toIntExact(size)];
+    return ByteBuffer.wrap(content, 0, file.readBytes(0, content, 0, content.length));
   }
 
   void appendRecord(ByteBuffer record) throws IOException {
-    int offset = 0;
-    while (offset < record.limit()) {
-      int length = Math.min(MAX_WRITE_BYTES, record.limit() - offset);
-      offset += channel.write(record.slice(offset, length), size + offset);
-    }
-    size += offset;
+    file.writeBytes(size, record.duplicate());
+    size += record.remaining();
     appendCount.incrementAndGet();
   }
 
@@ -69,7 +48,7 @@ final class WriteAheadLog implements Closeable {
       if (syncedAppendCount < requiredAppendCount) {
         long coveredAppendCount = appendCount.get();
         try {
-          channel.force(false);
+          file.syncFile();
         } catch (IOException e) {
           syncFailure = e;
           throw e;
@@ -84,14 +63,14 @@ final class WriteAheadLog implements Closeable {
    */
   void clearLog() throws IOException {
     if (size > 0) {
-      channel.truncate(0);
-      channel.force(false);
+      file.truncateFile(0);
+      file.syncFile();
       size = 0;
     }
   }
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    file.close();
   }
 }

@@ -24,11 +24,9 @@ class SqliteStoreTest extends KeyValueStoreContract {
   }
 
   @Test
-  void tornOrCorruptRecordEndsRecovery() throws IOException {
+  void tornUnsyncedRecordEndsRecovery() throws IOException {
     byte[] log = concatenateParts(encodeCommit(1), encodeCommit(2), encodeCommit(3));
     assertThat(recoverLogs("torn", Arrays.copyOf(log, log.length - 1), new byte[0])).isEqualTo(2);
-    log[log.length / 2] ^= 1;
-    assertThat(recoverLogs("corrupt", log, new byte[0])).isEqualTo(1);
   }
 
   @Test
