@@ -30,16 +30,15 @@ public final class Causality {
       DotSet knowledge,
       long wallMillis) {
     DotSet survivors = DotSet.EMPTY;
-    long rank = wallMillis;
+
     for (Version version : state.live()) {
       if (!base.containsDot(version.dot())) {
         survivors = survivors.computeUnion(DotSet.of(version.dot()));
       }
-      // Saturates, because a rank from another device can have any value.
-      rank = Math.max(rank, Math.min(version.rank(), Long.MAX_VALUE - 1) + 1);
     }
     DotSet extraContext = state.pending().computeUnion(base).computeDifference(knowledge);
-    return new LogRecord(path, item, wallMillis, rank, survivors, extraContext);
+    return new LogRecord(
+        path, item, wallMillis, raiseRank(wallMillis, state.live()), survivors, extraContext);
   }
 
   /**
@@ -66,6 +65,16 @@ public final class Causality {
             .computeDifference(knowledgeA)
             .computeDifference(knowledgeB);
     return new PathState(List.copyOf(live), pending);
+  }
+
+  /** Returns the smallest rank from {@code minRank} that exceeds those of {@code versions}. */
+  static long raiseRank(long minRank, List<Version> versions) {
+    long rank = minRank;
+    for (Version version : versions) {
+      // Saturates, because a rank from another device can have any value.
+      rank = Math.max(rank, Math.min(version.rank(), Long.MAX_VALUE - 1) + 1);
+    }
+    return rank;
   }
 
   private static boolean isLive(Dot dot, PathState state) {

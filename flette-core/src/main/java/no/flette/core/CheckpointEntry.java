@@ -1,4 +1,13 @@
 package no.flette.core;
 
-/** The state of one path in a checkpoint. It has a live version or a pending dot. */
-public record CheckpointEntry(String path, PathState state) {}
+/**
+ * One path in a checkpoint. It has a live version, a pending dot or a departed dot.
+ *
+ * @param state the state of the files whose home path is {@code path}
+ * @param departed the {@linkplain SegmentMerge#getDepartedDots departed dots} of {@code path}
+ */
+public record CheckpointEntry(String path, PathState state, DotSet departed) {
+  public CheckpointEntry(String path, PathState state) {
+    this(path, state, DotSet.EMPTY);
+  }
+}

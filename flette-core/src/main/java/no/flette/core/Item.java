@@ -11,6 +11,24 @@ public sealed interface Item {
   /** A symbolic link. The target is opaque and never followed. */
   record Symlink(String target) implements Item {}
 
+  /**
+   * A change to a file that leaves its content versions live, so that concurrent edits and deletes
+   * still replace them. No path shows an attribute: {@link FileState} applies it to the content.
+   */
+  sealed interface Attribute extends Item {}
+
+  /**
+   * A move from {@code sourcePath} to the version's written path.
+   *
+   * @param renameCount the number of moves of this file with depth 0, including this one
+   * @param depth the number of levels between the file and the directory that it moved with; 0 if
+   *     the file itself was renamed
+   */
+  record Location(String sourcePath, int renameCount, int depth) implements Attribute {}
+
+  /** A new modification time of the content version {@code versionDot}. */
+  record ModifiedTime(Dot versionDot, long modifiedNanos) implements Attribute {}
+
   /** Returns the size of a regular file in bytes, and 0 for any other item. */
   default long getFileSize() {
     return this instanceof File file ? file.content().size() : 0;

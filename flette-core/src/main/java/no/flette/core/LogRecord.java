@@ -1,12 +1,16 @@
 package no.flette.core;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One change to a path. It replaces the dots {@code context + extraContext - survivors} at that
- * path, where the context belongs to the segment.
+ * One change to a file. It replaces the dots {@code context + extraContext - survivors} at {@code
+ * path}, where the context belongs to the segment. See {@link #usesContext} for the exceptions.
  *
+ * @param path the file's home path
  * @param item null for a delete
+ * @param colocated the dots that the writer showed at the written path and did not replace
+ * @param isCollection whether the record is a delete of attributes only, and so no user's action
  */
 public record LogRecord(
     String path,
@@ -14,4 +18,44 @@ public record LogRecord(
     long timeMillis,
     long rank,
     DotSet survivors,
-    DotSet extraContext) {}
+    DotSet extraContext,
+    Lineage lineage,
+    DotSet colocated,
+    boolean isCollection) {
+
+  /** Creates a record for a path that no file has moved to or from. */
+  public LogRecord(
+      String path,
+      @Nullable Item item,
+      long timeMillis,
+      long rank,
+      DotSet survivors,
+      DotSet extraContext) {
+    this(path, item, timeMillis, rank, survivors, extraContext, Lineage.NONE, survivors, false);
+  }
+
+  /** Returns the file's path on the writer, after this record. */
+  public String getWrittenPath() {
+    return lineage.getWrittenPath(path);
+  }
+
+  /**
+   * Returns false if the record replaces only {@code extraContext}. A change of attributes must not
+   * remove an old version whose successor is missing, because the file would then be absent.
+   */
+  public boolean usesContext() {
+    return !isCollection && !(item instanceof Item.Attribute);
+  }
+
+  /** Returns whether the record deletes content. */
+  public boolean isDelete() {
+    return item == null && !isCollection;
+  }
+
+  /** Returns the home path, the written path and the source of a move. They may be equal. */
+  public List<String> listPaths() {
+    return item instanceof Item.Location location
+        ? List.of(path, getWrittenPath(), location.sourcePath())
+        : List.of(path, getWrittenPath());
+  }
+}

@@ -53,6 +53,27 @@ public final class PathKeys {
     return parent.isEmpty() ? name : parent + '/' + name;
   }
 
+  /** Returns the ancestor {@code levelCount} levels above {@code path}, or else the root. */
+  public static String getAncestor(String path, int levelCount) {
+    String ancestor = path;
+    for (int level = 0; level < levelCount && !ancestor.isEmpty(); level++) {
+      ancestor = getParent(ancestor);
+    }
+    return ancestor;
+  }
+
+  /** Returns the number of components of {@code path}; 0 for the root. */
+  public static int countLevels(String path) {
+    return path.isEmpty() ? 0 : 1 + (int) path.chars().filter(unit -> unit == '/').count();
+  }
+
+  /**
+   * Returns {@code path} after the move of {@code source}, which it is within, to {@code target}.
+   */
+  public static String replacePrefix(String path, String source, String target) {
+    return target + path.substring(source.length());
+  }
+
   /** Returns the nearest of {@code path} and its ancestors, the root included, that matches. */
   public static @Nullable String findAncestor(String path, Predicate<String> isMatch) {
     for (String candidate = path; ; candidate = getParent(candidate)) {

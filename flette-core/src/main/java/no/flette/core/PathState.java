@@ -3,7 +3,7 @@ package no.flette.core;
 import java.util.List;
 
 /**
- * The causal state of one path.
+ * The causal state of the files that have one home path.
  *
  * @param live the versions that nothing has replaced, in dot order
  * @param pending dots that are replaced at this path but have not arrived

@@ -3,7 +3,7 @@ package no.flette.core;
 import java.util.List;
 
 /**
- * Consecutive records of one replica. No two records have the same path.
+ * Consecutive records of one replica. They are concurrent with each other.
  *
  * @param context the writer's knowledge when it sealed the segment
  */

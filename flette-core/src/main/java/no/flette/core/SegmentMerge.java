@@ -2,12 +2,14 @@ package no.flette.core;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The merge of one segment into a folder state. Apply each record once to the state of its path,
- * and store the results atomically with {@link #getKnowledge}.
+ * The merge of one segment into a folder state. Apply each record once, in order, to the state of
+ * its path, and store the results atomically with {@link #getKnowledge}.
  *
  * <p>Segments may be merged in any order, repeatedly, and with gaps in any replica's log.
  */
@@ -19,6 +21,7 @@ public final class SegmentMerge {
   // The part of the context that has not arrived. Computed once, so that apply() only does binary
   // searches in the context and the knowledge.
   private final DotSet missingContext;
+  private final Map<String, Integer> lastIndexByPath = new HashMap<>();
 
   public SegmentMerge(CommittedSegment committed, DotSet knowledgeBefore) {
     this.committed = committed;
@@ -45,7 +48,9 @@ public final class SegmentMerge {
         record.timeMillis(),
         record.rank(),
         item,
-        committed.holders());
+        committed.holders(),
+        record.lineage(),
+        null);
   }
 
   /**
@@ -71,18 +76,44 @@ public final class SegmentMerge {
     }
     // Survivors are exempt from this record only; an earlier record may have replaced them.
     DotSet replacedMissing =
-        missingContext
+        (record.usesContext() ? missingContext : DotSet.EMPTY)
             .computeUnion(record.extraContext().computeDifference(knowledgeAfter))
             .computeDifference(record.survivors());
-    DotSet pending =
-        state.pending().computeDifference(knowledgeAfter).computeUnion(replacedMissing);
+    // A later record of this segment and path must still find its own dot among the pending ones.
+    DotSet arrived =
+        state.pending().isEmpty() || isLastOfPath(recordIndex) ? knowledgeAfter : knowledgeBefore;
+    DotSet pending = state.pending().computeDifference(arrived).computeUnion(replacedMissing);
     return new PathState(List.copyOf(live), pending);
+  }
+
+  /**
+   * Returns the dots that the writer of a record knew not to be shown at its written path. They
+   * hide a previous file of that path whose move or delete has not arrived, which would otherwise
+   * be a false conflict (P2). Empty if the whole context has arrived.
+   */
+  public DotSet getDepartedDots(int recordIndex) {
+    LogRecord record = committed.segment().records().get(recordIndex);
+    return missingContext.isEmpty()
+            || record.item() == null
+            || record.item() instanceof Item.ModifiedTime
+        ? DotSet.EMPTY
+        : committed.segment().context().computeDifference(record.colocated());
   }
 
   /** Returns whether {@code record}, of this segment, replaces {@code dot} at its path. */
   public boolean isReplacedBy(Dot dot, LogRecord record) {
-    return (committed.segment().context().containsDot(dot)
+    return ((record.usesContext() && committed.segment().context().containsDot(dot))
             || record.extraContext().containsDot(dot))
         && !record.survivors().containsDot(dot);
+  }
+
+  private boolean isLastOfPath(int recordIndex) {
+    List<LogRecord> records = committed.segment().records();
+    if (lastIndexByPath.isEmpty()) {
+      for (int index = 0; index < records.size(); index++) {
+        lastIndexByPath.put(records.get(index).path(), index);
+      }
+    }
+    return lastIndexByPath.getOrDefault(records.get(recordIndex).path(), -1) == recordIndex;
   }
 }

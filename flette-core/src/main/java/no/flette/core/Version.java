@@ -1,5 +1,7 @@
 package no.flette.core;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One state of a path.
  *
@@ -7,6 +9,58 @@ package no.flette.core;
  * @param timeMillis the writer's wall clock; used for display and retention only
  * @param rank orders concurrent versions for the choice of file name; never decides survival
  * @param holders a hint: the servers that stored the version when it was committed
+ * @param homePath set only if the version is shown at a path other than its file's home path
  */
 public record Version(
-    Dot dot, String author, long timeMillis, long rank, Item item, ServerSet holders) {}
+    Dot dot,
+    String author,
+    long timeMillis,
+    long rank,
+    Item item,
+    ServerSet holders,
+    Lineage lineage,
+    @Nullable String homePath) {
+
+  /** Creates the first version of a file. */
+  public Version(Dot dot, String author, long timeMillis, long rank, Item item, ServerSet holders) {
+    this(dot, author, timeMillis, rank, item, holders, Lineage.NONE, null);
+  }
+
+  public boolean isAttribute() {
+    return item instanceof Item.Attribute;
+  }
+
+  /** Returns the file of this version, which is stored or shown at {@code path}. */
+  public FileId getFileId(String path) {
+    return lineage.getFileId(homePath == null ? path : homePath, dot);
+  }
+
+  /** Returns this version of {@code sourcePath} in the form that {@code targetPath} shows. */
+  public Version changePath(String sourcePath, String targetPath) {
+    String home = homePath == null ? sourcePath : homePath;
+    return new Version(
+        dot,
+        author,
+        timeMillis,
+        rank,
+        item,
+        holders,
+        lineage,
+        home.equals(targetPath) ? null : home);
+  }
+
+  /** Returns this version with another modification time, if it is a regular file. */
+  public Version withModifiedNanos(long modifiedNanos) {
+    return item instanceof Item.File file
+        ? new Version(
+            dot,
+            author,
+            timeMillis,
+            rank,
+            new Item.File(file.content(), modifiedNanos, file.isExecutable()),
+            holders,
+            lineage,
+            homePath)
+        : this;
+  }
+}

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import no.flette.core.Causality;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
@@ -207,8 +206,7 @@ public final class CheckpointMerger {
       }
       index.cacheEntries(joinedRows);
       for (int position = 0; position < joinedRows.size(); position++) {
-        Entry row = joinedRows.get(position);
-        mergePath(row.path(), row.state(), joinedEntries.get(position));
+        mergePath(joinedRows.get(position).path(), joinedEntries.get(position));
       }
       entries = entries.subList(entryIndex, entries.size());
       remainingEntryCount -= entryIndex;
@@ -237,14 +235,16 @@ public final class CheckpointMerger {
       scheduler.executeDeferred(entries.isEmpty() ? this::loadPage : this::applySlice);
     }
 
-    private void mergePath(String path, PathState local, @Nullable CheckpointEntry entry) {
+    private void mergePath(String path, @Nullable CheckpointEntry entry) {
       if (entry != null) {
         onEntry.accept(entry);
       }
-      PathState remote = entry == null ? PathState.EMPTY : entry.state();
-      PathState merged = Causality.mergeStates(local, index.getKnowledge(), remote, vector);
+      PathState local = index.getHomeState(path);
+      PathState merged =
+          index.mergeCheckpointEntry(
+              entry == null ? new CheckpointEntry(path, PathState.EMPTY) : entry);
       if (!merged.equals(local)) {
-        index.setState(path, merged);
+
         saves.addChange(path, local, merged);
       }
     }

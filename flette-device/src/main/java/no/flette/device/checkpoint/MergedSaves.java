@@ -5,6 +5,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import no.flette.core.FileId;
+import no.flette.core.FileState;
 import no.flette.core.PathState;
 import no.flette.core.Version;
 import no.flette.grid.log.FolderLog;
@@ -28,12 +30,20 @@ final class MergedSaves {
               .thenComparingLong(SegmentKey::replicaId)
               .reversed());
 
-  void addChange(String path, PathState before, PathState after) {
+  void addChange(String homePath, PathState before, PathState after) {
     Version version = findMissingVersion(after, before);
     version = version != null ? version : findMissingVersion(before, after);
     if (version == null) {
       return;
     }
+    FileId id = version.getFileId(homePath);
+    String path =
+        FileState.listFiles(homePath, (after.live().contains(version) ? after : before).live())
+            .stream()
+            .filter(file -> file.id().equals(id))
+            .findFirst()
+            .orElseThrow()
+            .getPath();
     SegmentKey key = new SegmentKey(version.timeMillis(), version.dot().replicaId());
     List<String> paths = pathsBySegment.get(key);
     if (paths == null) {

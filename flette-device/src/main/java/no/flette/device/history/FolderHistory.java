@@ -28,6 +28,7 @@ import no.flette.grid.history.PathChange;
 import no.flette.grid.history.PointInTime;
 import no.flette.grid.history.RecentChanges;
 import no.flette.platform.Scheduler;
+import org.bouncycastle.asn1.x509.Time;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link HistoryApi} for one running folder. */
@@ -299,6 +300,8 @@ public final class FolderHistory implements HistoryApi {
           case Item.File _ -> "file";
           case Item.Directory _ -> "directory";
           case Item.Symlink _ -> "symlink";
+          case Item.Location _ -> "move";
+          case Item.ModifiedTime _ -> "touch";
           case null -> "delete";
         },
         file == null ? 0 : file.content().size(),

@@ -19,7 +19,7 @@ public enum Counter {
       case PUBLISHED -> local != null && local.isPublished();
       case UNPUBLISHED -> local != null && local.isUnpublished();
       case NON_NFC_NAMES -> local != null && local.diskName() != null;
-      case PENDING -> !entry.state().pending().isEmpty();
+      case PENDING -> entry.hasGap();
     };
   }
 }

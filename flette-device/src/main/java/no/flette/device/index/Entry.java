@@ -2,15 +2,18 @@ package no.flette.device.index;
 
 import java.util.List;
 import no.flette.core.DotSet;
+import no.flette.core.FileState;
 import no.flette.core.Item;
 import no.flette.core.PathState;
 import no.flette.core.Projection;
+import no.flette.core.Sibling;
 import no.flette.core.Version;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One row of the index: the grid's state and the working copy's state at one path.
  *
+ * @param state the content versions that the path shows, and its pending dots as a home path
  * @param childCount the number of children that exist on the grid
  * @param copyPaths the paths of the local conflict and incoming copies of this path
  */
@@ -19,13 +22,41 @@ public record Entry(
     PathState state,
     int childCount,
     @Nullable LocalFile local,
-    List<String> copyPaths) {
+    List<String> copyPaths,
+    Placement placement) {
+
+  /** Creates the entry of a path that no move or touch affects. */
+  public Entry(
+      String path,
+      PathState state,
+      int childCount,
+      @Nullable LocalFile local,
+      List<String> copyPaths) {
+    this(path, state, childCount, local, copyPaths, Placement.NONE);
+  }
+
   public static Entry ofEmpty(String path) {
     return new Entry(path, PathState.EMPTY, 0, null, List.of());
   }
 
   public List<Version> getLive() {
     return state.live();
+  }
+
+  /** Returns the files at this path, including orphans and departed files. */
+  public List<FileState> listFiles() {
+    return placement.files().isEmpty()
+        ? FileState.listFiles(path, state.live())
+        : placement.files();
+  }
+
+  public boolean hasOrphan() {
+    return !placement.files().isEmpty() && placement.files().stream().anyMatch(FileState::isOrphan);
+  }
+
+  /** Returns whether a record that is known to precede the path's state has not arrived. */
+  public boolean hasGap() {
+    return !state.pending().isEmpty() || !placement.departed().isEmpty();
   }
 
   /** Returns whether the path has a live version or a live descendant. */
@@ -72,7 +103,19 @@ public record Entry(
         live.size() == 1
             ? DotSet.of(live.getFirst().dot())
             : DotSet.ofDots(live.stream().map(Version::dot).toList());
-    return main.base().equals(dots) && (!live.isEmpty() || main.isDirectory());
+    return main.base().equals(dots) && (!live.isEmpty() || main.isDirectory()) && !lacksTouch(main);
+  }
+
+  /** Returns whether {@code main} has the live content with another modification time. */
+  private boolean lacksTouch(LocalFile main) {
+    if (placement.files().isEmpty() || main.version() == null) {
+      return false;
+    }
+    Sibling expected = Projection.projectVersions(state.live(), "", false).main();
+    return expected != null
+        && expected.version().item() instanceof Item.File file
+        && main.version().item() instanceof Item.File shown
+        && shown.modifiedNanos() != file.modifiedNanos();
   }
 
   /**
@@ -88,22 +131,73 @@ public record Entry(
   }
 
   boolean isEmpty() {
-    return !isLive() && state.pending().isEmpty() && local == null && copyPaths.isEmpty();
+    return !isLive()
+        && state.pending().isEmpty()
+        && local == null
+        && copyPaths.isEmpty()
+        && placement.isEmpty();
   }
 
   public Entry withState(PathState newState) {
-    return new Entry(path, newState, childCount, local, copyPaths);
+    return new Entry(path, newState, childCount, local, copyPaths, placement);
   }
 
   Entry withChildCount(int newChildCount) {
-    return new Entry(path, state, newChildCount, local, copyPaths);
+    return new Entry(path, state, newChildCount, local, copyPaths, placement);
   }
 
   Entry withLocal(@Nullable LocalFile newLocal) {
-    return new Entry(path, state, childCount, newLocal, copyPaths);
+    return new Entry(path, state, childCount, newLocal, copyPaths, placement);
   }
 
   Entry withCopyPaths(List<String> newCopyPaths) {
-    return new Entry(path, state, childCount, local, newCopyPaths);
+    return new Entry(path, state, childCount, local, newCopyPaths, placement);
+  }
+
+  Entry withPending(DotSet pending) {
+    return withState(new PathState(state.live(), pending));
+  }
+
+  Entry withForwardPaths(List<String> forwardPaths) {
+    return new Entry(
+        path,
+        state,
+        childCount,
+        local,
+        copyPaths,
+        new Placement(
+            placement.files(), forwardPaths, placement.sourcePaths(), placement.departed()));
+  }
+
+  Entry withSourcePaths(List<String> sourcePaths) {
+    return new Entry(
+        path,
+        state,
+        childCount,
+        local,
+        copyPaths,
+        new Placement(
+            placement.files(), placement.forwardPaths(), sourcePaths, placement.departed()));
+  }
+
+  /** Returns this entry with exactly {@code files}, and with the live versions that they show. */
+  Entry withFiles(List<FileState> files, DotSet departed) {
+    boolean isImplied =
+        files.stream()
+            .allMatch(file ->
+                file.id().homePath().equals(path)
+                    && !file.hasDeparted(departed)
+                    && file.versions().stream().noneMatch(Version::isAttribute));
+    return new Entry(
+        path,
+        new PathState(FileState.listShownVersions(files, departed), state.pending()),
+        childCount,
+        local,
+        copyPaths,
+        new Placement(
+            isImplied ? List.of() : List.copyOf(files),
+            placement.forwardPaths(),
+            files.isEmpty() ? List.of() : placement.sourcePaths(),
+            departed));
   }
 }

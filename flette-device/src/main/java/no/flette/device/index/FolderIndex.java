@@ -8,8 +8,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import no.flette.core.Causality;
+import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
+import no.flette.core.FileState;
+import no.flette.core.FolderState;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
@@ -27,9 +31,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Every write also maintains what derives from it: child counts, copy lists, counters, the
  * conflict list and the release of pending dots.
  */
-public final class FolderIndex implements Closeable {
+public final class FolderIndex implements FolderState, Closeable {
+  /** Precedes a path in {@link PendingSets} as the owner of its departed dots. No path has it. */
+  private static final String DEPARTED_PREFIX = "/";
+
   private final KeyValueStore store;
   private final EntryTable entries;
+  private final HomeStates homeStates;
+  private final VacatedPaths vacatedPaths;
   private final Transactions transactions;
   private final IndexMetadata metadata;
   private final KnowledgeTable knowledgeTable;
@@ -49,6 +58,8 @@ public final class FolderIndex implements Closeable {
     this.pendingSets = new PendingSets(store);
     this.entries = new EntryTable(store, pendingSets, cacheBudget);
     this.transactions = new Transactions(scheduler, store, this::flushChanges, this::releaseMemory);
+    this.homeStates = new HomeStates(entries);
+    this.vacatedPaths = new VacatedPaths(store, transactions);
     this.journal = new Journal(store, transactions);
     this.unexplainedCopies = new UnexplainedCopies(store);
     this.metadata = new IndexMetadata(store, transactions);
@@ -101,6 +112,23 @@ public final class FolderIndex implements Closeable {
     return stagedCheckpoint;
   }
 
+  public VacatedPaths getVacatedPaths() {
+    return vacatedPaths;
+  }
+
+  @Override
+  public PathState getHomeState(String homePath) {
+    return homeStates.getState(getEntry(homePath));
+  }
+
+  @Override
+  public List<FileState> listFiles(String path) {
+    Entry entry = getEntry(path);
+    DotSet departed = entry.placement().departed();
+    return entry.listFiles().stream().filter(file -> !file.hasDeparted(departed)).toList();
+  }
+
+  @Override
   public DotSet getKnowledge() {
     return knowledgeTable.getKnowledge();
   }
@@ -129,11 +157,12 @@ public final class FolderIndex implements Closeable {
 
   /** Pages through the conflicts. The first page follows the empty path. */
   public List<String> listConflictPaths(String afterPath, int limit) {
-    return store
-        .scanRows(Table.CONFLICTS.getKey(afterPath + '\0'), Table.CONFLICTS.getEndKey(), limit)
-        .stream()
-        .map(row -> Table.readText(row.key(), 1))
-        .toList();
+    return Table.CONFLICTS.listPaths(store, afterPath, limit);
+  }
+
+  /** Pages through the paths that have an {@linkplain FileState#isOrphan orphan}. */
+  public List<String> listOrphanPaths(String afterPath, int limit) {
+    return Table.ORPHANS.listPaths(store, afterPath, limit);
   }
 
   /**
@@ -173,17 +202,23 @@ public final class FolderIndex implements Closeable {
     SegmentMerge merge = new SegmentMerge(committed, getKnowledge());
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
-      Entry entry = getEntry(records.get(index).path());
-      putEntry(entry, entry.withState(merge.applyRecord(index, entry.state())), onChange);
-      onChange.accept(entry.path());
+      LogRecord record = records.get(index);
+      setHomeState(record.path(), merge.applyRecord(index, getHomeState(record.path())), onChange);
+      addDepartedDots(record.getWrittenPath(), merge.getDepartedDots(index), onChange);
     }
-    advanceKnowledge(merge.getKnowledge(), committed.segment().getDots());
+    advanceKnowledge(merge.getKnowledge(), committed.segment().getDots(), onChange);
   }
 
-  /** Stores the result of merging the staged checkpoint at {@code path}. */
-  public void setState(String path, PathState state) {
-    Entry entry = getEntry(path);
-    putEntry(entry, entry.withState(state), _ -> {});
+  /** Merges one path of the staged checkpoint, and returns its new state as a home path. */
+  public PathState mergeCheckpointEntry(CheckpointEntry remote) {
+    DotSet vector = Objects.requireNonNull(stagedCheckpoint.getVector());
+    PathState local = getHomeState(remote.path());
+    PathState merged = Causality.mergeStates(local, getKnowledge(), remote.state(), vector);
+    if (!merged.equals(local)) {
+      setHomeState(remote.path(), merged, _ -> {});
+    }
+    addDepartedDots(remote.path(), remote.departed(), _ -> {});
+    return merged;
   }
 
   /** Adds the staged checkpoint's vector to the knowledge, after every path was merged. */
@@ -191,7 +226,7 @@ public final class FolderIndex implements Closeable {
     DotSet arrived =
         Objects.requireNonNull(stagedCheckpoint.getVector()).computeDifference(getKnowledge());
     stagedCheckpoint.endMerge();
-    advanceKnowledge(getKnowledge().computeUnion(arrived), arrived);
+    advanceKnowledge(getKnowledge().computeUnion(arrived), arrived, _ -> {});
     CompletableFuture<Void> finished = checkpointMerged;
     checkpointMerged = new CompletableFuture<>();
     finished.complete(null);
@@ -212,7 +247,7 @@ public final class FolderIndex implements Closeable {
     if (isMergingCheckpoint()) {
       throw new IOException("a checkpoint is being merged");
     }
-    view = new IndexView(entries, getKnowledge());
+    view = new IndexView(entries, homeStates, getKnowledge());
     return view;
   }
 
@@ -222,6 +257,11 @@ public final class FolderIndex implements Closeable {
     LocalFile.Copy oldCopy = entry.local() == null ? null : entry.local().copy();
     LocalFile.Copy newCopy = local == null ? null : local.copy();
     Entry changed = entry.withLocal(local);
+    List<String> sourcePaths = entry.placement().sourcePaths();
+    if (!sourcePaths.isEmpty()) {
+      changed =
+          changed.withSourcePaths(sourcePaths.stream().filter(homeStates::hasLocalFile).toList());
+    }
     putEntry(entry, changed, _ -> {});
     unexplainedCopies.updatePath(entry, changed);
     digests.replaceLocal(path, entry.local(), local);
@@ -271,16 +311,57 @@ public final class FolderIndex implements Closeable {
     store.close();
   }
 
+  private void setHomeState(String homePath, PathState state, Consumer<String> onChange) {
+    Entry home = getEntry(homePath);
+    keepPreImage(home);
+    vacatedPaths.updateState(homePath, homeStates.getState(home), state);
+    homeStates
+        .planUpdates(home, state)
+        .forEach((path, update) -> {
+          Entry entry = getEntry(path);
+          putEntry(entry, update.apply(entry), onChange);
+          onChange.accept(path);
+        });
+  }
+
+  private void addDepartedDots(String path, DotSet dots, Consumer<String> onChange) {
+    if (!dots.isEmpty() && !getKnowledge().containsAll(dots)) {
+      Entry entry = getEntry(path);
+      setDepartedDots(entry, entry.placement().departed().computeUnion(dots), onChange);
+    }
+  }
+
+  private void setDepartedDots(Entry entry, DotSet departed, Consumer<String> onChange) {
+    Entry changed = entry.withFiles(entry.listFiles(), departed);
+    keepPreImage(entry);
+    putEntry(entry, changed, onChange);
+    if (!changed.getLive().equals(entry.getLive())) {
+      onChange.accept(entry.path());
+    }
+  }
+
+  private void keepPreImage(Entry entry) {
+    if (view != null) {
+      view.keepPreImage(entry);
+    }
+  }
+
   private void putEntry(Entry before, Entry after, Consumer<String> onAncestorChange) {
     String path = after.path();
-    if (view != null && !after.state().equals(before.state())) {
-      view.keepPreImage(before);
-    }
+
     entries.putEntry(after);
     transactions.markDirty();
     metadata.updateCounts(before, after);
     if (after.isConflict() != before.isConflict()) {
       setKey(Table.CONFLICTS.getKey(path), after.isConflict());
+    }
+    if (after.hasOrphan() != before.hasOrphan()) {
+      setKey(Table.ORPHANS.getKey(path), after.hasOrphan());
+    }
+    DotSet departed = after.placement().departed();
+    if (!departed.equals(before.placement().departed())) {
+      pendingSets.movePath(
+          DEPARTED_PREFIX + path, before.placement().departed(), departed, getKnowledge());
     }
     if (!after.state().pending().equals(before.state().pending())) {
       pendingSets.movePath(path, before.state().pending(), after.state().pending(), getKnowledge());
@@ -296,12 +377,18 @@ public final class FolderIndex implements Closeable {
     }
   }
 
-  private void advanceKnowledge(DotSet advanced, DotSet arrived) {
+  private void advanceKnowledge(DotSet advanced, DotSet arrived, Consumer<String> onChange) {
     knowledgeTable.advanceKnowledge(advanced, arrived);
     if (getCount(Counter.PENDING) > 0) {
-      for (String path : pendingSets.listReleasedPaths(arrived, getKnowledge())) {
-        Entry entry = getEntry(path);
-        putEntry(entry, entry.withState(new PathState(entry.getLive(), DotSet.EMPTY)), _ -> {});
+      for (String owner : pendingSets.listReleasedPaths(arrived, getKnowledge())) {
+        boolean isDeparted = owner.startsWith(DEPARTED_PREFIX);
+        Entry entry = getEntry(isDeparted ? owner.substring(DEPARTED_PREFIX.length()) : owner);
+        if (isDeparted) {
+          setDepartedDots(entry, DotSet.EMPTY, onChange);
+        } else {
+          keepPreImage(entry);
+          putEntry(entry, entry.withPending(DotSet.EMPTY), _ -> {});
+        }
       }
     }
   }

@@ -5,14 +5,11 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import no.flette.device.proto.MetadataProto;
-import no.flette.grid.format.FormatException;
 import no.flette.platform.store.KeyValueStore;
 
 /** The metadata row of a folder index: its format version, counters and adoption state. */
 public final class IndexMetadata {
   public static final long UNKNOWN_SIZE = -1;
-
-  private static final int FORMAT_VERSION = 7;
 
   private static final List<Counter> COUNTERS = List.of(Counter.values());
 
@@ -30,7 +27,7 @@ public final class IndexMetadata {
     byte[] metadataBytes = store.getValue(Table.METADATA.getStartKey());
     if (metadataBytes != null) {
       MetadataProto metadata = MetadataProto.parseFrom(metadataBytes);
-      FormatException.checkVersion("the folder index", metadata.getFormatVersion(), FORMAT_VERSION);
+      IndexMigration.migrateIndex(metadata.getFormatVersion());
       rootMarkers = metadata.getRootMarkersList();
       isAdopting = metadata.getIsAdopting();
       isHashing = metadata.getIsHashing();
@@ -106,7 +103,7 @@ public final class IndexMetadata {
   void writeRow() {
     MetadataProto.Builder metadata =
         MetadataProto.newBuilder()
-            .setFormatVersion(FORMAT_VERSION)
+            .setFormatVersion(IndexMigration.FORMAT_VERSION)
             .addAllRootMarkers(rootMarkers)
             .setIsAdopting(isAdopting)
             .setIsHashing(isHashing)

@@ -21,14 +21,16 @@ final class IndexView implements CheckpointSource.View {
   private static final int MAX_PRE_IMAGE_COUNT = 32_768;
 
   private final EntryTable entries;
+  private final HomeStates homeStates;
   private final DotSet knowledge;
-  private final NavigableMap<String, PathState> preImages =
+  private final NavigableMap<String, CheckpointEntry> preImages =
       new TreeMap<>(PathKeys::compareInIndexOrder);
   private String cursor = "";
   private boolean isExhausted;
   private boolean isClosed;
 
-  IndexView(EntryTable entries, DotSet knowledge) {
+  IndexView(EntryTable entries, HomeStates homeStates, DotSet knowledge) {
+    this.homeStates = homeStates;
     this.entries = entries;
     this.knowledge = knowledge;
   }
@@ -36,7 +38,7 @@ final class IndexView implements CheckpointSource.View {
   /** Reports that the state of {@code before}'s path is about to change. */
   void keepPreImage(Entry before) {
     if (!isClosed && PathKeys.compareInIndexOrder(before.path(), cursor) > 0) {
-      preImages.putIfAbsent(before.path(), before.state());
+      preImages.putIfAbsent(before.path(), toCheckpointEntry(before));
       if (preImages.size() > MAX_PRE_IMAGE_COUNT) {
         close();
       }
@@ -61,17 +63,17 @@ final class IndexView implements CheckpointSource.View {
     }
     List<Entry> rows = entries.listAfter(cursor, SLICE_ROW_COUNT);
     isExhausted = rows.size() < SLICE_ROW_COUNT;
-    NavigableMap<String, PathState> due =
+    NavigableMap<String, CheckpointEntry> due =
         isExhausted ? preImages : preImages.headMap(rows.getLast().path(), true);
     List<CheckpointEntry> slice = new ArrayList<>();
     for (Entry row : rows) {
       if (due.isEmpty() || !due.containsKey(row.path())) {
-        addEntry(slice, row.path(), row.state());
+        addEntry(slice, toCheckpointEntry(row));
       }
       cursor = row.path();
     }
     if (!due.isEmpty()) {
-      due.forEach((path, state) -> addEntry(slice, path, state));
+      due.values().forEach(entry -> addEntry(slice, entry));
       due.clear();
       slice.sort(Comparator.comparing(CheckpointEntry::path, PathKeys::compareInIndexOrder));
     }
@@ -84,10 +86,17 @@ final class IndexView implements CheckpointSource.View {
     preImages.clear();
   }
 
-  private void addEntry(List<CheckpointEntry> slice, String path, PathState state) {
-    DotSet pending = state.pending().computeDifference(knowledge);
-    if (!state.live().isEmpty() || !pending.isEmpty()) {
-      slice.add(new CheckpointEntry(path, new PathState(state.live(), pending)));
+  private CheckpointEntry toCheckpointEntry(Entry row) {
+    PathState state = homeStates.getState(row);
+    return new CheckpointEntry(
+        row.path(),
+        new PathState(state.live(), state.pending().computeDifference(knowledge)),
+        row.placement().departed());
+  }
+
+  private static void addEntry(List<CheckpointEntry> slice, CheckpointEntry entry) {
+    if (!entry.state().equals(PathState.EMPTY) || !entry.departed().isEmpty()) {
+      slice.add(entry);
     }
   }
 }

@@ -50,6 +50,7 @@ final class LocalFileRows {
         version != null
             && live.size() == 1
             && version.dot().equals(live.getFirst().dot())
+            && version.item().equals(live.getFirst().item())
             && local.base().equals(DotSet.of(version.dot()));
     row.writeNumber(
         IS_PRESENT

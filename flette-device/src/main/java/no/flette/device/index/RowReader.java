@@ -10,8 +10,14 @@ import no.flette.grid.format.FormatException;
 /** Reads the fields that a {@link RowWriter} wrote. */
 final class RowReader {
   private final ByteBuffer buffer;
+  private final String rowPath;
 
   RowReader(byte[] bytes) {
+    this(bytes, "");
+  }
+
+  RowReader(byte[] bytes, String rowPath) {
+    this.rowPath = rowPath;
     this.buffer = ByteBuffer.wrap(bytes);
   }
 
@@ -60,5 +66,20 @@ final class RowReader {
 
   String readText() throws FormatException {
     return new String(readBytes(), UTF_8);
+  }
+
+  String readPath() throws FormatException {
+    byte[] reference = rowPath.getBytes(UTF_8);
+    int prefixLength = (int) checkRange("path prefix length", readNumber(), 0, reference.length);
+    int suffixLength =
+        (int) checkRange("path suffix length", readNumber(), 0, reference.length - prefixLength);
+    byte[] middle = readBytes();
+    return new String(
+        ByteBuffer.allocate(prefixLength + middle.length + suffixLength)
+            .put(reference, 0, prefixLength)
+            .put(middle)
+            .put(reference, reference.length - suffixLength, suffixLength)
+            .array(),
+        UTF_8);
   }
 }

@@ -10,7 +10,16 @@ import no.flette.core.Hash;
 final class RowWriter {
   private static final int MAX_NUMBER_BYTES = 10;
 
+  private final String rowPath;
   private ByteBuffer buffer = ByteBuffer.allocate(256);
+
+  RowWriter() {
+    this("");
+  }
+
+  RowWriter(String rowPath) {
+    this.rowPath = rowPath;
+  }
 
   /** Writes a varint, which is short for a small non-negative {@code value}. */
   void writeNumber(long value) {
@@ -54,5 +63,21 @@ final class RowWriter {
     if (buffer.remaining() < byteCount) {
       buffer = ByteBuffer.allocate(2 * buffer.capacity() + byteCount).put(buffer.flip());
     }
+  }
+
+  /** Omits the prefix and the suffix that {@code path} shares with the row's path. */
+  void writePath(String path) {
+    byte[] reference = rowPath.getBytes(UTF_8);
+    byte[] text = path.getBytes(UTF_8);
+    int mismatchIndex = Arrays.mismatch(reference, text);
+    int prefixLength = mismatchIndex < 0 ? text.length : mismatchIndex;
+    int suffixLength = 0;
+    while (prefixLength + suffixLength < Math.min(reference.length, text.length)
+        && reference[reference.length - 1 - suffixLength] == text[text.length - 1 - suffixLength]) {
+      suffixLength++;
+    }
+    writeNumber(prefixLength);
+    writeNumber(suffixLength);
+    writeBytes(Arrays.copyOfRange(text, prefixLength, text.length - suffixLength));
   }
 }

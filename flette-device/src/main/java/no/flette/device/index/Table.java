@@ -21,6 +21,8 @@ enum Table {
   MERGE('r'),
   BASE_VECTOR('b'),
   CONFLICTS('c'),
+  ORPHANS('O'),
+  VACATED_PATHS('V'),
   UNEXPLAINED_COPIES('x'),
   INTENTS('i'),
   OUTBOX('o'),
@@ -93,5 +95,12 @@ enum Table {
 
   List<KeyValueStore.Row> scanAll(KeyValueStore store) {
     return store.scanRows(getStartKey(), getEndKey(), Integer.MAX_VALUE);
+  }
+
+  /** Pages through a table whose keys are paths. The first page follows the empty path. */
+  List<String> listPaths(KeyValueStore store, String afterPath, int limit) {
+    return store.scanRows(getKey(afterPath + '\0'), getEndKey(), limit).stream()
+        .map(row -> readText(row.key(), 1))
+        .toList();
   }
 }

@@ -2,16 +2,19 @@ package no.flette.device.index;
 
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
+import java.util.Objects;
 import no.flette.core.ChunkRef;
 import no.flette.core.Content;
 import no.flette.core.Dot;
 import no.flette.core.Hash;
 import no.flette.core.Item;
+import no.flette.core.Lineage;
 import no.flette.core.PackId;
 import no.flette.core.PackRange;
 import no.flette.core.Version;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.WireTypes;
+import org.jspecify.annotations.Nullable;
 
 /** The encoding of a version inside an index row. docs/formats/device-state.md has the layout. */
 final class VersionRows {
@@ -20,16 +23,49 @@ final class VersionRows {
   private static final int FILE = 2;
   private static final int EXECUTABLE_FILE = 3;
 
+  private static final int LOCATION = 32;
+  private static final int MODIFIED_TIME = 33;
+
+  /** Precedes the kind of a version that is not the creation of a file at the row's path. */
+  private static final int LINEAGE = 34;
+
   private VersionRows() {}
 
+  static void writeVersions(RowWriter row, List<Version> versions) {
+    row.writeNumber(versions.size());
+    versions.forEach(version -> writeVersion(row, version));
+  }
+
+  static List<Version> readVersions(RowReader row) throws FormatException {
+    Version[] versions = new Version[row.readCount()];
+    for (int index = 0; index < versions.length; index++) {
+      versions[index] = readVersion(row);
+    }
+    return List.of(versions);
+  }
+
   static void writeVersion(RowWriter row, Version version) {
-    row.writeLong(version.dot().replicaId());
-    row.writeNumber(version.dot().counter());
+    writeDot(row, version.dot());
     row.writeText(version.author());
     row.writeNumber(version.timeMillis());
     row.writeSignedNumber(version.rank() - version.timeMillis());
     row.writeBytes(WireTypes.toProto(version.holders()).toByteArray());
+    if (!version.lineage().equals(Lineage.NONE) || version.homePath() != null) {
+      row.writeNumber(LINEAGE);
+      writeLineage(row, version);
+    }
     switch (version.item()) {
+      case Item.Location location -> {
+        row.writeNumber(LOCATION);
+        row.writePath(location.sourcePath());
+        row.writeNumber(location.renameCount());
+        row.writeNumber(location.depth());
+      }
+      case Item.ModifiedTime time -> {
+        row.writeNumber(MODIFIED_TIME);
+        writeDot(row, time.versionDot());
+        row.writeLong(time.modifiedNanos());
+      }
       case Item.Directory _ -> row.writeNumber(DIRECTORY);
       case Item.Symlink symlink -> {
         row.writeNumber(SYMLINK);
@@ -44,16 +80,47 @@ final class VersionRows {
   }
 
   static Version readVersion(RowReader row) throws FormatException {
-    Dot dot = WireTypes.toDot(row.readLong(), row.readNumber());
+    Dot dot = readDot(row);
     String author = row.readText();
     long timeMillis = row.readNumber();
     long rank = timeMillis + row.readSignedNumber();
     var holders = WireTypes.toServerSet(UnsafeByteOperations.unsafeWrap(row.readBytes()));
-    return new Version(dot, author, timeMillis, rank, readItem(row), holders);
+    int kind = row.readInt();
+    if (kind != LINEAGE) {
+      return new Version(dot, author, timeMillis, rank, readItem(row, kind), holders);
+    }
+    Lineage lineage =
+        Lineage.of(row.readNumber() == 0 ? null : readDot(row), readOptionalPath(row));
+    String homePath = readOptionalPath(row);
+    return new Version(
+        dot, author, timeMillis, rank, readItem(row, row.readInt()), holders, lineage, homePath);
   }
 
-  private static Item readItem(RowReader row) throws FormatException {
-    int kind = row.readInt();
+  private static void writeLineage(RowWriter row, Version version) {
+    Dot creationDot = version.lineage().creationDot();
+    row.writeNumber(creationDot == null ? 0 : 1);
+    if (creationDot != null) {
+      writeDot(row, creationDot);
+    }
+    row.writePath(version.lineage().getWrittenPath(""));
+    row.writePath(Objects.requireNonNullElse(version.homePath(), ""));
+  }
+
+  private static @Nullable String readOptionalPath(RowReader row) throws FormatException {
+    String path = row.readPath();
+    return path.isEmpty() ? null : path;
+  }
+
+  static void writeDot(RowWriter row, Dot dot) {
+    row.writeLong(dot.replicaId());
+    row.writeNumber(dot.counter());
+  }
+
+  static Dot readDot(RowReader row) throws FormatException {
+    return WireTypes.toDot(row.readLong(), row.readNumber());
+  }
+
+  private static Item readItem(RowReader row, int kind) throws FormatException {
     return switch (kind) {
       case DIRECTORY -> new Item.Directory();
       case SYMLINK -> new Item.Symlink(row.readText());
@@ -61,6 +128,8 @@ final class VersionRows {
         long modifiedNanos = row.readLong();
         yield new Item.File(readContent(row), modifiedNanos, kind == EXECUTABLE_FILE);
       }
+      case LOCATION -> new Item.Location(row.readPath(), row.readInt(), row.readInt());
+      case MODIFIED_TIME -> new Item.ModifiedTime(readDot(row), row.readLong());
       default -> throw new FormatException("item kind " + kind + " is unknown");
     };
   }

@@ -70,7 +70,9 @@ class FolderIndexTest {
         if (remaining.hasNext()) {
           mergeSegment(remaining.next());
         }
-        actual.addAll(view.readSlice());
+        view.readSlice().stream()
+            .filter(entry -> !entry.state().equals(PathState.EMPTY) || entry.departed().isEmpty())
+            .forEach(entry -> actual.add(new CheckpointEntry(entry.path(), entry.state())));
       }
       view.close();
       assertThat(actual).isEqualTo(expected);

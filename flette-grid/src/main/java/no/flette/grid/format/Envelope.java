@@ -13,6 +13,7 @@ import java.util.zip.CRC32C;
  * both. Protobuf alone accepts input that is truncated at a field boundary.
  *
  * @param formatName names the format in error messages
+ * @param formatVersion the version that is written; every version from 1 to it is read
  * @param maxBytes the limit on the size, including the framing
  */
 public record Envelope(String formatName, int formatVersion, int maxBytes) {
@@ -41,7 +42,10 @@ public record Envelope(String formatName, int formatVersion, int maxBytes) {
     if (ByteBuffer.wrap(bytes).getInt(bytes.length - Integer.BYTES) != computeChecksum(bytes)) {
       throw new FormatException(formatName + " checksum does not match");
     }
-    FormatException.checkVersion(formatName, Byte.toUnsignedInt(bytes[0]), formatVersion);
+    int version = Byte.toUnsignedInt(bytes[0]);
+    if (version == 0 || version > formatVersion) {
+      FormatException.checkVersion(formatName, version, formatVersion);
+    }
     try {
       return parser.parseFrom(bytes, VERSION_BYTES, bytes.length - FRAMING_BYTES);
     } catch (InvalidProtocolBufferException e) {

@@ -40,7 +40,7 @@ public final class PageCodec {
         }
       };
 
-  private static final Envelope ENTRIES = new Envelope("entry page", 1, MAX_ENCODED_BYTES);
+  private static final Envelope ENTRIES = new Envelope("entry page", 2, MAX_ENCODED_BYTES);
   private static final Envelope REFERENCES = new Envelope("reference page", 1, MAX_ENCODED_BYTES);
 
   /** The content of live versions whose commits list {@code holders}. */
@@ -50,16 +50,20 @@ public final class PageCodec {
 
   /** Returns the approximate encoded size of {@code entry}, without encoding it. */
   public static long estimateBytes(CheckpointEntry entry) {
-    long byteCount = entry.path().length() + 11L * entry.state().pending().countIntervals();
+    long byteCount =
+        entry.path().length()
+            + 11L * (entry.state().pending().countIntervals() + entry.departed().countIntervals());
     for (Version version : entry.state().live()) {
       byteCount +=
           60
+              + version.lineage().getWrittenPath("").length()
               + switch (version.item()) {
                 case Item.File file ->
                     65L * file.content().chunks().size()
                         + 27L * file.content().manifestRanges().size();
                 case Item.Symlink symlink -> symlink.target().length();
-                case Item.Directory _ -> 0;
+                case Item.Location location -> location.sourcePath().length();
+                case Item.Directory _, Item.ModifiedTime _ -> 0;
               };
     }
     return byteCount;
@@ -76,11 +80,9 @@ public final class PageCodec {
     for (CheckpointEntry entry : entries) {
       EntryPage.Entry.Builder proto = EntryPage.Entry.newBuilder().setPath(entry.path());
       entry.state().live().forEach(version -> proto.addLive(VersionCodec.toProto(version)));
-      DotSet pending = entry.state().pending();
-      if (!pending.isEmpty()) {
-        pendingNumbers.putIfAbsent(pending, pendingNumbers.size() + 1);
-        proto.setPendingNumber(pendingNumbers.getOrDefault(pending, 0));
-      }
+      proto
+          .setPendingNumber(assignNumber(entry.state().pending(), pendingNumbers))
+          .setDepartedNumber(assignNumber(entry.departed(), pendingNumbers));
       page.addEntries(proto);
     }
     pendingNumbers.keySet().forEach(pending -> page.addPendingSets(WireTypes.toProto(pending)));
@@ -112,7 +114,8 @@ public final class PageCodec {
       checkRange("pending number", proto.getPendingNumber(), 0, pendingSets.size() - 1);
       PathState state =
           new PathState(decodeVersions(proto, vector), pendingSets.get(proto.getPendingNumber()));
-      entries.add(new CheckpointEntry(path, state));
+      checkRange("departed number", proto.getDepartedNumber(), 0, pendingSets.size() - 1);
+      entries.add(new CheckpointEntry(path, state, pendingSets.get(proto.getDepartedNumber())));
     }
     return entries;
   }
@@ -173,5 +176,9 @@ public final class PageCodec {
       live.add(version);
     }
     return List.copyOf(live);
+  }
+
+  private static int assignNumber(DotSet dots, Map<DotSet, Integer> numbers) {
+    return dots.isEmpty() ? 0 : numbers.computeIfAbsent(dots, _ -> numbers.size() + 1);
   }
 }

@@ -3,14 +3,13 @@ package no.flette.grid.format;
 import static no.flette.grid.format.FormatException.checkRange;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import no.flette.core.ChunkRef;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
+import no.flette.core.Lineage;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.Segment;
@@ -21,7 +20,7 @@ import no.flette.grid.proto.SegmentProto;
 public final class SegmentCodec {
   public static final int MAX_ENCODED_BYTES = 64 << 20;
 
-  private static final Envelope ENVELOPE = new Envelope("segment", 1, MAX_ENCODED_BYTES);
+  private static final Envelope ENVELOPE = new Envelope("segment", 2, MAX_ENCODED_BYTES);
 
   private SegmentCodec() {}
 
@@ -76,16 +75,14 @@ public final class SegmentCodec {
     Dot firstDot = WireTypes.toDot(proto.getReplicaId(), proto.getFirstCounter());
     checkRange("last counter", firstDot.counter() + recordCount - 1, 1, WireTypes.MAX_COUNTER);
     List<LogRecord> records = new ArrayList<>(recordCount);
-    Set<String> paths = HashSet.newHashSet(recordCount);
+
     long previousMillis = 0;
     for (RecordProto recordProto : proto.getRecordsList()) {
       Optional<String> problem = PathKeys.findProblem(recordProto.getPath());
       if (problem.isPresent()) {
         throw new FormatException("record " + records.size() + ": " + problem.get());
       }
-      if (!paths.add(recordProto.getPath())) {
-        throw new FormatException("record " + records.size() + ": duplicate path");
-      }
+
       LogRecord record = decodeRecord(recordProto, previousMillis);
       records.add(record);
       previousMillis = record.timeMillis();
@@ -111,18 +108,31 @@ public final class SegmentCodec {
     if (!record.extraContext().isEmpty()) {
       proto.setExtraContext(WireTypes.toProto(record.extraContext()));
     }
-    return proto.build();
+    if (!record.lineage().equals(Lineage.NONE)) {
+      proto.setLineage(VersionCodec.toProto(record.lineage()));
+    }
+    if (!record.colocated().equals(record.survivors())) {
+      proto.setColocated(WireTypes.toProto(record.colocated()));
+    }
+    return proto.setIsCollection(record.isCollection()).build();
   }
 
   private static LogRecord decodeRecord(RecordProto proto, long previousMillis)
       throws FormatException {
     long timeMillis = previousMillis + proto.getTimeDeltaMillis();
+    DotSet survivors = WireTypes.fromProto(proto.getSurvivors());
+    if (proto.getIsCollection() && proto.hasItem()) {
+      throw new FormatException("a collection record has an item");
+    }
     return new LogRecord(
         proto.getPath(),
         proto.hasItem() ? VersionCodec.fromProto(proto.getItem()) : null,
         timeMillis,
         timeMillis + proto.getRankDelta(),
-        WireTypes.fromProto(proto.getSurvivors()),
-        WireTypes.fromProto(proto.getExtraContext()));
+        survivors,
+        WireTypes.fromProto(proto.getExtraContext()),
+        VersionCodec.fromProto(proto.getLineage()),
+        proto.hasColocated() ? WireTypes.fromProto(proto.getColocated()) : survivors,
+        proto.getIsCollection());
   }
 }

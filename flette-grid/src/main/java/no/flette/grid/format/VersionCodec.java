@@ -3,14 +3,19 @@ package no.flette.grid.format;
 import static no.flette.grid.format.FormatException.checkRange;
 
 import java.util.List;
+import java.util.Optional;
 import no.flette.core.ChunkRef;
 import no.flette.core.Content;
 import no.flette.core.Item;
+import no.flette.core.Lineage;
 import no.flette.core.PackRange;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.grid.proto.FileItemProto;
 import no.flette.grid.proto.ItemProto;
+import no.flette.grid.proto.LineageProto;
+import no.flette.grid.proto.LocationProto;
+import no.flette.grid.proto.ModifiedTimeProto;
 import no.flette.grid.proto.VersionProto;
 
 /** Converts versions and items to and from protobuf. Conversions from protobuf validate. */
@@ -23,15 +28,29 @@ public final class VersionCodec {
   private VersionCodec() {}
 
   public static VersionProto toProto(Version version) {
-    return VersionProto.newBuilder()
-        .setReplicaId(version.dot().replicaId())
-        .setCounter(version.dot().counter())
-        .setAuthor(version.author())
-        .setTimeMillis(version.timeMillis())
-        .setRankDelta(version.rank() - version.timeMillis())
-        .setItem(toProto(version.item()))
-        .setHolders(WireTypes.toProto(version.holders()))
-        .build();
+    VersionProto.Builder proto =
+        VersionProto.newBuilder()
+            .setReplicaId(version.dot().replicaId())
+            .setCounter(version.dot().counter())
+            .setAuthor(version.author())
+            .setTimeMillis(version.timeMillis())
+            .setRankDelta(version.rank() - version.timeMillis())
+            .setItem(toProto(version.item()))
+            .setHolders(WireTypes.toProto(version.holders()));
+    if (!version.lineage().equals(Lineage.NONE)) {
+      proto.setLineage(toProto(version.lineage()));
+    }
+    return proto.build();
+  }
+
+  static LineageProto toProto(Lineage lineage) {
+    LineageProto.Builder proto = LineageProto.newBuilder();
+    if (lineage.creationDot() != null) {
+      proto
+          .setCreationReplicaId(lineage.creationDot().replicaId())
+          .setCreationCounter(lineage.creationDot().counter());
+    }
+    return proto.setWrittenPath(lineage.getWrittenPath("")).build();
   }
 
   public static ItemProto toProto(Item item) {
@@ -40,6 +59,18 @@ public final class VersionCodec {
       case Item.File file -> proto.setFile(encodeFile(file));
       case Item.Directory _ -> proto.setDirectory(true);
       case Item.Symlink symlink -> proto.setSymlinkTarget(symlink.target());
+      case Item.Location location ->
+          proto.setLocation(
+              LocationProto.newBuilder()
+                  .setSourcePath(location.sourcePath())
+                  .setRenameCount(location.renameCount())
+                  .setDepth(location.depth()));
+      case Item.ModifiedTime time ->
+          proto.setModifiedTime(
+              ModifiedTimeProto.newBuilder()
+                  .setVersionReplicaId(time.versionDot().replicaId())
+                  .setVersionCounter(time.versionDot().counter())
+                  .setModifiedNanos(time.modifiedNanos()));
     }
     return proto.build();
   }
@@ -51,7 +82,19 @@ public final class VersionCodec {
         proto.getTimeMillis(),
         proto.getTimeMillis() + proto.getRankDelta(),
         fromProto(proto.getItem()),
-        WireTypes.toServerSet(proto.getHolders()));
+        WireTypes.toServerSet(proto.getHolders()),
+        fromProto(proto.getLineage()),
+        null);
+  }
+
+  static Lineage fromProto(LineageProto proto) throws FormatException {
+    return Lineage.of(
+        proto.getCreationCounter() == 0
+            ? null
+            : WireTypes.toDot(proto.getCreationReplicaId(), proto.getCreationCounter()),
+        proto.getWrittenPath().isEmpty()
+            ? null
+            : checkPath("written path", proto.getWrittenPath()));
   }
 
   public static Item fromProto(ItemProto proto) throws FormatException {
@@ -63,6 +106,13 @@ public final class VersionCodec {
               proto.getFile().getIsExecutable());
       case DIRECTORY -> new Item.Directory();
       case SYMLINK_TARGET -> decodeSymlink(proto);
+      case LOCATION -> decodeLocation(proto.getLocation());
+      case MODIFIED_TIME ->
+          new Item.ModifiedTime(
+              WireTypes.toDot(
+                  proto.getModifiedTime().getVersionReplicaId(),
+                  proto.getModifiedTime().getVersionCounter()),
+              proto.getModifiedTime().getModifiedNanos());
       case KIND_NOT_SET -> throw new FormatException("item has no known kind");
     };
   }
@@ -118,5 +168,20 @@ public final class VersionCodec {
       throw new FormatException("symlink target contains a NUL character");
     }
     return new Item.Symlink(proto.getSymlinkTarget());
+  }
+
+  private static Item decodeLocation(LocationProto proto) throws FormatException {
+    checkRange("rename count", proto.getRenameCount(), 0, Integer.MAX_VALUE);
+    checkRange("location depth", proto.getDepth(), 0, PathKeys.MAX_DEPTH);
+    return new Item.Location(
+        checkPath("source path", proto.getSourcePath()), proto.getRenameCount(), proto.getDepth());
+  }
+
+  private static String checkPath(String fieldName, String path) throws FormatException {
+    Optional<String> problem = PathKeys.findProblem(path);
+    if (problem.isPresent()) {
+      throw new FormatException(fieldName + ": " + problem.get());
+    }
+    return path;
   }
 }

@@ -61,10 +61,12 @@ public final class CommitFilter {
     Set<String> terms = new LinkedHashSet<>();
     boolean isExact = segment.records().size() <= MAX_EXACT_RECORD_COUNT;
     for (LogRecord record : segment.records()) {
-      String directory = PathKeys.getParent(record.path());
-      terms.add(isExact ? TREE + record.path() : CHILD + directory);
-      while (!directory.isEmpty() && terms.add(TREE + directory)) {
-        directory = PathKeys.getParent(directory);
+      for (String path : record.listPaths()) {
+        String directory = PathKeys.getParent(path);
+        terms.add(isExact ? TREE + path : CHILD + directory);
+        while (!directory.isEmpty() && terms.add(TREE + directory)) {
+          directory = PathKeys.getParent(directory);
+        }
       }
     }
     if (terms.size() > MAX_TERM_COUNT) {

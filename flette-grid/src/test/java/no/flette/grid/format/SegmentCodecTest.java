@@ -15,6 +15,7 @@ import java.util.zip.CRC32C;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
+import no.flette.core.Lineage;
 import no.flette.core.LogRecord;
 import no.flette.core.Segment;
 import no.flette.grid.proto.RecordProto;
@@ -110,10 +111,10 @@ class SegmentCodecTest {
   @Test
   void rejectsUnknownVersion() {
     byte[] bytes = ENCODED.clone();
-    bytes[0] = 2;
+    bytes[0] = 3;
     assertRejected(
         () -> Samples.decodeSegment(updateChecksum(bytes)),
-        "format version 2, but this release reads version 1");
+        "format version 3, but this release reads version 2");
   }
 
   @ParameterizedTest(name = "{index}")
@@ -123,8 +124,31 @@ class SegmentCodecTest {
   }
 
   @Test
-  void rejectsDuplicatePath() {
-    assertRejected(() -> decodeDeletes(1, List.of("a", "b", "a")), "record 2: duplicate path");
+  void roundTripsMovesAndTouchesOfOneHomePath() throws FormatException {
+    Lineage lineage = new Lineage(new Dot(-4, 9), "b/c");
+    DotSet dots = DotSet.ofRange(3, 1, 2);
+    Item move = new Item.Location("d", 2, 1);
+    Item touch = new Item.ModifiedTime(new Dot(5, 6), -7);
+    Segment segment =
+        new Segment(
+            new Dot(1, 1),
+            dots,
+            List.of(
+                new LogRecord("a", move, 1, 2, DotSet.EMPTY, dots, lineage, dots, false),
+                new LogRecord("a", touch, 1, 2, DotSet.EMPTY, dots, lineage, dots, false),
+                new LogRecord("a", null, 1, 2, dots, dots, lineage, DotSet.EMPTY, true)));
+    assertThat(Samples.decodeSegment(SegmentCodec.encodeSegment(segment))).isEqualTo(segment);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"../a", "/a", ".Flette/a"})
+  void rejectsInvalidPathsOfAMove(String path) {
+    assertRejected(
+        () -> VersionCodec.fromProto(VersionCodec.toProto(new Lineage(null, path))),
+        "written path");
+    assertRejected(
+        () -> VersionCodec.fromProto(VersionCodec.toProto(new Item.Location(path, 0, 0))),
+        "source path");
   }
 
   @Test

@@ -1,0 +1,30 @@
+package no.flette.core;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The relation of a record to its file.
+ *
+ * @param creationDot null if the record creates the file
+ * @param writtenPath the file's path on the writer; null if that is the home path
+ */
+public record Lineage(@Nullable Dot creationDot, @Nullable String writtenPath) {
+  /** The creation of a file at its home path. */
+  public static final Lineage NONE = new Lineage(null, null);
+
+  /** Shares {@link #NONE}, which most versions have. */
+  public static Lineage of(@Nullable Dot creationDot, @Nullable String writtenPath) {
+    return creationDot == null && writtenPath == null
+        ? NONE
+        : new Lineage(creationDot, writtenPath);
+  }
+
+  public String getWrittenPath(String homePath) {
+    return writtenPath == null ? homePath : writtenPath;
+  }
+
+  /** Returns the file of the record {@code dot} at {@code homePath}. */
+  public FileId getFileId(String homePath, Dot dot) {
+    return new FileId(homePath, creationDot == null ? dot : creationDot);
+  }
+}

@@ -1,0 +1,107 @@
+package no.flette.core;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The decisions about moves that involve more than one file. */
+public final class MoveRules {
+  /** A move to {@code targetPath} with the directory {@code depth} levels above. */
+  public record FollowUp(String targetPath, int depth) {}
+
+  private MoveRules() {}
+
+  /**
+   * Returns whether a rename of a file changes its extension or extends its stem. Applications keep
+   * the previous version under such names, and a concurrent edit must not follow it there.
+   */
+  public static boolean isBackupName(String sourcePath, String targetPath) {
+    String source = PathKeys.getName(sourcePath).toLowerCase(Locale.ROOT);
+    String target = PathKeys.getName(targetPath).toLowerCase(Locale.ROOT);
+    String extension = PathKeys.getExtension(source);
+    String stem = source.substring(0, source.length() - extension.length());
+    return !extension.equals(PathKeys.getExtension(target))
+        || (target.length() > source.length() && target.startsWith(stem + "."));
+  }
+
+  /**
+   * Returns the move of an entry that a renamed directory has left behind at {@code path}, if any.
+   * The directory and all its ancestors must be live, or two crossed moves would never terminate.
+   *
+   * @param findVacatingDirectory returns the last directory that moved away from a path
+   */
+  public static @Nullable FollowUp planFollowUp(
+      FolderState folder, String path, Function<String, @Nullable FileId> findVacatingDirectory) {
+    String parent = PathKeys.getParent(path);
+    for (int depth = 1; !hasDirectory(folder, parent); depth++) {
+      FileId id = findVacatingDirectory.apply(parent);
+      FileState directory = id == null ? null : folder.findFile(id);
+      if (directory != null && directory.isDirectory()) {
+        String target = directory.getPath();
+        String targetPath = PathKeys.replacePrefix(path, parent, target);
+        return PathKeys.findAncestor(target, ancestor -> !hasDirectory(folder, ancestor)) == null
+                && PathKeys.findProblem(targetPath).isEmpty()
+            ? new FollowUp(targetPath, depth)
+            : null;
+      }
+      parent = PathKeys.getParent(parent);
+    }
+    return null;
+  }
+
+  /**
+   * Returns whether the local delete of {@code file} at {@code path} loses to a merged move (P4):
+   * the delete includes the entry that was renamed, and not only a file inside it.
+   *
+   * @param isDeleted whether {@code path} or one of its ancestors is absent from the working copy
+   */
+  public static boolean survivesLocalDelete(
+      FileState file, String path, Predicate<String> isDeleted) {
+    return !file.isOrphan()
+        && file.listUnappliedLocations(path).stream()
+            .map(location -> PathKeys.getAncestor(path, FileState.getMove(location).depth()))
+            .anyMatch(root -> !root.isEmpty() && isDeleted.test(root));
+  }
+
+  /**
+   * Returns whether {@code deviceName} must publish the content of {@code file} again, because a
+   * merged delete loses to that device's move. This is {@link #survivesLocalDelete} for a deleter
+   * that had not merged the move. It relies on a directory's delete preceding its children's.
+   */
+  public static boolean needsRepublishing(FolderState folder, FileState file, String deviceName) {
+    if (!file.isOrphan()
+        || folder.listFiles(file.getPath()).stream()
+            .anyMatch(
+                other -> !other.isOrphan() && !listOwnLocations(other, deviceName).isEmpty())) {
+      // In the second case, the delete only resolved a conflict between two moved files.
+      return false;
+    }
+    return listOwnLocations(file, deviceName).stream()
+        .map(location -> PathKeys.getAncestor(file.getPath(), FileState.getMove(location).depth()))
+        .filter(root -> !root.isEmpty())
+        .flatMap(root -> folder.listFiles(root).stream())
+        .anyMatch(root -> wasDeletedDuringRename(root, deviceName));
+  }
+
+  /** Stays true after the republishing, whose version has a higher rank than the location. */
+  private static boolean wasDeletedDuringRename(FileState file, String deviceName) {
+    return listOwnLocations(file, deviceName).stream()
+        .filter(location -> FileState.getMove(location).depth() == 0)
+        .anyMatch(location ->
+            file.listContentVersions().stream()
+                .allMatch(content -> content.rank() > location.rank()));
+  }
+
+  private static List<Version> listOwnLocations(FileState file, String deviceName) {
+    return file.listLocations().stream()
+        .filter(location -> location.author().equals(deviceName))
+        .toList();
+  }
+
+  /** Returns whether {@code path} is the root or has a live directory version. */
+  public static boolean hasDirectory(FolderState folder, String path) {
+    return path.isEmpty() || folder.listFiles(path).stream().anyMatch(FileState::isDirectory);
+  }
+}

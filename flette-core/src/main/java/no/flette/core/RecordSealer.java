@@ -1,0 +1,242 @@
+package no.flette.core;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Turns local changes into the records of a segment whose context is the folder's knowledge. */
+public final class RecordSealer {
+  private final FolderState folder;
+  private final DotSet knowledge;
+
+  /** The sealer is valid until {@code folder} changes. */
+  public RecordSealer(FolderState folder) {
+    this.folder = folder;
+    this.knowledge = folder.getKnowledge();
+  }
+
+  /**
+   * Returns the records that replace the versions {@code base} of the local file at {@code path}.
+   * The first has {@code item}. The others delete the part of the base that has other home paths.
+   *
+   * @param item null for a delete
+   * @param shown the version that the local file showed; the new version continues its file
+   */
+  public List<LogRecord> sealEdit(
+      String path, @Nullable Item item, DotSet base, @Nullable Version shown, long wallMillis) {
+    Set<FileId> baseIds = listBaseIds(path, base, shown);
+    FileId id = baseIds.isEmpty() || changesKind(shown, item) ? null : baseIds.iterator().next();
+    Map<String, DotSet> replacedByHome = new LinkedHashMap<>();
+    for (FileId baseId : baseIds) {
+      replacedByHome.merge(
+          baseId.homePath(),
+          base.computeUnion(
+              getObsoleteAttributes(baseId, path, base, item != null && baseId.equals(id))),
+          DotSet::computeUnion);
+    }
+    String homePath = id == null ? chooseHomePath(path) : id.homePath();
+    FileState file = id == null ? null : folder.findFile(id);
+    String writtenPath = file == null || file.findLocation() == null ? path : file.getPath();
+    List<LogRecord> records = new ArrayList<>(1);
+    records.add(
+        createRecord(
+            homePath,
+            id == null ? null : id.creationDot(),
+            writtenPath,
+            item,
+            Objects.requireNonNullElse(replacedByHome.remove(homePath), base),
+            wallMillis));
+    for (FileId other : baseIds) {
+      DotSet replaced = replacedByHome.remove(other.homePath());
+      if (replaced != null) {
+        records.add(
+            createRecord(other.homePath(), other.creationDot(), path, null, replaced, wallMillis));
+      }
+    }
+    return records;
+  }
+
+  /**
+   * Returns the records that set the modification time of the live versions in {@code base}. The
+   * local file keeps its base. The result is empty if those versions are already replaced.
+   */
+  public List<LogRecord> sealTouch(
+      String path, long modifiedNanos, DotSet base, Version shown, long wallMillis) {
+    List<LogRecord> records = new ArrayList<>(1);
+    for (FileId id : listBaseIds(path, base, shown)) {
+      FileState file = folder.findFile(id);
+      if (file == null) {
+        continue;
+      }
+      for (Version content : file.listContentVersions()) {
+        if (base.containsDot(content.dot())) {
+          DotSet replaced =
+              selectDots(
+                  file,
+                  version ->
+                      version.item() instanceof Item.ModifiedTime time
+                          && time.versionDot().equals(content.dot()));
+          Item time = new Item.ModifiedTime(content.dot(), modifiedNanos);
+          records.add(
+              createRecord(
+                  id.homePath(), id.creationDot(), file.getPath(), time, replaced, wallMillis));
+        }
+      }
+    }
+    return records;
+  }
+
+  /**
+   * Returns the record that moves {@code id} to {@code targetPath}. Returns nothing if the file
+   * only moved with a directory, and a merged move has already taken it from {@code sourcePath}.
+   *
+   * @param depth as in {@link Item.Location}
+   */
+  public Optional<LogRecord> sealMove(
+      FileId id, String sourcePath, String targetPath, int depth, long wallMillis) {
+    FileState file = folder.findFile(id);
+    Version location = file == null ? null : file.findLocation();
+    if (file != null && location != null && depth > 0 && !file.getPath().equals(sourcePath)) {
+      return Optional.empty();
+    }
+    int renameCount = location == null ? 0 : FileState.getMove(location).renameCount();
+    if (depth == 0 && renameCount < Integer.MAX_VALUE) {
+      renameCount++;
+    }
+    // A location of a smaller depth stays, because it protects the file from more deletes.
+    DotSet replaced =
+        selectDots(
+            file, version -> version.item() instanceof Item.Location move && move.depth() >= depth);
+    Item move = new Item.Location(sourcePath, renameCount, depth);
+    return Optional.of(
+        createRecord(id.homePath(), id.creationDot(), targetPath, move, replaced, wallMillis));
+  }
+
+  /** Returns the record that deletes the attributes of {@code orphan}. */
+  public LogRecord sealCollection(FileState orphan, long wallMillis) {
+    return new LogRecord(
+        orphan.id().homePath(),
+        null,
+        wallMillis,
+        wallMillis,
+        DotSet.EMPTY,
+        selectDots(orphan, Version::isAttribute),
+        Lineage.of(orphan.id().creationDot(), null),
+        DotSet.EMPTY,
+        true);
+  }
+
+  /**
+   * Returns the files of the versions {@code base} of the local file at {@code path}, starting with
+   * that of {@code shown}. There are several if concurrent creations were identical or resolved.
+   */
+  public Set<FileId> listBaseIds(String path, DotSet base, @Nullable Version shown) {
+    Set<FileId> ids = new LinkedHashSet<>();
+    if (shown != null && base.containsDot(shown.dot())) {
+      ids.add(shown.getFileId(path));
+    }
+    if (base.countDots() == ids.size()) {
+      return ids;
+    }
+    List<FileState> candidates = new ArrayList<>(folder.listFiles(path));
+    candidates.addAll(FileState.listFiles(path, folder.getHomeState(path).live()));
+    FileState shownFile = shown == null ? null : folder.findFile(shown.getFileId(path));
+    if (shownFile != null) {
+      candidates.addAll(folder.listFiles(shownFile.getPath()));
+    }
+    for (FileState file : candidates) {
+      if (!file.getDots().intersect(base).isEmpty()) {
+        ids.add(file.id());
+      }
+    }
+    return ids;
+  }
+
+  private static boolean changesKind(@Nullable Version shown, @Nullable Item item) {
+    return shown != null
+        && item != null
+        && (shown.item() instanceof Item.Directory) != (item instanceof Item.Directory);
+  }
+
+  /**
+   * Returns the attributes of {@code id} that have no purpose once {@code base} is replaced. A move
+   * that the working copy has not applied is concurrent with the change, and stays.
+   */
+  private DotSet getObsoleteAttributes(FileId id, String path, DotSet base, boolean isContinued) {
+    FileState file = folder.findFile(id);
+    if (file == null || file.versions().stream().noneMatch(Version::isAttribute)) {
+      return DotSet.EMPTY;
+    }
+    DotSet content = selectDots(file, version -> !version.isAttribute()).computeDifference(base);
+    List<Version> unapplied = file.listUnappliedLocations(path);
+    return selectDots(
+        file,
+        version ->
+            version.item() instanceof Item.ModifiedTime time
+                ? knowledge.containsDot(time.versionDot())
+                    && !content.containsDot(time.versionDot())
+                : !isContinued && content.isEmpty() && !unapplied.contains(version));
+  }
+
+  /**
+   * Returns {@code path}, unless it is the home of a file that has moved away. Otherwise the state
+   * of a name like "Untitled", and the survivors of its records, would grow with every reuse (I9).
+   */
+  private String chooseHomePath(String path) {
+    String homePath = path;
+    while (FileState.listFiles(homePath, folder.getHomeState(homePath).live()).stream()
+        .anyMatch(file -> !file.getPath().equals(path))) {
+      Hash hash =
+          Hash.computeHash(
+              (homePath + '/' + knowledge.countDots()).getBytes(StandardCharsets.UTF_8));
+      homePath =
+          PathKeys.joinPath(PathKeys.getParent(path), HexFormat.of().toHexDigits(hash.word0()));
+    }
+    return homePath;
+  }
+
+  private LogRecord createRecord(
+      String homePath,
+      @Nullable Dot creationDot,
+      String writtenPath,
+      @Nullable Item item,
+      DotSet replaced,
+      long wallMillis) {
+    LogRecord causal =
+        Causality.sealRecord(
+            homePath, item, replaced, folder.getHomeState(homePath), knowledge, wallMillis);
+    long rank = causal.rank();
+    DotSet colocated = DotSet.EMPTY;
+    for (FileState file : folder.listFiles(writtenPath)) {
+      rank = Causality.raiseRank(rank, file.versions());
+
+      colocated = colocated.computeUnion(file.getDots().computeDifference(replaced));
+    }
+    boolean isAttribute = item instanceof Item.Attribute;
+    return new LogRecord(
+        homePath,
+        item,
+        wallMillis,
+        rank,
+        isAttribute ? DotSet.EMPTY : causal.survivors(),
+        isAttribute ? replaced : causal.extraContext(),
+        Lineage.of(creationDot, writtenPath.equals(homePath) ? null : writtenPath),
+        colocated,
+        false);
+  }
+
+  private static DotSet selectDots(@Nullable FileState file, Predicate<Version> isSelected) {
+    return file == null
+        ? DotSet.EMPTY
+        : DotSet.ofDots(file.versions().stream().filter(isSelected).map(Version::dot).toList());
+  }
+}
