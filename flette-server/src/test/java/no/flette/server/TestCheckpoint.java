@@ -54,7 +54,8 @@ record TestCheckpoint(SignedCheckpoint checkpoint, ByteString header, Pack pack,
             timeMillis,
             Hash.computeHash(header.toByteArray()),
             live.size(),
-            new ServerSet(TestGrid.FIRST_TEN));
+            new ServerSet(TestGrid.FIRST_TEN),
+            /* isVerified= */ true);
     return new TestCheckpoint(
         Checkpoints.signCheckpoint(identity, draft), header, builder.buildPack(), page.range());
   }

@@ -1,14 +1,21 @@
 package no.flette.device.index;
 
 import com.google.protobuf.ByteString;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.grid.format.WireTypes;
 import no.flette.grid.log.CommitStore;
+import no.flette.grid.proto.DotSetProto;
 import no.flette.platform.store.KeyValueStore;
 
 /** Implements {@link CommitStore}. Each checkpoint empties the table, so it is scanned whole. */
 record CommitTable(KeyValueStore store, Transactions transactions) implements CommitStore {
+  private static final int PAGE_ROW_COUNT = 1024;
+  private static final byte[] CHECKPOINT_DOTS_KEY = Table.CHECKPOINT_DOTS.getStartKey();
+
   @Override
   public void saveCommit(Dot firstDot, ByteString signedCommit) {
     LargeValues.putValue(store, getKey(firstDot), signedCommit.toByteArray());
@@ -24,19 +31,36 @@ record CommitTable(KeyValueStore store, Transactions transactions) implements Co
 
   @Override
   public void deleteCommits(DotSet dots) {
-    for (byte[] key : listKeys(dots)) {
-      LargeValues.deleteValue(store, key);
+    DotSet recorded = getCheckpointDots();
+    if (!recorded.containsAll(dots)) {
+      LargeValues.putValue(
+          store, CHECKPOINT_DOTS_KEY, WireTypes.toProto(recorded.computeUnion(dots)).toByteArray());
+      listKeys(dots).forEach(key -> LargeValues.deleteValue(store, key));
       transactions.markDirty();
     }
   }
 
+  @Override
+  public DotSet getCheckpointDots() {
+    byte[] bytes = LargeValues.getValue(store, CHECKPOINT_DOTS_KEY);
+    return RowCodec.parseRow(() -> WireTypes.fromProto(DotSetProto.parseFrom(bytes)));
+  }
+
   private List<byte[]> listKeys(DotSet dots) {
-    return Table.SIGNED_COMMITS.scanAll(store).stream()
-        .map(row -> Table.readDot(row.key()))
-        .filter(dots::containsDot)
-        .distinct()
-        .map(CommitTable::getKey)
-        .toList();
+    Set<Dot> firstDots = new LinkedHashSet<>();
+    byte[] startKey = Table.SIGNED_COMMITS.getStartKey();
+    while (true) {
+      List<KeyValueStore.Row> rows =
+          store.scanRows(startKey, Table.SIGNED_COMMITS.getEndKey(), PAGE_ROW_COUNT);
+      rows.stream()
+          .map(row -> Table.readDot(row.key()))
+          .filter(dots::containsDot)
+          .forEach(firstDots::add);
+      if (rows.size() < PAGE_ROW_COUNT) {
+        return firstDots.stream().map(CommitTable::getKey).toList();
+      }
+      startKey = rows.getLast().key();
+    }
   }
 
   private static byte[] getKey(Dot firstDot) {

@@ -27,6 +27,7 @@ enum Table {
   INTENTS('i'),
   OUTBOX('o'),
   SIGNED_COMMITS('l'),
+  CHECKPOINT_DOTS('V'),
   SPOOL('s'),
   UNREAD_ROOTS('u');
 

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import no.flette.core.Hash;
 import no.flette.grid.FolderId;
 import no.flette.grid.checkpoint.CheckpointCatalog.Sender;
@@ -23,7 +24,11 @@ import no.flette.platform.Lane;
 
 /** Finds the checkpoints at which the servers' retained logs of one folder start. */
 public final class BaseCheckpoints {
-  private record Report(SignedCheckpoint checkpoint, CheckpointStatus status, Sender server) {}
+  private record Report(SignedCheckpoint checkpoint, CheckpointStatus status, Sender server) {
+    boolean isTrusted() {
+      return checkpoint.isVerified() || status.getIsBase();
+    }
+  }
 
   private final ServerPool pool;
   private final FolderId folderId;
@@ -56,6 +61,21 @@ public final class BaseCheckpoints {
                     reports.stream()
                         .filter(report -> isReadable(report.checkpoint().id(), reports))
                         .toList()));
+  }
+
+  /** Returns the bases and the verified checkpoints whose pages 3 servers have. */
+  public CompletableFuture<List<ParsedCheckpoint>> listTrusted() {
+    return collectReports()
+        .thenCompose(reports ->
+            fetchHeaders(
+                reports,
+                report -> report.isTrusted() && isReadable(report.checkpoint().id(), reports)));
+  }
+
+  /** Returns the checkpoints that are neither verified nor a base. */
+  public CompletableFuture<List<ParsedCheckpoint>> listUnverified() {
+    return collectReports()
+        .thenCompose(reports -> fetchHeaders(reports, report -> !report.isTrusted()));
   }
 
   private static boolean isReadable(Hash checkpointId, List<Report> reports) {
@@ -98,17 +118,18 @@ public final class BaseCheckpoints {
     }
   }
 
-  /** Requests each header from one of the servers that reported it after the other. */
   private CompletableFuture<List<ParsedCheckpoint>> fetchBases(List<Report> reports) {
-    List<Report> bases =
-        reports.stream()
-            .filter(report -> report.status().getIsBase())
-            .sorted(
-                Comparator.comparingLong((Report report) -> report.status().getAgeMillis())
-                    .reversed())
-            .toList();
+    return fetchHeaders(reports, report -> report.status().getIsBase());
+  }
+
+  /**
+   * Returns the distinct checkpoints of the selected reports, oldest first. Requests each header
+   * from one of the servers that reported it after the other.
+   */
+  private CompletableFuture<List<ParsedCheckpoint>> fetchHeaders(
+      List<Report> reports, Predicate<Report> isSelected) {
     Map<Hash, CompletableFuture<ParsedCheckpoint>> headers = new LinkedHashMap<>();
-    for (Report report : bases) {
+    for (Report report : reports.stream().filter(isSelected).toList()) {
       headers.compute(
           report.checkpoint().id(),
           (_, previous) ->
@@ -119,7 +140,11 @@ public final class BaseCheckpoints {
                     return fetchHeader(report);
                   }));
     }
-    return Futures.collectResults(headers.values());
+    return Futures.collectResults(headers.values())
+        .thenApply(parsed ->
+            parsed.stream()
+                .sorted(Comparator.comparingLong(checkpoint -> checkpoint.vector().countDots()))
+                .toList());
   }
 
   private CompletableFuture<ParsedCheckpoint> fetchHeader(Report report) {

@@ -84,8 +84,9 @@ public final class CheckpointCatalog {
   }
 
   /**
-   * Adds a checkpoint that {@code server} reported. The result is empty if a known checkpoint
-   * supersedes it, or if the server has meanwhile dropped it for a newer one.
+   * Adds a checkpoint that {@code server} reported. The result is empty if it is neither verified
+   * nor a base, if a known checkpoint supersedes it, or if the server has meanwhile dropped it for
+   * a newer one.
    */
   public CompletableFuture<Optional<ParsedCheckpoint>> loadCheckpoint(
       CheckpointStatus status, Sender server) {
@@ -94,6 +95,9 @@ public final class CheckpointCatalog {
       signed = Checkpoints.parseCheckpoint(status.getCheckpoint());
     } catch (FormatException e) {
       return CompletableFuture.failedFuture(e);
+    }
+    if (!signed.isVerified() && !status.getIsBase()) {
+      return CompletableFuture.completedFuture(Optional.empty());
     }
     Hash id = signed.id();
     if (newest.containsKey(id) || supersededIds.contains(id)) {

@@ -71,6 +71,14 @@ public final class CheckpointReader {
                 }));
   }
 
+  CompletableFuture<List<PageCodec.ReferenceGroup>> readReferences(int pageIndex) {
+    return transfer
+        .readPublicChunks(checkpoint.referencePages().get(pageIndex), getCheckpoint().holders())
+        .thenCompose(bytes ->
+            scheduler.offloadWork(
+                Lane.BULK, () -> PageCodec.decodeReferences(bytes.toByteArray())));
+  }
+
   /**
    * Passes the pages from {@code firstIndex} on to {@code consumer}, in order and one per loop
    * task. Fails at the first page that is unreadable or out of index order.

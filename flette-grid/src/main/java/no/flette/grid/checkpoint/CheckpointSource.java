@@ -33,4 +33,7 @@ public interface CheckpointSource {
 
   /** Completes when every segment that this device has sealed so far is acknowledged. */
   CompletableFuture<Void> awaitCommits();
+
+  /** Reports that the state contradicts the servers' log, so it must be rebuilt. */
+  void reportDamage(String reason);
 }

@@ -26,7 +26,10 @@ import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import org.slf4j.LoggerFactory;
 
-/** Writes one checkpoint. At most one pack of pages is in memory. */
+/**
+ * Writes one checkpoint, and publishes it only if the stored pages pass the {@link StateVerifier}.
+ * At most one pack of pages is in memory.
+ */
 public final class CheckpointUpload {
   private static final int TARGET_PAGE_BYTES = 256 << 10;
   private static final int PAGE_COUNT_PER_PACK = 4;
@@ -43,6 +46,7 @@ public final class CheckpointUpload {
   private final Identity identity;
   private final FolderPermissions permissions;
   private final ShareTransfer transfer;
+  private final StateVerifier verifier;
   private final CheckpointSource.View view;
   private final CompletableFuture<Void> ownCommits;
   private final FolderKeys keys;
@@ -61,6 +65,7 @@ public final class CheckpointUpload {
       Identity identity,
       FolderPermissions permissions,
       ShareTransfer transfer,
+      StateVerifier verifier,
       CheckpointSource source)
       throws IOException {
     this.environment = environment;
@@ -69,6 +74,7 @@ public final class CheckpointUpload {
     this.identity = identity;
     this.permissions = permissions;
     this.transfer = transfer;
+    this.verifier = verifier;
     this.keys = permissions.getKeys();
     this.deviceName = permissions.getDeviceName();
     this.holders = transfer.choosePlacement(ServerSet.EMPTY);
@@ -152,20 +158,9 @@ public final class CheckpointUpload {
   private CompletableFuture<ParsedCheckpoint> publishCheckpoint() {
     ByteString header =
         ParsedCheckpoint.encodeHeader(view.getKnowledge(), referencePages, entryPages);
-    Checkpoints.Draft draft =
-        new Checkpoints.Draft(
-            permissions.getFolderId(),
-            deviceName,
-            environment.clock().getWallMillis(),
-            Hash.computeHash(header.toByteArray()),
-            entryCount,
-            holders);
-    return scheduler
-        .offloadWork(
-            Lane.BULK,
-            () ->
-                ParsedCheckpoint.parseCheckpoint(
-                    Checkpoints.signCheckpoint(identity, draft), header))
+    return signCheckpoint(header, /* isVerified= */ false)
+        .thenCompose(verifier::verifyCheckpoint)
+        .thenCompose(_ -> signCheckpoint(header, /* isVerified= */ true))
         .thenCompose(checkpoint ->
             transfer
                 .writeQuorum(
@@ -176,6 +171,23 @@ public final class CheckpointUpload {
                             .createSteps(attempt, Lane.BULK, holders)
                             .putCheckpoint(checkpoint.checkpoint().signed(), header))
                 .thenApply(_ -> checkpoint));
+  }
+
+  private CompletableFuture<ParsedCheckpoint> signCheckpoint(
+      ByteString header, boolean isVerified) {
+    Checkpoints.Draft draft =
+        new Checkpoints.Draft(
+            permissions.getFolderId(),
+            deviceName,
+            environment.clock().getWallMillis(),
+            Hash.computeHash(header.toByteArray()),
+            entryCount,
+            holders,
+            isVerified);
+    return scheduler.offloadWork(
+        Lane.BULK,
+        () ->
+            ParsedCheckpoint.parseCheckpoint(Checkpoints.signCheckpoint(identity, draft), header));
   }
 
   private void finishUpload(ParsedCheckpoint checkpoint) {

@@ -40,6 +40,7 @@ public final class CheckpointWriter {
   private final CheckpointCatalog catalog;
   private final Supplier<DotSet> knowledge;
   private final Supplier<CompletableFuture<Void>> barrier;
+  private final Supplier<CompletableFuture<Void>> indexCheck;
   private final Uploader uploader;
   private DotSet lostDots = DotSet.EMPTY;
   private Scheduler.@Nullable Timer ageTimer;
@@ -54,6 +55,7 @@ public final class CheckpointWriter {
       CheckpointCatalog catalog,
       Supplier<DotSet> knowledge,
       Supplier<CompletableFuture<Void>> barrier,
+      Supplier<CompletableFuture<Void>> indexCheck,
       Uploader uploader) {
     this.environment = environment;
     this.scheduler = environment.scheduler();
@@ -61,6 +63,7 @@ public final class CheckpointWriter {
     this.catalog = catalog;
     this.knowledge = knowledge;
     this.barrier = barrier;
+    this.indexCheck = indexCheck;
     this.uploader = uploader;
   }
 
@@ -121,17 +124,27 @@ public final class CheckpointWriter {
               getPolicy().getSlotDelay(computeRank(plan.predecessor()), plan.entryCount()),
               () -> {
                 turnTimer = null;
-                scheduler.observeFuture(barrier.get(), _ -> useSlot(plan), this::retryLater);
+                runStep(plan, barrier, () -> runStep(plan, indexCheck, this::writeCheckpoint));
               });
     }
   }
 
-  private void useSlot(Plan expected) {
-    Plan plan = createPlan();
-    if (plan == null || !plan.predecessor().equals(expected.predecessor())) {
-      finishSlot();
-      return;
-    }
+  /** Runs {@code step} and then {@code next}, unless another checkpoint has appeared. */
+  private void runStep(Plan expected, Supplier<CompletableFuture<Void>> step, Runnable next) {
+    scheduler.observeFuture(
+        step.get(),
+        _ -> {
+          Plan plan = createPlan();
+          if (plan != null && plan.predecessor().equals(expected.predecessor())) {
+            next.run();
+          } else {
+            finishSlot();
+          }
+        },
+        this::retryLater);
+  }
+
+  private void writeCheckpoint() {
     try {
       scheduler.observeFuture(
           uploader.startUpload(),

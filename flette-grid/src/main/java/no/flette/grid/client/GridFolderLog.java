@@ -17,7 +17,9 @@ import no.flette.grid.checkpoint.CheckpointReader;
 import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.grid.checkpoint.CheckpointUpload;
 import no.flette.grid.checkpoint.CheckpointWriter;
+import no.flette.grid.checkpoint.StateVerifier;
 import no.flette.grid.content.Upload;
+import no.flette.grid.format.SignedCommit;
 import no.flette.grid.log.FolderLog;
 import no.flette.grid.pool.GridServer;
 import no.flette.grid.pool.ServerPool;
@@ -26,8 +28,10 @@ import no.flette.grid.reader.Barriers;
 import no.flette.grid.reader.CheckpointFollower;
 import no.flette.grid.reader.FeedSet;
 import no.flette.grid.reader.GapRepair;
+import no.flette.grid.reader.LossFinder;
 import no.flette.grid.reader.LostCommitRepair;
 import no.flette.grid.reader.SegmentInbox;
+import no.flette.grid.reader.SegmentScan;
 import no.flette.grid.transfer.ShareTransfer;
 import no.flette.grid.trust.FolderPermissions;
 import no.flette.grid.trust.Identity;
@@ -73,7 +77,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
     this.catalog =
         new CheckpointCatalog(pool.getEnvironment(), permissions, this::reportNewCheckpoint);
     this.baseCheckpoints = new BaseCheckpoints(pool, permissions.getFolderId(), catalog);
-    this.publisher = new CommitPublisher(pool, transfer);
+    this.publisher = new CommitPublisher(pool, transfer, this::saveOwnCommit);
   }
 
   @Override
@@ -127,6 +131,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   public void startMaintenance(CheckpointSource source) {
     Environment environment = pool.getEnvironment();
     Supplier<DotSet> knowledge = getReader().listener()::getKnowledge;
+    StateVerifier verifier = createVerifier();
     checkpointWriter =
         new CheckpointWriter(
             environment,
@@ -134,8 +139,9 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             catalog,
             knowledge,
             this::awaitBarrier,
+            () -> verifier.verifyIndex(source),
             () ->
-                new CheckpointUpload(environment, identity, permissions, transfer, source)
+                new CheckpointUpload(environment, identity, permissions, transfer, verifier, source)
                     .startUpload());
     checkpointWriter.notifyChange();
     Supplier<CompletableFuture<Void>> commitBarrier =
@@ -229,6 +235,30 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   public void onNotification(GridServer server, Notification notification) {
     if (reader != null) {
       reader.feeds().acceptNotification(server, notification);
+    }
+  }
+
+  private StateVerifier createVerifier() {
+    return new StateVerifier(
+        pool.getEnvironment().scheduler(),
+        transfer,
+        baseCheckpoints,
+        SegmentScan.createSource(pool, permissions, transfer),
+        new LossFinder(
+            pool,
+            permissions,
+            transfer,
+            baseCheckpoints,
+            getReader().barriers(),
+            getReader().listener().getCommitStore()));
+  }
+
+  private void saveOwnCommit(SignedCommit commit) {
+    if (reader != null) {
+      reader
+          .listener()
+          .getCommitStore()
+          .saveCommit(commit.firstDot(), commit.signed().toByteString());
     }
   }
 

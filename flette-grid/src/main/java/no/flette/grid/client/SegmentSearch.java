@@ -18,8 +18,6 @@ import no.flette.grid.history.CommitFilter;
 import no.flette.grid.history.LogSearch;
 import no.flette.grid.pool.GridServer;
 import no.flette.grid.pool.ServerPool;
-import no.flette.grid.proto.Announcement;
-import no.flette.grid.proto.FeedBatch;
 import no.flette.grid.proto.FindCommits;
 import no.flette.grid.proto.GetCommits;
 import no.flette.grid.proto.Request;
@@ -179,20 +177,9 @@ final class SegmentSearch implements SegmentLoader.Listener {
             .sendRequest(Lane.BULK, request)
             .thenCompose(response ->
                 scheduler.offloadWork(
-                    Lane.BULK, () -> verifyCommits(response.getCommits(), membership))),
+                    Lane.BULK, () -> Commits.verifyBatch(response.getCommits(), membership))),
         commits -> loadSegments(server, matches, commits),
         _ -> loadSegments(server, matches, Map.of()));
-  }
-
-  /** Runs on a worker. One invalid commit discards the server's whole response. */
-  private static Map<DotSet, SignedCommit> verifyCommits(FeedBatch batch, Membership membership)
-      throws IOException {
-    Map<DotSet, SignedCommit> commits = new LinkedHashMap<>();
-    for (Announcement announcement : batch.getAnnouncementsList()) {
-      SignedCommit commit = Commits.parseAndVerify(announcement.getCommit(), membership);
-      commits.put(commit.getDots(), commit);
-    }
-    return commits;
   }
 
   private void loadSegments(

@@ -53,6 +53,20 @@ public record ParsedCheckpoint(
         decodePages(proto.getEntryPagesList()));
   }
 
+  /** Returns the union of the vectors of {@code checkpoints}. */
+  public static DotSet collectDots(List<ParsedCheckpoint> checkpoints) {
+    return checkpoints.stream()
+        .map(ParsedCheckpoint::vector)
+        .reduce(DotSet.EMPTY, DotSet::computeUnion);
+  }
+
+  /** Returns those of {@code checkpoints} that none of the others supersedes. */
+  public static List<ParsedCheckpoint> removeSuperseded(List<ParsedCheckpoint> checkpoints) {
+    return checkpoints.stream()
+        .filter(older -> checkpoints.stream().noneMatch(other -> other.supersedesCheckpoint(older)))
+        .toList();
+  }
+
   public Hash getId() {
     return checkpoint.id();
   }

@@ -10,6 +10,7 @@ import no.flette.grid.proto.Signed;
  *
  * @param id the digest that the signature covers
  * @param holders a hint: the first servers that had shares of the pages
+ * @param isVerified whether the device checked the stored pages against the predecessor and the log
  */
 public record SignedCheckpoint(
     Signed signed,
@@ -19,4 +20,5 @@ public record SignedCheckpoint(
     long timeMillis,
     Hash headerHash,
     long entryCount,
-    ServerSet holders) {}
+    ServerSet holders,
+    boolean isVerified) {}

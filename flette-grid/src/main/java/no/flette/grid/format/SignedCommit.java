@@ -27,6 +27,11 @@ public record SignedCommit(
     List<ChunkRef> body,
     @Nullable Hash previousHash,
     ServerSet holders) {
+  public static DotSet collectDots(List<SignedCommit> commits) {
+    return DotSet.ofIntervals(
+        commits.stream().map(commit -> commit.getDots().getInterval(0)).toList());
+  }
+
   public DotSet getDots() {
     return DotSet.ofRange(
         firstDot.replicaId(), firstDot.counter(), firstDot.counter() + recordCount - 1);

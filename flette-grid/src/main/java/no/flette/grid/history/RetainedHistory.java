@@ -27,11 +27,8 @@ final class RetainedHistory {
 
   private RetainedHistory(LogSearch search, List<ParsedCheckpoint> listed) {
     this.search = search;
-    this.bases =
-        listed.stream()
-            .filter(base -> listed.stream().noneMatch(other -> other.supersedesCheckpoint(base)))
-            .toList();
-    this.baseVector = getUnion(bases);
+    this.bases = ParsedCheckpoint.removeSuperseded(listed);
+    this.baseVector = ParsedCheckpoint.collectDots(bases);
   }
 
   /**
@@ -91,16 +88,10 @@ final class RetainedHistory {
             search
                 .listBases()
                 .thenCompose(current ->
-                    isInBase(getUnion(current))
+                    isInBase(ParsedCheckpoint.collectDots(current))
                         ? completedFuture(new Attempt<>(result, !problems.isEmpty()))
                         : CompletableFuture.failedFuture(
                             new IOException(
                                 "a server truncated the log while it was being read"))));
-  }
-
-  private static DotSet getUnion(List<ParsedCheckpoint> checkpoints) {
-    return checkpoints.stream()
-        .map(ParsedCheckpoint::vector)
-        .reduce(DotSet.EMPTY, DotSet::computeUnion);
   }
 }

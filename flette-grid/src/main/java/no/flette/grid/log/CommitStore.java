@@ -6,8 +6,9 @@ import no.flette.core.Dot;
 import no.flette.core.DotSet;
 
 /**
- * The signed commits of other devices that this device may have to send to the servers again, by
- * first dot. A commit is durable no later than a merge that follows its {@link #saveCommit}.
+ * The signed commits that no checkpoint covers yet, by first dot. If the servers lose one, the
+ * device sends it again, or uses it as the proof that its dots were assigned. A commit is durable
+ * no later than a merge that follows its {@link #saveCommit}.
  */
 public interface CommitStore {
   void saveCommit(Dot firstDot, ByteString signedCommit);
@@ -15,6 +16,9 @@ public interface CommitStore {
   /** Returns the commits whose first dot is in {@code dots}. */
   List<ByteString> listCommits(DotSet dots);
 
-  /** Deletes the commits whose first dot is in {@code dots}. */
+  /** Records that checkpoints cover {@code dots}, and deletes the commits that start there. */
   void deleteCommits(DotSet dots);
+
+  /** Returns the union of the arguments of {@link #deleteCommits}. */
+  DotSet getCheckpointDots();
 }

@@ -10,8 +10,10 @@ import no.flette.grid.format.FeedBatches;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.pool.GridServer;
 import no.flette.grid.pool.ServerPool;
+import no.flette.grid.proto.FeedBatch;
 import no.flette.grid.proto.GetCommits;
 import no.flette.grid.proto.Request;
+import no.flette.grid.proto.Response;
 import no.flette.platform.Lane;
 
 /**
@@ -26,6 +28,22 @@ final class CommitLookup {
   CommitLookup(ServerPool pool, FolderId folderId) {
     this.pool = pool;
     this.folderId = folderId;
+  }
+
+  /** Returns as many intervals of {@code dots} as one response can answer. */
+  static DotSet getFirstPage(DotSet dots) {
+    return DotSet.ofIntervals(
+        dots.listIntervals().stream().limit(FeedBatches.MAX_ANNOUNCEMENT_COUNT).toList());
+  }
+
+  static CompletableFuture<FeedBatch> requestCommits(
+      GridServer server, FolderId folderId, DotSet dots) {
+    Request request =
+        Request.newBuilder()
+            .setFolderId(folderId.value())
+            .setGetCommits(GetCommits.newBuilder().setDots(WireTypes.toProto(dots)))
+            .build();
+    return server.sendRequest(Lane.BULK, request).thenApply(Response::getCommits);
   }
 
   /** Fails if a request fails. Drops the cached confirmations outside {@code dots}. */
@@ -53,19 +71,11 @@ final class CommitLookup {
     if (unqueried.isEmpty()) {
       return CompletableFuture.completedFuture(absent);
     }
-    DotSet page =
-        DotSet.ofIntervals(
-            unqueried.listIntervals().stream().limit(FeedBatches.MAX_ANNOUNCEMENT_COUNT).toList());
+    DotSet page = getFirstPage(unqueried);
     long connectionNumber = server.getConnectionNumber();
-    Request request =
-        Request.newBuilder()
-            .setFolderId(folderId.value())
-            .setGetCommits(GetCommits.newBuilder().setDots(WireTypes.toProto(page)))
-            .build();
-    return server
-        .sendRequest(Lane.BULK, request)
-        .thenCompose(response -> {
-          DotSet stored = page.intersect(AnnouncedSegment.collectDots(response.getCommits()));
+    return requestCommits(server, folderId, page)
+        .thenCompose(batch -> {
+          DotSet stored = page.intersect(AnnouncedSegment.collectDots(batch));
           storedDotsByConnection.merge(connectionNumber, stored, DotSet::computeUnion);
           // A response has a size limit, so only an empty one ends the page.
           return queryServer(

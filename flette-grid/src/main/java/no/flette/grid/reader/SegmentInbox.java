@@ -217,9 +217,7 @@ public final class SegmentInbox implements SegmentLoader.Listener {
     Runnable merge =
         () -> {
           if (!getKnowledge().containsAll(dots)) {
-            if (permissions.findWriteProblem().isPresent()) {
-              saveCommit(commit);
-            }
+            saveCommit(commit);
             listener.onSegment(
                 new CommittedSegment(segment.toSegment(), commit.device(), commit.holders()),
                 announced.isLive());
@@ -259,7 +257,7 @@ public final class SegmentInbox implements SegmentLoader.Listener {
     settleEntry(announced);
   }
 
-  /** Keeps a commit that this device cannot put in a checkpoint, for {@link LostCommitRepair}. */
+  /** Keeps a commit for {@link LostCommitRepair} and {@link LossFinder}. */
   private void saveCommit(SignedCommit commit) {
     listener.getCommitStore().saveCommit(commit.firstDot(), commit.signed().toByteString());
   }

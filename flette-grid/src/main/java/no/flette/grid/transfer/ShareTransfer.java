@@ -26,6 +26,7 @@ import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.content.ChunkStore;
 import no.flette.grid.content.PackUpload;
 import no.flette.grid.format.PackRanges;
+import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.ShareMessages;
 import no.flette.grid.placement.Placement;
 import no.flette.grid.pool.AttemptGroup.Attempt;
@@ -148,6 +149,18 @@ public final class ShareTransfer implements ChunkStore {
     } catch (IOException e) {
       return reads.stream().map(_ -> CompletableFuture.<byte[]>failedFuture(e)).toList();
     }
+    return fetchChunks(lane, keys, reads);
+  }
+
+  /** Returns the concatenated plaintext of {@code chunks} of a checkpoint's reference page. */
+  public CompletableFuture<ByteString> readPublicChunks(List<ChunkRef> chunks, ServerSet holders) {
+    List<ChunkRead> reads = chunks.stream().map(chunk -> new ChunkRead(chunk, holders)).toList();
+    return concatenateChunks(
+        fetchChunks(Lane.BULK, PageCodec.PUBLIC_KEYS, reads).iterator(), chunks.size());
+  }
+
+  private List<CompletableFuture<byte[]>> fetchChunks(
+      Lane lane, FolderKeys keys, List<ChunkRead> reads) {
     List<Target> targets =
         reads.stream()
             .map(read -> new Target(read, announcedShares.listShares(read.chunk().range())))

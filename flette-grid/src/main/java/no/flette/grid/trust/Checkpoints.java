@@ -26,7 +26,8 @@ public final class Checkpoints {
       long timeMillis,
       Hash headerHash,
       long entryCount,
-      ServerSet holders) {}
+      ServerSet holders,
+      boolean isVerified) {}
 
   private Checkpoints() {}
 
@@ -45,6 +46,7 @@ public final class Checkpoints {
             .setHeaderHash(WireTypes.toProto(draft.headerHash()))
             .setEntryCount(draft.entryCount())
             .setHolders(WireTypes.toProto(draft.holders()))
+            .setIsVerified(draft.isVerified())
             .build();
     try {
       return parseCheckpoint(
@@ -79,7 +81,8 @@ public final class Checkpoints {
         checkpoint.getTimeMillis(),
         WireTypes.toHash(checkpoint.getHeaderHash()),
         checkRange("entry count", checkpoint.getEntryCount(), 0, Integer.MAX_VALUE),
-        WireTypes.toServerSet(checkpoint.getHolders()));
+        WireTypes.toServerSet(checkpoint.getHolders()),
+        checkpoint.getIsVerified());
   }
 
   /**

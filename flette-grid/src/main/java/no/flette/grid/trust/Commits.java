@@ -5,9 +5,12 @@ import static no.flette.grid.format.FormatException.checkRange;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import no.flette.core.ChunkRef;
 import no.flette.core.Dot;
+import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.Segment;
 import no.flette.core.ServerSet;
@@ -16,7 +19,9 @@ import no.flette.grid.format.FormatException;
 import no.flette.grid.format.SignedCommit;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.placement.Placement;
+import no.flette.grid.proto.Announcement;
 import no.flette.grid.proto.Commit;
+import no.flette.grid.proto.FeedBatch;
 import no.flette.grid.proto.Signed;
 import org.jspecify.annotations.Nullable;
 
@@ -138,6 +143,17 @@ public final class Commits {
       throw new IOException(
           "commit " + commit.firstDot() + " is not signed by device '" + commit.device() + "'");
     }
+  }
+
+  /** Returns the commits of {@code batch} by their dots. One invalid commit rejects all. */
+  public static Map<DotSet, SignedCommit> verifyBatch(FeedBatch batch, Membership membership)
+      throws IOException {
+    Map<DotSet, SignedCommit> commits = new LinkedHashMap<>();
+    for (Announcement announcement : batch.getAnnouncementsList()) {
+      SignedCommit commit = parseAndVerify(announcement.getCommit(), membership);
+      commits.put(commit.getDots(), commit);
+    }
+    return commits;
   }
 
   public static SignedCommit parseAndVerify(Signed signed, Membership membership)

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.SignedCommit;
@@ -35,12 +36,16 @@ public final class CommitPublisher {
   private final ServerPool pool;
   private final Scheduler scheduler;
   private final ShareTransfer transfer;
+  private final Consumer<SignedCommit> onFinished;
   private final RetryTimer retryTimer;
   private final Queue<Publication> failed = new ArrayDeque<>();
   private final Queue<Publication> due = new ArrayDeque<>();
   private int activeRetryCount;
 
-  public CommitPublisher(ServerPool pool, ShareTransfer transfer) {
+  /** {@code onFinished} receives each commit that is acknowledged or lost, before its caller. */
+  public CommitPublisher(
+      ServerPool pool, ShareTransfer transfer, Consumer<SignedCommit> onFinished) {
+    this.onFinished = onFinished;
     this.pool = pool;
     this.scheduler = pool.getEnvironment().scheduler();
     this.transfer = transfer;
@@ -118,11 +123,13 @@ public final class CommitPublisher {
           if (failed.isEmpty() && activeRetryCount == 0) {
             retryTimer.resetTimer();
           }
+          onFinished.accept(commit);
           publication.result().complete(null);
         },
         error -> {
           // A server that did not answer may have the ranges (I7).
           if (pool.getServerCount() - lackingServers.cardinality() < ReedSolomon.FRAGMENT_COUNT) {
+            onFinished.accept(commit);
             publication
                 .result()
                 .completeExceptionally(new SegmentLostException(commit.getDots(), error));

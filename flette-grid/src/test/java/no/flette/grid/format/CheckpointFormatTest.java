@@ -129,7 +129,7 @@ class CheckpointFormatTest {
     ByteString header = ParsedCheckpoint.encodeHeader(vector, List.of(), List.of());
     Checkpoints.Draft draft =
         new Checkpoints.Draft(
-            new FolderId(1), device, 0, Hash.computeHash(header.toByteArray()), 0, HOLDERS);
+            new FolderId(1), device, 0, Hash.computeHash(header.toByteArray()), 0, HOLDERS, true);
     return ParsedCheckpoint.parseCheckpoint(Checkpoints.signCheckpoint(IDENTITY, draft), header);
   }
 

@@ -228,7 +228,7 @@ class DecoderFuzzTest {
     return Checkpoints.signCheckpoint(
         grid.alice,
         new Checkpoints.Draft(
-            grid.folder, "alice", 1, Hash.computeHash(header), 6, Samples.HOLDERS));
+            grid.folder, "alice", 1, Hash.computeHash(header), 6, Samples.HOLDERS, true));
   }
 
   private static void fuzzMessage(byte[] sample, Fuzzer.Target target) throws IOException {

@@ -149,7 +149,8 @@ class PointInTimeTest {
               timeMillis,
               id,
               0,
-              ServerSet.EMPTY);
+              ServerSet.EMPTY,
+              true);
       pagesByBase.put(
           new ParsedCheckpoint(
               signed, state.knowledge, List.of(), Collections.nCopies(pages.size(), List.of())),

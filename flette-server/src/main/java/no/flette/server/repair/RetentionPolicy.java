@@ -26,7 +26,9 @@ public record RetentionPolicy(long retentionMillis) {
    * signed times, so all servers keep the same checkpoints in any order of arrival.
    */
   public boolean replacesCheckpoint(ParsedCheckpoint newer, ParsedCheckpoint older) {
-    return getSlot(newer) == getSlot(older) && newer.supersedesCheckpoint(older);
+    return newer.checkpoint().isVerified()
+        && getSlot(newer) == getSlot(older)
+        && newer.supersedesCheckpoint(older);
   }
 
   /** Returns how long a device can still download a checkpoint after another has replaced it. */

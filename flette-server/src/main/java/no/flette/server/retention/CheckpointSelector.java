@@ -87,6 +87,7 @@ final class CheckpointSelector implements BackgroundJob.Step {
   private List<StoredCheckpoint> listCandidates() {
     List<StoredCheckpoint> covering =
         checkpoints.listCheckpoints(folderId).stream()
+            .filter(StoredCheckpoint::isTrusted)
             .filter(stored -> !stored.isBase() && !checkpoints.isBelowBase(stored.parsed()))
             .filter(
                 stored -> stored.parsed().vector().containsAll(checkpoints.getBaseVector(folderId)))

@@ -114,7 +114,11 @@ final class CheckpointService {
           Failure.Code.STALE_CHECKPOINT,
           "checkpoint " + checkpoint.id() + " does not cover the base checkpoint");
     }
-    if (checkpoints.listCheckpoints(checkpoint.folder()).size() >= MAX_CHECKPOINT_COUNT) {
+    // Unverified checkpoints are counted separately, because only a verified one can replace them.
+    if (checkpoints.listCheckpoints(checkpoint.folder()).stream()
+            .filter(stored -> stored.parsed().checkpoint().isVerified() == checkpoint.isVerified())
+            .count()
+        >= MAX_CHECKPOINT_COUNT) {
       throw new RemoteException(
           Failure.Code.UNAVAILABLE,
           "folder %s has reached the limit of %d checkpoints"

@@ -92,9 +92,11 @@ public final class CheckpointIndex {
     return key.kind() == SegmentKey.Kind.PAGES && (stored == null || !stored.isBase());
   }
 
+  /** Returns whether devices have no use for {@code stored}. */
   public boolean isSuperseded(StoredCheckpoint stored) {
-    return listCheckpoints(stored.getFolderId()).stream()
-        .anyMatch(other -> other.supersedesCheckpoint(stored));
+    return !stored.isTrusted()
+        || listCheckpoints(stored.getFolderId()).stream()
+            .anyMatch(other -> other.isTrusted() && other.supersedesCheckpoint(stored));
   }
 
   /** Returns a value that changes with the set of checkpoints and with their base flags. */

@@ -19,6 +19,11 @@ public record StoredCheckpoint(ParsedCheckpoint parsed, long arrivalMillis, bool
     return parsed.checkpoint().folder();
   }
 
+  /** An unverified base is from release 0.1.0, and the log that could check it is truncated. */
+  public boolean isTrusted() {
+    return isBase || parsed.checkpoint().isVerified();
+  }
+
   public boolean supersedesCheckpoint(StoredCheckpoint other) {
     return parsed.supersedesCheckpoint(other.parsed);
   }

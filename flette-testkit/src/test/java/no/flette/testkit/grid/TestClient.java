@@ -48,6 +48,7 @@ final class TestClient implements FolderLog.Listener, CommitStore {
   private final Map<Dot, ByteString> savedCommits = new TreeMap<>();
   private final SimulatedWorld world;
   private DotSet knowledge = DotSet.EMPTY;
+  private DotSet checkpointDots = DotSet.EMPTY;
 
   /** Starts a client with empty knowledge and waits until it reaches every running server. */
   TestClient(SimulatedCluster cluster, int deviceIndex) throws IOException {
@@ -143,6 +144,12 @@ final class TestClient implements FolderLog.Listener, CommitStore {
   @Override
   public void deleteCommits(DotSet dots) {
     savedCommits.keySet().removeIf(dots::containsDot);
+    checkpointDots = checkpointDots.computeUnion(dots);
+  }
+
+  @Override
+  public DotSet getCheckpointDots() {
+    return checkpointDots;
   }
 
   @Override

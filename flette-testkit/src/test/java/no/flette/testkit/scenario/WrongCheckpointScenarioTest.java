@@ -1,0 +1,192 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import no.flette.core.DotSet;
+import no.flette.core.Hash;
+import no.flette.core.PathKeys;
+import no.flette.device.Device;
+import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.grid.format.SignedCheckpoint;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.Frame;
+import no.flette.grid.proto.PutCheckpoint;
+import no.flette.grid.trust.Checkpoints;
+import no.flette.platform.store.KeyValueStore;
+import no.flette.platform.store.RowChecksums;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One device's error in a checkpoint removes and frees nothing (I11). */
+class WrongCheckpointScenarioTest extends BaseScenarioTest {
+  /** Long enough for a checkpoint to become the base, and for the collection of what it omits. */
+  private static final int COLLECTION_SECONDS = 60;
+
+  private static final Map<String, String> FILES = Map.of("contract", "signed", "plan", "v2");
+
+  /** Edits the rows of a stopped device's index. */
+  private interface IndexEdit {
+    void editRows(KeyValueStore store) throws IOException;
+  }
+
+  private int unverifiedCount;
+
+  @BeforeEach
+  void writeFiles() throws IOException {
+    startCluster(new SimulatedCluster(1, 10, 3, Duration.ofSeconds(8)), FileSystemProfile.LINUX);
+    alpha.writeText("contract", "signed");
+    writeAndSync(alpha, "plan", "v1");
+    runFor(COLLECTION_SECONDS);
+  }
+
+  @Test
+  void lostIndexRowRemovesNoFile() throws IOException {
+    editIndex(store -> store.deleteKey(getEntryKey("contract")));
+    beta.getDisk().deleteFile("contract");
+
+    saveOnBetaAlone();
+
+    assertOnOldAndNewDevice(FILES);
+  }
+
+  @Test
+  void staleIndexRowRevivesNoFile() throws IOException {
+    // Without a local file, the stale row is no reason for a publication.
+    writeAndSync(alpha, "aux", "obsolete");
+    beta.getNode().wipeDisks();
+    beta.getNode().setFileSystemProfile(FileSystemProfile.WINDOWS);
+    beta.startProcess();
+    runFor(10);
+    List<byte[]> staleValues = new ArrayList<>();
+    editIndex(store -> staleValues.add(store.getValue(getEntryKey("aux"))));
+    beta.startProcess();
+    alpha.getDisk().deleteFile("aux");
+    cluster.awaitSynced();
+    runFor(COLLECTION_SECONDS);
+    editIndex(store -> store.putValue(getEntryKey("aux"), staleValues.getFirst()));
+
+    saveOnBetaAlone();
+
+    assertOnOldAndNewDevice(FILES);
+  }
+
+  @Test
+  void futureCountersInAnIndexHideNoLaterSave() throws IOException {
+    editIndex(store -> {
+      for (KeyValueStore.Row row : store.scanRows(new byte[] {'k'}, new byte[] {'l'}, 100)) {
+        DotSet dots = DotSet.ofRange(ByteBuffer.wrap(row.key()).getLong(1), 1, 1000);
+        store.putValue(
+            row.key(),
+            RowChecksums.appendChecksum(row.key(), WireTypes.toProto(dots).toByteArray()));
+      }
+    });
+    // The writer keeps its replica, but publishes no checkpoint.
+    rewriteCheckpoints(alpha, _ -> PutCheckpoint.getDefaultInstance());
+    gamma.getNode().crashNode();
+    beta.startProcess();
+    runFor(COLLECTION_SECONDS);
+
+    alpha.writeText("plan", "v2");
+    alpha.awaitAcknowledged();
+
+    assertOnOldAndNewDevice(FILES);
+  }
+
+  /** Release 0.1.0 signed every checkpoint in this way. */
+  @Test
+  void unverifiedCheckpointWithoutEntriesRemovesAndFreesNothing() throws IOException {
+    rewriteCheckpoints(beta, this::signWithoutEntries);
+
+    saveOnBetaAlone();
+
+    assertThat(unverifiedCount).isPositive();
+    assertOnOldAndNewDevice(FILES);
+  }
+
+  private PutCheckpoint signWithoutEntries(PutCheckpoint original) {
+    unverifiedCount++;
+    try {
+      SignedCheckpoint signed = Checkpoints.parseCheckpoint(original.getCheckpoint());
+      DotSet vector = ParsedCheckpoint.parseCheckpoint(signed, original.getHeader()).vector();
+      ByteString header = ParsedCheckpoint.encodeHeader(vector, List.of(), List.of());
+      Checkpoints.Draft draft =
+          new Checkpoints.Draft(
+              getFolderId(),
+              signed.device(),
+              signed.timeMillis(),
+              Hash.computeHash(header.toByteArray()),
+              0,
+              signed.holders(),
+              /* isVerified= */ false);
+      return PutCheckpoint.newBuilder()
+          .setCheckpoint(Checkpoints.signCheckpoint(beta.getIdentity(), draft).signed())
+          .setHeader(header)
+          .build();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void rewriteCheckpoints(SimulatedDevice writer, UnaryOperator<PutCheckpoint> rewriter) {
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setFrameRewriter((sender, message, bytes) -> {
+          if (!sender.equals(writer.getNode())
+              || !((Frame) message).getRequest().hasPutCheckpoint()) {
+            return bytes;
+          }
+          Frame.Builder frame = ((Frame) message).toBuilder();
+          return frame
+              .setRequest(
+                  frame.getRequest().toBuilder()
+                      .setPutCheckpoint(rewriter.apply(frame.getRequest().getPutCheckpoint())))
+              .build()
+              .toByteArray();
+        });
+  }
+
+  private void editIndex(IndexEdit edit) throws IOException {
+    beta.getNode().crashNode();
+    try (KeyValueStore store =
+        beta.getNode().getStores().openStore(Device.getStoreName(getFolderId()))) {
+      assertThat(store.getValue(getEntryKey("contract"))).isNotNull();
+      edit.editRows(store);
+      store.commitWrites();
+      store.syncCommits();
+    }
+  }
+
+  private static byte[] getEntryKey(String path) {
+    return ("e" + PathKeys.getIndexKey(path)).getBytes(StandardCharsets.UTF_8);
+  }
+
+  private void saveOnBetaAlone() throws IOException {
+    cluster.getDevices().forEach(device -> device.getNode().crashNode());
+    beta.startProcess();
+    beta.writeText("plan", "v2");
+    runFor(COLLECTION_SECONDS);
+  }
+
+  private void assertOnOldAndNewDevice(Map<String, String> expected) throws IOException {
+    gamma.getNode().wipeDisks();
+    cluster.startAll();
+    for (SimulatedDevice device : List.of(alpha, gamma)) {
+      device.awaitSynced();
+      assertThat(device.readAllTexts()).as("files on %s", device).isEqualTo(expected);
+    }
+  }
+}
