@@ -9,6 +9,8 @@
  * @property {number} file_count
  * @property {string[]} problems
  * @property {{path: string, reason: string}[]} blocked
+ * @property {number} warning_count
+ * @property {{path: string, reason: string}[]} warnings
  * @property {{path: string, device: string}[]} open_elsewhere
  */
 

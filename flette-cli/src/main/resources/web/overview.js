@@ -149,10 +149,11 @@ function readActivity(folder) {
 function createFolderCard(name) {
   const state = createElement("div");
   const blocked = createListing("Not syncing", ["File", "Reason"], true);
+  const warnings = createListing("Warnings", ["File", "Reason"], false);
   const opened = createListing("Open on other computers", ["File", "Open on"], true);
   const queued = createListing("Waiting to be saved", ["File", "State"], false);
   const saved = createListing("Recently saved from this computer", ["File", "When"], false);
-  const listings = [blocked, opened, queued, saved].map((listing) => listing.element);
+  const listings = [blocked, warnings, opened, queued, saved].map((listing) => listing.element);
   /** The largest backlog since the folder was last idle, which stands for 100%. */
   let peakCount = 0;
   return {
@@ -171,6 +172,10 @@ function createFolderCard(name) {
       blocked.setRows(
         folder.blocked.map(({ path, reason }) => [path, reason]),
         folder.blocked_count,
+      );
+      warnings.setRows(
+        folder.warnings.map(({ path, reason }) => [path, reason]),
+        folder.warning_count,
       );
       opened.setRows(folder.open_elsewhere.map(({ path, device }) => [path, device]));
       queued.setRows(

@@ -1,6 +1,7 @@
 package no.flette.core;
 
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** The names that are not synced by default. All rules ignore letter case. */
 public final class IgnoreRules {
@@ -15,10 +16,24 @@ public final class IgnoreRules {
     TEMPORARY
   }
 
+  public static final String APPLE_DOUBLE_PREFIX = "._";
+
   private static final String OFFICE_LOCK_PREFIX = "~$";
   private static final String LIBREOFFICE_LOCK_PREFIX = ".~lock.";
-  private static final String MACOS_SAFE_SAVE_EXTENSION_PREFIX = ".sb-";
   private static final int MAX_WORD_REPLACED_CHAR_COUNT = 2;
+
+  /** An Office owner file has under 200 bytes, and an empty Office document has several KiB. */
+  private static final int MAX_OFFICE_LOCK_BYTES = 1024;
+
+  private static final Pattern MACOS_SAFE_SAVE = Pattern.compile("\\.sb-[0-9a-f]{8}-[0-9a-z]{6}$");
+  private static final Pattern FREEDESKTOP_TRASH = Pattern.compile("\\.trash(-\\d+)?");
+
+  /** Browsers and file managers append ".part" to a complete name; "bracket.part" is a CAD part. */
+  private static final Pattern PARTIAL_DOWNLOAD = Pattern.compile("\\.[0-9a-z]{1,8}\\.part$");
+
+  /** GLib's safe save, and what FUSE and NFS leave of a deleted file until it is closed. */
+  private static final Pattern LINUX_TEMPORARY =
+      Pattern.compile("\\.(goutputstream-[0-9a-z]{6}|(fuse_hidden|nfs)[0-9a-f]{16,})");
 
   private IgnoreRules() {}
 
@@ -27,7 +42,8 @@ public final class IgnoreRules {
     String lowerName = name.toLowerCase(Locale.ROOT);
     Tier tier = isDirectory ? classifyDirectory(lowerName) : classifyFile(lowerName);
     return tier == Tier.SYNCED
-            && lowerName.startsWith(MACOS_SAFE_SAVE_EXTENSION_PREFIX, lowerName.lastIndexOf('.'))
+            && lowerName.contains(".sb-")
+            && MACOS_SAFE_SAVE.matcher(lowerName).find()
         ? Tier.TEMPORARY
         : tier;
   }
@@ -36,12 +52,12 @@ public final class IgnoreRules {
     return switch (name) {
       case ".spotlight-v100", ".fseventsd", ".temporaryitems" -> Tier.OS_METADATA;
       case "revit_temp", ".trashes", "$recycle.bin" -> Tier.TEMPORARY;
-      default -> Tier.SYNCED;
+      default -> FREEDESKTOP_TRASH.matcher(name).matches() ? Tier.TEMPORARY : Tier.SYNCED;
     };
   }
 
   private static Tier classifyFile(String name) {
-    if (name.startsWith("._")
+    if (name.startsWith(APPLE_DOUBLE_PREFIX)
         || name.equals(".ds_store")
         || name.equals("icon\r")
         || name.equals("thumbs.db")
@@ -55,10 +71,20 @@ public final class IgnoreRules {
     return switch (name.substring(Math.max(0, name.lastIndexOf('.')))) {
       case ".dwl", ".dwl2", ".rhl", ".3dmrhl", ".idlk" -> Tier.LOCK;
       case ".lck" -> name.endsWith(".pln.lck") ? Tier.LOCK : Tier.SYNCED;
-      case ".tmp", ".osl-tmp", ".sv$", ".ac$", ".crdownload", ".part" -> Tier.TEMPORARY;
+      case ".swp", ".swo", ".swn" -> name.startsWith(".") ? Tier.LOCK : Tier.SYNCED;
+      case ".tmp", ".osl-tmp", ".sv$", ".ac$", ".crdownload", ".blend@" -> Tier.TEMPORARY;
+      case ".part" -> PARTIAL_DOWNLOAD.matcher(name).find() ? Tier.TEMPORARY : Tier.SYNCED;
       case ".tc" -> name.endsWith(".pln.tc") ? Tier.TEMPORARY : Tier.SYNCED;
-      default -> Tier.SYNCED;
+      default ->
+          name.startsWith(".") && LINUX_TEMPORARY.matcher(name).matches()
+              ? Tier.TEMPORARY
+              : Tier.SYNCED;
     };
+  }
+
+  /** Returns whether {@code size} shows that the file {@code lockName} is a document. */
+  public static boolean isTooLargeForLock(String lockName, long size) {
+    return lockName.startsWith(OFFICE_LOCK_PREFIX) && size > MAX_OFFICE_LOCK_BYTES;
   }
 
   /**
@@ -72,7 +98,8 @@ public final class IgnoreRules {
     String extension = PathKeys.getExtension(document);
     String stem = document.substring(0, document.length() - extension.length());
     if (lock.equals(LIBREOFFICE_LOCK_PREFIX + document + "#")
-        || isOfficeLockFor(lock, document, extension)) {
+        || isOfficeLockFor(lock, document, extension)
+        || isVimLockFor(lock, document)) {
       return true;
     }
     return switch (extension) {
@@ -89,6 +116,12 @@ public final class IgnoreRules {
       case ".indd", ".indt", ".indb", ".indl", ".icml" -> isInDesignLockFor(lock, stem);
       default -> false;
     };
+  }
+
+  /** Vim writes ".NAME.swp", then ".swo" and ".swn". It does not double a leading dot. */
+  private static boolean isVimLockFor(String lock, String document) {
+    String prefix = (document.startsWith(".") ? "" : ".") + document + ".sw";
+    return lock.length() == prefix.length() + 1 && lock.startsWith(prefix);
   }
 
   /** Excel and PowerPoint prepend "~$". Word may overwrite the first characters with it. */

@@ -17,7 +17,12 @@ class IgnoreRulesTest {
           OS_METADATA, true, .Spotlight-V100 .fseventsd .TemporaryItems
           LOCK, false, a.dwl a.dwl2 a.pln.lck a.3dm.rhl a.3dmrhl ~a~x.idlk ~$a.xlsx .~lock.a.odt#
           TEMPORARY, false, a.tmp ~WRD0001.tmp .tmp a.osl-tmp a.pln.tc a.sv$ a.ac$ a.crdownload
-          TEMPORARY, false, a.part a.docx.sb-1a2b3c4d-XyZ123
+          TEMPORARY, false, a.zip.part a.docx.sb-1a2b3c4d-XyZ123 a.blend@ .goutputstream-A1B2C3
+          TEMPORARY, false, .fuse_hidden0000001a00000001 .nfs00000000001a2b3c00000001
+          TEMPORARY, true, .Trash .Trash-1000
+          LOCK, false, .a.txt.swp .a.txt.swo
+          SYNCED, true, 2027.SB-Tinghus 04.SB-leveranse a.sb-1a2b3c4d .Trash-talk Trash
+          SYNCED, false, bracket.part a.sb-01 a.blend a.blend1 macro.swp .nfs .Trash
           TEMPORARY, true, Revit_temp .Trashes $RECYCLE.BIN a.docx.sb-1a2b3c4d-XyZ123
           SYNCED, false, plan.dwg plan.bak Hus.0001.rvt a.bpn a.3dmbak a.skb a~.skp Målestokk
           SYNCED, false, .gitignore ~plan.dwg a.log a.dat a.db a.lck a.tc a.obj a.lsp 1A2B3C4D
@@ -55,6 +60,8 @@ class IgnoreRulesTest {
     "~$Brev.docx, Brev.docx",
     "~$eferat.docx, Referat.docx",
     "~$skrivelse.docx, Beskrivelse.docx",
+    ".notes.txt.swp, notes.txt",
+    ".profile.swo, .profile",
     ".~lock.Notat.odt#, Notat.odt"
   })
   void matchesLockToDocument(String lockName, String documentName) {
@@ -75,6 +82,7 @@ class IgnoreRulesTest {
     "~$Budsjett.xlsx, 2 Budsjett.xlsx",
     "~$krivelse.docx, Beskrivelse.docx",
     "~$Brev.docx, ~$Brev.docx",
+    ".notes.txt.swp, notes",
     ".~lock.Notat.odt#, Notat.ods"
   })
   void rejectsLockOfOtherDocument(String lockName, String documentName) {

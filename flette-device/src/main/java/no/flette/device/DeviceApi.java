@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import no.flette.device.filter.PathWarning;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.work.BlockedPath;
 
@@ -25,6 +26,7 @@ public interface DeviceApi {
    * @param fileCount paths with a live file or symbolic link
    * @param problems why the folder as a whole cannot make progress, and warnings
    * @param blocked the first of the {@code blockedCount} paths that cannot be synced
+   * @param warnings the first of the {@code warningCount} paths whose treatment may be unintended
    */
   record FolderStatus(
       long queuedCount,
@@ -34,9 +36,11 @@ public interface DeviceApi {
       long fileCount,
       List<String> problems,
       List<BlockedPath> blocked,
+      long warningCount,
+      List<PathWarning> warnings,
       List<OpenDocument> openElsewhere) {
     static final FolderStatus EMPTY =
-        new FolderStatus(0, 0, 0, 0, 0, List.of(), List.of(), List.of());
+        new FolderStatus(0, 0, 0, 0, 0, List.of(), List.of(), 0, List.of(), List.of());
 
     FolderStatus withProblem(String problem) {
       return withProblems(Stream.concat(Stream.of(problem), problems.stream()).distinct().toList());
@@ -55,6 +59,8 @@ public interface DeviceApi {
           fileCount,
           newProblems,
           blocked,
+          warningCount,
+          warnings,
           openElsewhere);
     }
   }

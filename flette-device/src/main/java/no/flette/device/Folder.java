@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
-import no.flette.device.filter.PathFilter;
+import no.flette.device.filter.FilterLoader;
 import no.flette.device.filter.Selection;
 import no.flette.device.history.FolderHistory;
 import no.flette.device.history.HistoryApi;
@@ -99,6 +99,8 @@ final class Folder implements Closeable {
             index.getCount(Counter.FILES),
             List.of(problem),
             List.of(),
+            0,
+            List.of(),
             List.of());
   }
 
@@ -167,7 +169,8 @@ final class Folder implements Closeable {
             access.name(),
             index,
             workingCopy,
-            new PathFilter(selection),
+            new FilterLoader(
+                environment.scheduler(), workingCopy.fileSystem(), index, content, selection),
             privateArea,
             new SwapLocks(),
             shared.grid().openLog(access.id()),

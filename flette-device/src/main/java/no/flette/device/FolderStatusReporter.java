@@ -5,6 +5,8 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import no.flette.device.checkpoint.CheckpointMerger;
+import no.flette.device.filter.FilterLoader;
+import no.flette.device.filter.PathWarning;
 import no.flette.device.index.Counter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.install.Installer;
@@ -48,10 +50,20 @@ final class FolderStatusReporter {
   DeviceApi.FolderStatus getStatus() {
     FolderIndex index = context.index();
     ChangeDetector detector = scanner.getDetector();
+    FilterLoader filterLoader = context.filterLoader();
+    // A selected path may still be in the part of the log that is not merged.
+    boolean isLogMerged =
+        adoption.getPhase() == Adoption.Phase.DONE
+            && !index.getKnowledge().isEmpty()
+            && context.log().getUnmergedRecordCount() + merger.getRemainingEntryCount() == 0;
+    List<PathWarning> selectionWarnings =
+        isLogMerged ? filterLoader.listSelectionWarnings() : List.of();
     List<String> problems =
         Stream.of(
                 scanner.getRootProblem(),
                 context.filter().getProblem(),
+                filterLoader.findDownloadProblem(),
+                filterLoader.findSelectionProblem().filter(_ -> isLogMerged),
                 changes.findProblem(),
                 detector.getPoller().getWatchProblem(),
                 detector.getSideFileState().findWorksharingWarning(),
@@ -81,6 +93,10 @@ final class FolderStatusReporter {
         index.getCount(Counter.FILES),
         problems,
         blocked,
+        selectionWarnings.size() + detector.getProblems().countWarnings(),
+        Stream.concat(selectionWarnings.stream(), detector.getProblems().streamWarnings())
+            .limit(MAX_REPORTED_PATH_COUNT)
+            .toList(),
         context.notices().listOpenPaths().entrySet().stream()
             .flatMap(notice ->
                 notice.getValue().stream()

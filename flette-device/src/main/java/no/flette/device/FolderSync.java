@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
+import no.flette.device.filter.FilterLoader;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.Snapshot;
@@ -35,7 +36,7 @@ final class FolderSync implements Closeable {
   private final ChangeMonitor monitor;
   private final Scanner scanner;
   private final AdoptionRun adoption;
-  private final IgnoreFileLoader ignoreFile;
+  private final FilterLoader filterLoader;
   private final LogReceiver receiver;
   private final FolderWaits waits;
   private final FolderStatusReporter statusReporter;
@@ -54,29 +55,34 @@ final class FolderSync implements Closeable {
       TransferSlots downloadSlots)
       throws IOException {
     this.context = context;
-    this.ignoreFile = new IgnoreFileLoader(context, this::applyIgnoreRules);
+    this.filterLoader = context.filterLoader();
     this.spool = new Spool(context);
     this.changes = new ChangeQueue(context, uploadSlots, spool, new ChangeListener());
     this.installer = new Installer(context, downloadSlots, new InstallerView());
     this.monitor =
-        new ChangeMonitor(context, changes, installer::retryDirectory, ignoreFile::reloadRules);
+        new ChangeMonitor(context, changes, installer::retryDirectory, filterLoader::reloadRules);
     this.scanner = monitor.getScanner();
     this.adoption =
         new AdoptionRun(
-            context, changes, installer, scanner, search, this::followLog, ignoreFile::reloadRules);
+            context,
+            changes,
+            installer,
+            scanner,
+            search,
+            this::followLog,
+            filterLoader::reloadRules);
     this.orphans = new OrphanRescuer(context, spool, changes);
     this.adopted = adoption.awaitAdopted().thenCompose(_ -> orphans.rescueSaves());
     this.receiver = new LogReceiver(context, changes, installer, adoption);
     this.waits =
-        new FolderWaits(
-            context, monitor, changes, installer, adoption, ignoreFile, adopted, subscribed);
+        new FolderWaits(context, monitor, changes, installer, adoption, adopted, subscribed);
     this.statusReporter =
         new FolderStatusReporter(
             context, scanner, changes, installer, adoption, receiver.getMerger(), orphans);
   }
 
   void startSync() {
-    ignoreFile.loadRules();
+    filterLoader.startLoading(this::applyIgnoreRules);
     // A new index reads the log from its beginning. Installing those intermediate states would
     // bring back files that this working copy has long replaced or deleted.
     installer.setPaused(adoption.getPhase() != Adoption.Phase.DONE);
@@ -146,7 +152,7 @@ final class FolderSync implements Closeable {
     @Override
     public void onPathReleased(String path, Lane lane) {
       if (path.equals(PathFilter.IGNORE_FILE_PATH)) {
-        ignoreFile.reloadRules();
+        filterLoader.reloadRules();
       }
       adoption.matchPath(path);
       installer.requestInstall(path, lane);

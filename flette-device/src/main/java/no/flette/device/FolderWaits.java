@@ -16,7 +16,6 @@ final class FolderWaits {
   private final ChangeQueue changes;
   private final Installer installer;
   private final AdoptionRun adoption;
-  private final IgnoreFileLoader ignoreFile;
   private final CompletableFuture<Void> adopted;
   private final CompletableFuture<Void> subscribed;
 
@@ -26,7 +25,6 @@ final class FolderWaits {
       ChangeQueue changes,
       Installer installer,
       AdoptionRun adoption,
-      IgnoreFileLoader ignoreFile,
       CompletableFuture<Void> adopted,
       CompletableFuture<Void> subscribed) {
     this.context = context;
@@ -34,7 +32,6 @@ final class FolderWaits {
     this.changes = changes;
     this.installer = installer;
     this.adoption = adoption;
-    this.ignoreFile = ignoreFile;
     this.adopted = adopted;
     this.subscribed = subscribed;
   }
@@ -63,6 +60,7 @@ final class FolderWaits {
     return Futures.composeCancellable(
         Futures.awaitAll(List.of(barrier, acknowledged)),
         _ -> {
+          context.filterLoader().retryRules();
           installer.retryAll();
           return Futures.composeCancellable(awaitInstalls(), _ -> unreadable);
         });
@@ -77,9 +75,7 @@ final class FolderWaits {
     return Futures.composeCancellable(
         adopted.thenCompose(_ -> monitor.flushEvents()),
         _ -> {
-          if (context.filter().getProblem().isPresent()) {
-            ignoreFile.reloadRules();
-          }
+          context.filterLoader().retryRules();
           changes.retryWaiting();
           return new UnreadablePaths(changes, monitor.getScanner())
               .awaitWork(() ->

@@ -56,10 +56,12 @@ final class LogReceiver implements FolderLog.Listener {
     adoption.matchSegment(committed, isSave ? Lane.INTERACTIVE : Lane.BULK, isLive);
     if (!isSave && !isLive && postponed.tryPostpone(segment)) {
       index.mergeSegment(committed, _ -> {});
+      context.filterLoader().refreshRules();
       return;
     }
     index.mergeSegment(
         committed, path -> installer.requestInstall(path, isUrgent ? Lane.INTERACTIVE : Lane.BULK));
+    context.filterLoader().refreshRules();
     installer.linkRenames(segment);
     segment.records().forEach(record -> SaveTrace.MERGED.recordStage(context, record.path()));
   }
@@ -100,6 +102,7 @@ final class LogReceiver implements FolderLog.Listener {
   }
 
   private void installCheckpoint(List<String> savedPaths) {
+    context.filterLoader().refreshRules();
     for (String path : savedPaths) {
       Lane lane = installer.hasSpareInteractiveCapacity() ? Lane.INTERACTIVE : Lane.BULK;
       installer.requestInstall(path, lane);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import no.flette.device.DeviceApi.FolderStatus;
 import no.flette.device.DeviceApi.Status;
+import no.flette.device.filter.PathWarning;
 import no.flette.device.work.BlockedPath;
 
 /** Renders a device's status as lines of text. */
@@ -31,12 +32,25 @@ final class StatusText {
                       folder.conflictCount(),
                       folder.blockedCount()));
           formatProblems(name, folder).forEach(line -> lines.add("  " + line));
+          formatWarnings(name, folder).forEach(line -> lines.add("  " + line));
           folder
               .openElsewhere()
               .forEach(document ->
                   lines.add(
                       "  %s/%s is open on %s".formatted(name, document.path(), document.device())));
         });
+    return lines;
+  }
+
+  private static List<String> formatWarnings(String name, FolderStatus folder) {
+    List<String> lines = new ArrayList<>();
+    for (PathWarning warning : folder.warnings()) {
+      lines.add("warning for %s/%s: %s".formatted(name, warning.path(), warning.reason()));
+    }
+    long unlistedCount = folder.warningCount() - folder.warnings().size();
+    if (unlistedCount > 0) {
+      lines.add("%d more paths have warnings in %s".formatted(unlistedCount, name));
+    }
     return lines;
   }
 

@@ -21,7 +21,8 @@ class MonitorTest {
   @Test
   void escapesAFolderNameAndOmitsFileNames() {
     FolderStatus folder =
-        new FolderStatus(1, 2, 3, 4, 5, List.of("secret.rvt is shared"), List.of(), List.of());
+        new FolderStatus(
+            1, 2, 3, 4, 5, List.of("secret.rvt is shared"), List.of(), 0, List.of(), List.of());
     Report report =
         NodeReports.describeDevice(new Status(10, 12, false, Map.of("Ø\"} 1\\", folder)));
 

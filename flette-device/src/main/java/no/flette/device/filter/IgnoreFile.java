@@ -2,71 +2,86 @@ package no.flette.device.filter;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
+import no.flette.core.IgnoreRules;
+import no.flette.core.IgnoreRules.Tier;
+import no.flette.core.PathKeys;
+import no.flette.platform.Errors;
 import no.flette.platform.TextFiles;
 import org.eclipse.jgit.ignore.FastIgnoreRule;
-import org.eclipse.jgit.ignore.IgnoreNode;
+import org.jspecify.annotations.Nullable;
 
-/** The rules of a {@code .fletteignore} file: gitignore syntax, without regard to letter case. */
-final class IgnoreFile {
+/**
+ * One version of a {@code .fletteignore} file: gitignore syntax, without regard to letter case.
+ *
+ * @param rules those of the valid lines, in order of precedence: the last line first
+ * @param problem the first fault in the file
+ */
+record IgnoreFile(List<Rule> rules, @Nullable String problem) {
   static final int MAX_BYTES = 64 << 10;
 
-  /** Matching backtracks, so its time is exponential in this number. */
-  private static final int MAX_WILDCARDS_PER_RULE = 6;
+  /** A rule, with its normalized {@code pattern} without the negation sign. */
+  record Rule(String pattern, FastIgnoreRule matcher) {
+    boolean isNegation() {
+      return matcher.getNegation();
+    }
+
+    /**
+     * A synced lock file would mark its document as open on every device, so {@code !*.xlsx} must
+     * not cover {@code ~$a.xlsx}. Lock and metadata files need a pattern that is specific to them.
+     */
+    boolean canOverride(Tier tier, boolean isDirectory) {
+      if (tier == Tier.SYNCED || tier == Tier.TEMPORARY) {
+        return true;
+      }
+      String exampleName = PathKeys.getName(pattern.replaceFirst("/$", "")).replace('*', 'x');
+      return IgnoreRules.classifyName(exampleName, isDirectory) == tier;
+    }
+  }
+
+  static IgnoreFile ofProblem(String problem) {
+    return new IgnoreFile(List.of(), problem);
+  }
+
+  static IgnoreFile ofOversizedFile(long size) {
+    return ofProblem("the file has " + size + " bytes; the limit is " + MAX_BYTES);
+  }
+
+  static IgnoreFile parseRules(byte[] bytes) {
+    List<String> lines;
+    try {
+      lines = TextFiles.decodeLines(bytes);
+    } catch (IOException e) {
+      return ofProblem(Errors.describeError(e));
+    }
+    List<Rule> rules = new ArrayList<>();
+    String problem = null;
+    for (int index = lines.size() - 1; index >= 0; index--) {
+      String line = Selection.foldPath(lines.get(index));
+      if (!line.isBlank() && !line.stripLeading().startsWith("#")) {
+        try {
+          rules.add(IgnoreSyntax.parseRule(line));
+        } catch (IOException e) {
+          problem = "line " + (index + 1) + " " + e.getMessage();
+        }
+      }
+    }
+    return new IgnoreFile(List.copyOf(rules), problem);
+  }
 
   /**
-   * Each wildcard that is not last multiplies the worst matching time by up to the name's length.
+   * Returns whether these rules, on top of the default ones, ignore {@code foldedPath} itself. The
+   * caller checks its ancestors.
+   *
+   * @param tier the default treatment of the path's name
    */
-  private static final int MAX_BACKTRACKING_WILDCARDS = 3;
-
-  private final IgnoreNode rules;
-
-  private IgnoreFile(IgnoreNode rules) {
-    this.rules = rules;
-  }
-
-  static IgnoreFile parseRules(byte[] bytes) throws IOException {
-    List<String> lines = TextFiles.decodeLines(bytes);
-    List<FastIgnoreRule> rules = new ArrayList<>();
-    for (int index = 0; index < lines.size(); index++) {
-      String line = Selection.foldPath(lines.get(index));
-      if (line.isBlank() || line.startsWith("#")) {
-        continue;
+  boolean ignoresPath(String foldedPath, boolean isDirectory, Tier tier) {
+    for (Rule rule : rules) {
+      if (rule.matcher().isMatch(foldedPath, isDirectory, true)
+          && (!rule.isNegation() || rule.canOverride(tier, isDirectory))) {
+        return !rule.isNegation();
       }
-      if (line.replace("**", "*").chars().filter(character -> character == '*').count()
-          > MAX_WILDCARDS_PER_RULE) {
-        throw new IOException(
-            "line " + (index + 1) + " has more than " + MAX_WILDCARDS_PER_RULE + " wildcards");
-      }
-      if (Arrays.stream(line.split("/", -1))
-          .anyMatch(IgnoreFile::hasTooManyBacktrackingWildcards)) {
-        throw new IOException(
-            "line %d has more than %d wildcards before the end of one name"
-                .formatted(index + 1, MAX_BACKTRACKING_WILDCARDS));
-      }
-      // In gitignore syntax this is an escape, but as typed on Windows it is a separator.
-      if (line.matches("(?U)(.*[^\\\\])?\\\\(\\w.*)?")) {
-        throw new IOException(
-            "line " + (index + 1) + " has a backslash; separate directories with '/'");
-      }
-      FastIgnoreRule rule = new FastIgnoreRule(line);
-      if (rule.isEmpty()) {
-        throw new IOException("line " + (index + 1) + " is not a valid pattern");
-      }
-      rules.add(rule);
     }
-    return new IgnoreFile(new IgnoreNode(rules));
-  }
-
-  /** Returns whether the rules match {@code path} itself; the caller checks its ancestors. */
-  boolean matchesPath(String path, boolean isDirectory) {
-    return Objects.equals(rules.checkIgnored(Selection.foldPath(path), isDirectory), true);
-  }
-
-  private static boolean hasTooManyBacktrackingWildcards(String name) {
-    long wildcardCount = name.chars().filter(character -> character == '*').count();
-    return wildcardCount - (name.endsWith("*") ? 1 : 0) > MAX_BACKTRACKING_WILDCARDS;
+    return tier != Tier.SYNCED;
   }
 }

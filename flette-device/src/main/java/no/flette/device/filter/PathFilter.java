@@ -1,21 +1,22 @@
 package no.flette.device.filter;
 
-import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
-import no.flette.core.Hash;
+import java.util.Set;
+import java.util.function.Supplier;
+import no.flette.core.IgnoreRules;
+import no.flette.core.IgnoreRules.Tier;
 import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
-import no.flette.platform.Errors;
-import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileStat;
-import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which paths of a folder this device syncs. Confined to the event loop.
+ * Decides which paths of a folder this device syncs, from the default rules, the versions of the
+ * ignore file and the selection. Immutable, so workers may use it; {@link FilterLoader} has the
+ * current one.
  *
  * <p>The absence of a path that is not synced is never published, so neither a new rule nor a
  * smaller selection deletes anything elsewhere.
@@ -23,10 +24,13 @@ import org.jspecify.annotations.Nullable;
 public final class PathFilter {
   public static final String IGNORE_FILE_PATH = ".fletteignore";
 
+  /** The filter without an ignore file and a selection. */
+  public static final PathFilter DEFAULT = new PathFilter(Selection.ALL, true, List.of(), false);
+
   /** How a path is treated. */
   public enum Verdict {
     SYNCED,
-    /** Matches the ignore file: neither published, installed nor removed. */
+    /** Matches a default rule or the ignore file: neither published, installed nor removed. */
     IGNORED,
     /**
      * Is outside the selection: unchanged local files are removed, and edits are published first.
@@ -34,28 +38,36 @@ public final class PathFilter {
     UNSELECTED
   }
 
+  private record DirectoryVerdict(String path, boolean isIgnored) {}
+
   private final Selection selection;
-  private @Nullable IgnoreFile ignoreFile;
-  private @Nullable Hash ignoreFileHash;
-  private @Nullable String problem;
+  private final boolean areIncludesMatched;
+  private final List<IgnoreFile> ignoreFiles;
+  private final boolean isAwaitingRules;
 
-  // Scans and installs go directory by directory, so one cached ancestor check serves most paths.
-  private String cachedDirectory = "";
-  private boolean isCachedDirectoryIgnored;
+  /** Scans and installs go directory by directory, so one cached check serves most paths. */
+  private volatile DirectoryVerdict cachedDirectory = new DirectoryVerdict("", false);
 
-  public PathFilter(Selection selection) {
+  PathFilter(
+      Selection selection,
+      boolean areIncludesMatched,
+      List<IgnoreFile> ignoreFiles,
+      boolean isAwaitingRules) {
     this.selection = selection;
+    this.areIncludesMatched = areIncludesMatched;
+    this.ignoreFiles = ignoreFiles.stream().distinct().toList();
+    this.isAwaitingRules = isAwaitingRules;
   }
 
-  public boolean isEmpty() {
-    return ignoreFile == null && selection.isAll();
+  public boolean hasOnlyDefaults() {
+    return ignoreFiles.isEmpty() && selection.isAll();
   }
 
   public Verdict classifyPath(String path, boolean isDirectory) {
-    if (isEmpty() || path.equals(IGNORE_FILE_PATH)) {
+    if (path.isEmpty() || path.equals(IGNORE_FILE_PATH)) {
       return Verdict.SYNCED;
     }
-    if (ignoreFile != null && isIgnored(ignoreFile, path, isDirectory)) {
+    if (isInIgnoredDirectory(path) || matchesRules(path, isDirectory)) {
       return Verdict.IGNORED;
     }
     return selection.containsPath(path, isDirectory) ? Verdict.SYNCED : Verdict.UNSELECTED;
@@ -64,14 +76,46 @@ public final class PathFilter {
   /** Classifies an indexed path by its local file or, if it has none, by the grid's state. */
   public Verdict classifyEntry(Entry entry) {
     LocalFile local = entry.local();
-    if (isEmpty()) {
-      return Verdict.SYNCED;
-    }
     if (local != null) {
       return classifyPath(
           local.copy() == null ? entry.path() : local.copy().ownerPath(), local.isDirectory());
     }
     return classifyPath(entry.path(), entry.childCount() > 0 || !entry.hasLiveFile());
+  }
+
+  /**
+   * Returns whether {@code entry} is outside the selection and its unchanged local files may be
+   * removed. A mistyped include selects nothing, so it must not empty the working copy.
+   */
+  public boolean canEvict(Entry entry) {
+    return !selection.isAll()
+        && classifyEntry(entry) == Verdict.UNSELECTED
+        && (areIncludesMatched || selection.excludesPath(entry.path()));
+  }
+
+  /** Returns whether a default rule matches the last name of {@code path}, and no negation does. */
+  public boolean isIgnoredByDefault(String path, boolean isDirectory) {
+    return path.equals(PathKeys.METADATA_DIRECTORY) || getTier(path, isDirectory) != Tier.SYNCED;
+  }
+
+  /**
+   * Returns whether a default rule makes the entry at {@code path} count as absent. One that was
+   * synced before the rule applied keeps its index row, as under a rule of the ignore file.
+   *
+   * @param stat null if the entry is unreadable
+   */
+  public boolean isOmitted(
+      String path, @Nullable FileStat stat, Supplier<@Nullable LocalFile> findIndexed) {
+    boolean isDirectory = stat != null && stat.type() == FileStat.Type.DIRECTORY;
+    if (!isIgnoredByDefault(path, isDirectory)) {
+      return false;
+    }
+    LocalFile indexed = findIndexed.get();
+    return indexed == null || (stat != null && indexed.isDirectory() != isDirectory);
+  }
+
+  public boolean isLockFile(String path) {
+    return getTier(path, false) == Tier.LOCK;
   }
 
   /** Returns why a local path that is not indexed, and not ignored, must not be published. */
@@ -84,56 +128,61 @@ public final class PathFilter {
 
   /** Returns the fault in the ignore file. New files wait, since it may be meant to cover them. */
   public Optional<String> getProblem() {
-    return Optional.ofNullable(problem);
+    return ignoreFiles.stream()
+        .map(IgnoreFile::problem)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .map(problem ->
+            "new files are not published until " + IGNORE_FILE_PATH + " is corrected: " + problem);
   }
 
-  /**
-   * Reads the ignore file. It blocks the loop for one small read, so that no later event is judged
-   * by older rules.
-   *
-   * @param isIndexed whether the index still has the file; if so, its absence is a save in progress
-   * @return whether the rules changed
-   */
-  public boolean reloadRules(FileSystem fileSystem, boolean isIndexed) {
-    Hash oldHash = ignoreFileHash;
-    String oldProblem = problem;
-    try {
-      FileStat stat = fileSystem.statPath(IGNORE_FILE_PATH);
-      if (stat == null
-          ? isIndexed
-          : stat.type() == FileStat.Type.FILE
-              && ignoreFile != null
-              && fileSystem.isOpenForWriting(IGNORE_FILE_PATH)) {
-        return false;
-      }
-      if (stat != null && stat.size() > IgnoreFile.MAX_BYTES) {
-        throw new IOException(
-            "the file has " + stat.size() + " bytes; the limit is " + IgnoreFile.MAX_BYTES);
-      }
-      byte[] bytes = stat == null ? null : FileOperations.readAll(fileSystem, IGNORE_FILE_PATH);
-      ignoreFile = bytes == null ? null : IgnoreFile.parseRules(bytes);
-      ignoreFileHash = bytes == null ? null : Hash.computeHash(bytes);
-      problem = null;
-    } catch (IOException e) {
-      problem =
-          "new files are not published until "
-              + IGNORE_FILE_PATH
-              + " is corrected: "
-              + Errors.describeError(e);
-    }
-    cachedDirectory = "";
-    isCachedDirectoryIgnored = false;
-    return !Objects.equals(oldHash, ignoreFileHash) || !Objects.equals(oldProblem, problem);
+  /** Returns whether new files wait for the download of a live version of the ignore file. */
+  public boolean isAwaitingRules() {
+    return isAwaitingRules;
   }
 
-  private boolean isIgnored(IgnoreFile rules, String path, boolean isDirectory) {
+  /** Returns the default treatment of the last name of {@code path}, after negations. */
+  Tier getTier(String path, boolean isDirectory) {
+    Tier tier = IgnoreRules.classifyName(PathKeys.getName(path), isDirectory);
+    return tier == Tier.SYNCED || matchesRules(path, isDirectory) ? tier : Tier.SYNCED;
+  }
+
+  /** Returns whether {@code path} would be ignored even without a default rule for its name. */
+  boolean isIgnoredExplicitly(String path, boolean isDirectory) {
+    return isInIgnoredDirectory(path) || matchesIgnoreFiles(path, isDirectory, Tier.SYNCED);
+  }
+
+  /** Returns whether {@code other} syncs, blocks and evicts the same paths. */
+  boolean hasRulesOf(PathFilter other) {
+    return areIncludesMatched == other.areIncludesMatched
+        && Set.copyOf(ignoreFiles).equals(Set.copyOf(other.ignoreFiles));
+  }
+
+  private boolean isInIgnoredDirectory(String path) {
     String directory = PathKeys.getParent(path);
-    if (!directory.equals(cachedDirectory)) {
-      cachedDirectory = directory;
-      isCachedDirectoryIgnored =
-          Stream.iterate(directory, ancestor -> !ancestor.isEmpty(), PathKeys::getParent)
-              .anyMatch(ancestor -> rules.matchesPath(ancestor, true));
+    DirectoryVerdict verdict = cachedDirectory;
+    if (!directory.equals(verdict.path())) {
+      String ignoredAncestor =
+          PathKeys.findAncestor(
+              directory, ancestor -> !ancestor.isEmpty() && matchesRules(ancestor, true));
+      verdict = new DirectoryVerdict(directory, ignoredAncestor != null);
+      cachedDirectory = verdict;
     }
-    return isCachedDirectoryIgnored || rules.matchesPath(path, isDirectory);
+    return verdict.isIgnored();
+  }
+
+  private boolean matchesRules(String path, boolean isDirectory) {
+    if (path.equals(PathKeys.METADATA_DIRECTORY)) {
+      return true;
+    }
+    Tier tier = IgnoreRules.classifyName(PathKeys.getName(path), isDirectory);
+    return ignoreFiles.isEmpty()
+        ? tier != Tier.SYNCED
+        : matchesIgnoreFiles(path, isDirectory, tier);
+  }
+
+  private boolean matchesIgnoreFiles(String path, boolean isDirectory, Tier tier) {
+    String foldedPath = Selection.foldPath(path);
+    return ignoreFiles.stream().anyMatch(file -> file.ignoresPath(foldedPath, isDirectory, tier));
   }
 }

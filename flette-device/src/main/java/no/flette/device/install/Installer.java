@@ -83,7 +83,7 @@ public final class Installer {
   public void startInstalls() {
     swapper.recoverIntents();
     index.listConflictPaths("", Integer.MAX_VALUE).forEach(path -> requestInstall(path, Lane.BULK));
-    if (index.getCount(Counter.UNSETTLED) > 0 || !context.filter().isEmpty()) {
+    if (index.getCount(Counter.UNSETTLED) > 0 || !context.filter().hasOnlyDefaults()) {
       tasks.requestSweep();
     }
   }

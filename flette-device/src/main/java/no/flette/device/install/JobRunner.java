@@ -7,6 +7,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import no.flette.core.Item;
+import no.flette.device.filter.OsMetadata;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.install.Outcome.Kind;
@@ -94,6 +96,7 @@ final class JobRunner {
           task.hasUnsyncedChildren &= isHeld;
           continuation.run();
         };
+    PathFilter filter = context.filter();
     context
         .getScheduler()
         .observeFuture(
@@ -103,8 +106,8 @@ final class JobRunner {
                     task.lane,
                     () ->
                         isDirectory
-                            ? !SwapExecutor.hasOnlyOsMetadata(fileSystem.listDirectory(diskPath))
-                            : new OpenDocuments(fileSystem).isOpen(diskPath)),
+                            ? !OsMetadata.hasOnlyMetadata(fileSystem, filter, diskPath)
+                            : new OpenDocuments(fileSystem, filter).isOpen(diskPath)),
             update,
             _ -> update.accept(false));
   }

@@ -6,14 +6,17 @@ import java.util.List;
 import java.util.Map;
 import no.flette.core.IgnoreRules;
 import no.flette.core.PathKeys;
+import no.flette.device.filter.PathFilter;
 import no.flette.platform.fs.FileSystem;
 
 /** Detects documents that an application has open. Blocking; caches each directory's lock files. */
 final class OpenDocuments {
   private final FileSystem fileSystem;
+  private final PathFilter filter;
   private final Map<String, List<String>> lockNamesByDirectory = new HashMap<>();
 
-  OpenDocuments(FileSystem fileSystem) {
+  OpenDocuments(FileSystem fileSystem, PathFilter filter) {
+    this.filter = filter;
     this.fileSystem = fileSystem;
   }
 
@@ -23,7 +26,7 @@ final class OpenDocuments {
     if (lockNames == null) {
       lockNames =
           fileSystem.listNames(directory).stream()
-              .filter(name -> IgnoreRules.classifyName(name, false) == IgnoreRules.Tier.LOCK)
+              .filter(name -> filter.isLockFile(PathKeys.joinPath(directory, name)))
               .toList();
       lockNamesByDirectory.put(directory, lockNames);
     }

@@ -10,15 +10,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import no.flette.core.IgnoreRules;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.DisplacedName;
 import no.flette.device.disk.WorkingCopy;
+import no.flette.device.filter.OsMetadata;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Intent;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.install.Outcome.Kind;
-import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
@@ -53,13 +53,15 @@ final class SwapExecutor {
 
   private final WorkingCopy workingCopy;
   private final FileSystem fileSystem;
+  private final PathFilter filter;
   private final OpenDocuments openDocuments;
   private final Set<String> directoriesToSync = new LinkedHashSet<>();
 
-  SwapExecutor(WorkingCopy workingCopy) {
+  SwapExecutor(WorkingCopy workingCopy, PathFilter filter) {
+    this.filter = filter;
     this.workingCopy = workingCopy;
     this.fileSystem = workingCopy.fileSystem();
-    this.openDocuments = new OpenDocuments(fileSystem);
+    this.openDocuments = new OpenDocuments(fileSystem, filter);
   }
 
   /**
@@ -172,42 +174,13 @@ final class SwapExecutor {
     } else if (previous == null) {
       fileSystem.renamePath(intent.stagedPath(), intent.diskPath());
     } else if (previous.isDirectory()) {
-      deleteWithOsMetadata(intent.diskPath());
+      OsMetadata.deleteDirectory(fileSystem, filter, intent.diskPath());
     } else if (next == null) {
       fileSystem.renamePath(intent.diskPath(), DisplacedName.formatPath(intent));
     } else {
       fileSystem.replaceFile(
           intent.stagedPath(), intent.diskPath(), DisplacedName.formatPath(intent));
     }
-  }
-
-  /** Deletes a directory that holds nothing but files such as {@code .DS_Store}. */
-  private void deleteWithOsMetadata(String directory) throws IOException {
-    List<DirectoryEntry> entries = fileSystem.listDirectory(directory);
-    if (!hasOnlyOsMetadata(entries)) {
-      throw new DirectoryNotEmptyException(directory);
-    }
-    deleteTree(directory, entries);
-  }
-
-  static boolean hasOnlyOsMetadata(List<DirectoryEntry> entries) {
-    return entries.stream()
-        .allMatch(entry ->
-            entry.stat() != null
-                && IgnoreRules.classifyName(entry.name(), isDirectory(entry.stat()))
-                    == IgnoreRules.Tier.OS_METADATA);
-  }
-
-  private void deleteTree(String directory, List<DirectoryEntry> entries) throws IOException {
-    for (DirectoryEntry entry : entries) {
-      String path = PathKeys.joinPath(directory, entry.name());
-      if (isDirectory(entry.stat())) {
-        deleteTree(path, fileSystem.listDirectory(path));
-      } else {
-        fileSystem.deleteFile(path);
-      }
-    }
-    fileSystem.deleteDirectory(directory);
   }
 
   /**

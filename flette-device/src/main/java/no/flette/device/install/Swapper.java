@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Intent;
@@ -247,12 +248,13 @@ final class Swapper {
                     Objects.requireNonNull(copy.local()).snapshot()));
       }
     }
+    PathFilter filter = context.filter();
     Scheduler scheduler = context.getScheduler();
     scheduler.observeFuture(
         scheduler.offloadWork(
             lane,
             () ->
-                new SwapExecutor(context.workingCopy())
+                new SwapExecutor(context.workingCopy(), filter)
                     .executeIntents(intents, sourceCopies, attempt > 0)),
         results -> {
           List<Swap> unknown = new ArrayList<>();

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import no.flette.core.Hash;
-import no.flette.core.IgnoreRules;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
 import no.flette.device.filter.PathFilter;
@@ -77,6 +76,11 @@ final class TaskPlanner {
         : localChanges.hideReplayedVersions(entry);
   }
 
+  private boolean canModify(Entry entry) {
+    return context.filter().classifyEntry(entry) == PathFilter.Verdict.SYNCED
+        || context.filter().canEvict(entry);
+  }
+
   private void planOperations(Task task) {
     resumeSkippedChildren(task);
     Entry entry = getSelectedEntry(task.path);
@@ -85,7 +89,7 @@ final class TaskPlanner {
     task.hasUnsyncedChildren =
         task.hasUnsyncedChildren && operations.stream().anyMatch(Operation::removesDirectory);
     if ((operations.isEmpty() && (entry.getMain() != null || !entry.isLive()))
-        || context.filter().classifyEntry(entry) == PathFilter.Verdict.IGNORED) {
+        || !canModify(index.getEntry(task.path))) {
       finishTask(task);
       return;
     }
@@ -212,7 +216,7 @@ final class TaskPlanner {
     for (Operation operation : operations) {
       if (operation.target() != null && operation.previous() == null) {
         Optional<String> problem =
-            findNameProblem(operation.path(), operation.target().isDirectory());
+            context.getFileSystem().findNameProblem(PathKeys.getName(operation.path()));
         if (problem.isPresent()) {
           task.failureCount = Math.max(task.failureCount, BLOCKED_FAILURE_COUNT);
           handleFailure(task, new Outcome(Kind.FAILED, problem.get()));
@@ -235,13 +239,6 @@ final class TaskPlanner {
       }
     }
     return !renames.awaitTarget(task);
-  }
-
-  private Optional<String> findNameProblem(String path, boolean isDirectory) {
-    String name = PathKeys.getName(path);
-    return IgnoreRules.classifyName(name, isDirectory) == IgnoreRules.Tier.SYNCED
-        ? context.getFileSystem().findNameProblem(name)
-        : Optional.of("the name matches an ignore rule");
   }
 
   private static String describeFailure(Outcome failure) {

@@ -289,7 +289,9 @@ final class TaskTable {
     return switch (context.filter().classifyEntry(entry)) {
       case SYNCED -> !entry.isSettled() && !entry.isLocalOnly();
       case IGNORED -> false;
-      case UNSELECTED -> entry.local() != null || !entry.copyPaths().isEmpty();
+      case UNSELECTED ->
+          (entry.local() != null || !entry.copyPaths().isEmpty())
+              && context.filter().canEvict(entry);
     };
   }
 

@@ -13,9 +13,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import no.flette.core.Content;
 import no.flette.core.Hash;
-import no.flette.core.IgnoreRules;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.grid.coding.ContentHasher;
@@ -51,17 +51,19 @@ final class CaptureReader {
 
   private final WorkingCopy workingCopy;
   private final FileSystem fileSystem;
+  private final PathFilter filter;
   private long remainingBytes = FolderContent.MAX_BATCH_BYTES;
 
-  private CaptureReader(WorkingCopy workingCopy) {
+  private CaptureReader(WorkingCopy workingCopy, PathFilter filter) {
+    this.filter = filter;
     this.workingCopy = workingCopy;
     this.fileSystem = workingCopy.fileSystem();
   }
 
   /** Reads a batch. Fails as a whole only if the root is missing. */
-  static List<Capture> readBatch(WorkingCopy workingCopy, List<Request> requests)
+  static List<Capture> readBatch(WorkingCopy workingCopy, PathFilter filter, List<Request> requests)
       throws IOException {
-    CaptureReader reader = new CaptureReader(workingCopy);
+    CaptureReader reader = new CaptureReader(workingCopy, filter);
     List<Capture> captures = new ArrayList<>(requests.size());
     workingCopy.verifyRoot();
     for (Request request : requests) {
@@ -110,9 +112,7 @@ final class CaptureReader {
   private Capture readCapture(Request request) throws IOException {
     String path = request.diskPath();
     FileStat stat = fileSystem.statPath(path);
-    if (stat == null
-        || IgnoreRules.classifyName(PathKeys.getName(path), stat.type() == FileStat.Type.DIRECTORY)
-            != IgnoreRules.Tier.SYNCED) {
+    if (stat == null || filter.isOmitted(path, stat, request::local)) {
       return confirmAbsent(path);
     }
     Optional<String> problem = WorkingCopy.findTypeProblem(stat);

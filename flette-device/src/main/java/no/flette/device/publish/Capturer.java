@@ -29,6 +29,7 @@ final class Capturer {
   private static final Duration MAX_RENAME_SEARCH_TIME = Duration.ofSeconds(5);
 
   private static final Duration RENAME_POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration RULES_POLL_INTERVAL = Duration.ofSeconds(1);
 
   /** A file that is written continuously is still captured after this long. */
   private static final Duration MAX_WRITER_WAIT = Duration.ofSeconds(40);
@@ -79,10 +80,12 @@ final class Capturer {
     boolean isWritable = context.log().findWriteProblem().isEmpty();
     List<CaptureJob> jobs = changes.stream().map(change -> createJob(change, isWritable)).toList();
     List<CaptureReader.Request> requests = jobs.stream().map(CaptureJob::request).toList();
+    PathFilter filter = context.filter();
     CompletableFuture<Void> done = new CompletableFuture<>();
     Scheduler scheduler = context.getScheduler();
     scheduler.observeFuture(
-        scheduler.offloadWork(lane, () -> CaptureReader.readBatch(context.workingCopy(), requests)),
+        scheduler.offloadWork(
+            lane, () -> CaptureReader.readBatch(context.workingCopy(), filter, requests)),
         captures ->
             scheduler.observeFuture(handleCaptures(lane, jobs, captures), _ -> done.complete(null)),
         error -> {
@@ -257,6 +260,11 @@ final class Capturer {
         && (local == null || local.base().isEmpty())
         && spool.findOldest(change.path) == null) {
       index.setLocal(change.path, LocalFile.ofUnpublished(present.toSnapshot(), change.diskName));
+    } else if (context.filter().isAwaitingRules()
+        && (local == null || local.isUnexplained())
+        && !change.path.equals(PathFilter.IGNORE_FILE_PATH)) {
+      queue.delayChange(change, RULES_POLL_INTERVAL);
+      return false;
     } else {
       change.modification = present.withoutBytes();
       if (present.stat().type() == FileStat.Type.FILE) {

@@ -65,10 +65,12 @@ public final class ChangeDetector {
   /** Passes the steps of a listing's comparison to {@code steps}. */
   void compareObservation(Request request, Observation observation, Lane lane, Executor steps) {
     String path = request.path();
+    problems.recordWarnings(path, observation);
     switch (observation) {
-      case Observation.Path(FileStat stat) -> comparePath(path, stat, lane, request.token());
+      case Observation.Path(FileStat stat, _) -> comparePath(path, stat, lane, request.token());
       case Observation.Listing listing ->
-          new ListingComparison(index, scanner, steps, request, listing).startComparison();
+          new ListingComparison(index, context.filter(), scanner, steps, request, listing)
+              .startComparison();
       case Observation.Unreadable(String reason) -> {
         if (request.scope() == Scope.PATH) {
           scanner.scanDirectory(PathKeys.getParent(path), lane, request.token().forkToken());
@@ -87,7 +89,7 @@ public final class ChangeDetector {
   /** Queues the indexed children of a directory that is gone. Needs no disk access. */
   void compareMissingTree(Request request) {
     problems.forgetDirectory(request.path());
-    sideFileState.updateDirectory(request.path(), List.of());
+    sideFileState.updateDirectory(context.filter(), request.path(), List.of());
     classifier.addTree(request.path(), context.getMonotonicNanos());
     for (Entry child : index.listChildren(request.path())) {
       if (child.local() != null) {
@@ -126,7 +128,7 @@ public final class ChangeDetector {
           && !stat.isMountPoint()) {
         scanner.scanTree(path, lane, token.forkToken());
       }
-    } else if (stat == null || DirectoryListing.isIgnored(parent, PathKeys.getName(path), stat)) {
+    } else if (stat == null || context.filter().isOmitted(path, stat, entry::local)) {
       compareAbsent(entry, lane, token);
     } else {
       comparePresent(entry, new DirectoryListing.Child(stat, null), true, () -> lane, token);

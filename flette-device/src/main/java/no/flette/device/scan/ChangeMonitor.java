@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import no.flette.core.IgnoreRules;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.publish.ChangeQueue;
@@ -163,12 +162,8 @@ public final class ChangeMonitor implements Closeable {
       }
     }
     onDirectoryActivity.accept(PathKeys.getParent(path));
-    if (SideFileState.isSign(name)) {
+    if (SideFileState.isSign(context.filter(), path)) {
       scanner.scanDirectory(PathKeys.getParent(path), Lane.BULK, context.localWork().openToken());
-    }
-    if (IgnoreRules.classifyName(name, true) != IgnoreRules.Tier.SYNCED
-        && IgnoreRules.classifyName(name, false) != IgnoreRules.Tier.SYNCED) {
-      return;
     }
     SaveTrace.EVENT.recordStage(context, path);
     // An event during a swap is almost always the echo of that swap.

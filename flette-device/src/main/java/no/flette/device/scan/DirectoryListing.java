@@ -8,10 +8,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.UnaryOperator;
-import no.flette.core.IgnoreRules;
+import java.util.function.Function;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.LocalFile;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
@@ -41,16 +42,19 @@ record DirectoryListing(
   /**
    * Classifies and adds {@code entries}.
    *
-   * @param getIndexedName returns the disk name that the index has for a path; of two names with
-   *     the same NFC form, that one is synced
+   * @param findIndexed returns what the index has at a path; of two names with the same NFC form,
+   *     the indexed one is synced
    */
   void addEntries(
-      String directory, List<DirectoryEntry> entries, UnaryOperator<String> getIndexedName) {
+      PathFilter filter,
+      String directory,
+      List<DirectoryEntry> entries,
+      Function<String, @Nullable LocalFile> findIndexed) {
     for (DirectoryEntry entry : entries) {
       String name = PathKeys.normalizePath(entry.name());
       String path = PathKeys.joinPath(directory, name);
       FileStat stat = entry.stat();
-      if (isIgnored(directory, name, stat)) {
+      if (filter.isOmitted(path, stat, () -> findIndexed.apply(path))) {
         continue;
       }
       Optional<String> problem =
@@ -66,7 +70,8 @@ record DirectoryListing(
       Child collidingChild = children.putIfAbsent(path, child);
       if (collidingChild != null) {
         Child blocked = child;
-        if (getIndexedName.apply(path).equals(entry.name())) {
+        LocalFile indexed = findIndexed.apply(path);
+        if (Objects.equals(indexed == null ? null : indexed.diskName(), child.diskName())) {
           children.put(path, child);
           blocked = collidingChild;
         }
@@ -75,12 +80,6 @@ record DirectoryListing(
             "another name in this directory differs only in Unicode normalization; rename one of them");
       }
     }
-  }
-
-  static boolean isIgnored(String directory, String name, @Nullable FileStat stat) {
-    return (directory.isEmpty() && name.equals(PathKeys.METADATA_DIRECTORY))
-        || IgnoreRules.classifyName(name, stat != null && stat.type() == FileStat.Type.DIRECTORY)
-            != IgnoreRules.Tier.SYNCED;
   }
 
   static Optional<String> findProblem(String path, FileStat stat) {

@@ -3,7 +3,7 @@ package no.flette.device.scan;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import no.flette.core.PathKeys;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.scan.DirectoryListing.Child;
@@ -19,6 +19,7 @@ final class ListingComparison {
   private static final int PAGE_SIZE = 256;
 
   private final FolderIndex index;
+  private final PathFilter filter;
   private final ChangeDetector detector;
   private final Scanner scanner;
   private final Executor steps;
@@ -30,11 +31,13 @@ final class ListingComparison {
 
   ListingComparison(
       FolderIndex index,
+      PathFilter filter,
       Scanner scanner,
       Executor steps,
       Request request,
       Observation.Listing observation) {
     this.index = index;
+    this.filter = filter;
     this.detector = scanner.getDetector();
     this.scanner = scanner;
     this.steps = steps;
@@ -55,7 +58,7 @@ final class ListingComparison {
     detector
         .getSideFileState()
         .updateDirectory(
-            request.path(), observation.hasSigns() ? observation.entries() : List.of());
+            filter, request.path(), observation.hasSigns() ? observation.entries() : List.of());
     if (observation.digest() != index.getDirectoryDigest(request.path())
         || detector.hasPendingChildren(request.path())) {
       classifyEntries(0);
@@ -136,7 +139,7 @@ final class ListingComparison {
   }
 
   private void addToListing(List<DirectoryEntry> entries) {
-    listing.addEntries(request.path(), entries, path -> PathKeys.getName(index.getDiskPath(path)));
+    listing.addEntries(filter, request.path(), entries, path -> index.getEntry(path).local());
   }
 
   private void scheduleStep(Runnable step) {

@@ -5,6 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import no.flette.core.PathKeys;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.filter.PathWarning;
+import no.flette.device.filter.WarningFinder;
 import no.flette.device.index.DirectoryDigests;
 import no.flette.platform.Errors;
 import no.flette.platform.fs.DirectoryEntry;
@@ -15,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a scan read from disk. It may be stale by the time it is compared with the index. */
 sealed interface Observation {
+
   /** The metadata of one path; null if absent. */
-  record Path(@Nullable FileStat stat) implements Observation {}
+  record Path(@Nullable FileStat stat, @Nullable PathWarning warning) implements Observation {}
 
   /**
    * The children of a directory, with all that the loop needs if none of them has changed.
@@ -32,6 +36,7 @@ sealed interface Observation {
       long digest,
       List<DirectoryEntry> subdirectories,
       boolean hasSigns,
+      List<PathWarning> warnings,
       @Nullable String watchProblem)
       implements Observation {
     /** No indexed file has this type, so a digest that includes it differs from the index's. */
@@ -39,21 +44,26 @@ sealed interface Observation {
         new FileStat(FileStat.Type.OTHER, 0, 0, 0, 0, false, false);
 
     static Listing summarizeEntries(
-        String directory, List<DirectoryEntry> entries, @Nullable String watchProblem) {
+        PathFilter filter,
+        String directory,
+        List<DirectoryEntry> entries,
+        List<PathWarning> warnings,
+        @Nullable String watchProblem) {
       long digest = 0;
       List<DirectoryEntry> subdirectories = new ArrayList<>();
       boolean hasSigns = false;
       for (DirectoryEntry entry : entries) {
         FileStat stat = Objects.requireNonNullElse(entry.stat(), UNREADABLE_STAT);
-        hasSigns |= SideFileState.isSign(entry.name());
-        if (!DirectoryListing.isIgnored(directory, PathKeys.normalizePath(entry.name()), stat)) {
+        String path = PathKeys.joinPath(directory, entry.name());
+        hasSigns |= SideFileState.isSign(filter, path);
+        if (!filter.isIgnoredByDefault(path, stat.type() == FileStat.Type.DIRECTORY)) {
           digest += DirectoryDigests.hashChild(entry.name(), stat);
           if (stat.type() == FileStat.Type.DIRECTORY) {
             subdirectories.add(entry);
           }
         }
       }
-      return new Listing(entries, digest, subdirectories, hasSigns, watchProblem);
+      return new Listing(entries, digest, subdirectories, hasSigns, warnings, watchProblem);
     }
   }
 
@@ -62,14 +72,19 @@ sealed interface Observation {
 
   /** Reads one path or directory. Blocking. */
   static Observation readPath(
-      FileSystem fileSystem, Watcher watcher, String diskPath, ScanQueue.Scope scope) {
+      FileSystem fileSystem,
+      Watcher watcher,
+      PathFilter filter,
+      String diskPath,
+      ScanQueue.Scope scope) {
+    WarningFinder finder = new WarningFinder(fileSystem, filter);
     try {
       FileStat stat = fileSystem.statPath(diskPath);
       if (scope == ScanQueue.Scope.PATH
           || stat == null
           || stat.type() != FileStat.Type.DIRECTORY
           || stat.isMountPoint()) {
-        return new Path(stat);
+        return new Path(stat, finder.findWarning(diskPath, stat, List.of()).orElse(null));
       }
       // The watch comes first, so that no change falls between the listing and the first event.
       String watchProblem = null;
@@ -78,7 +93,9 @@ sealed interface Observation {
       } catch (IOException e) {
         watchProblem = Errors.describeError(e);
       }
-      return Listing.summarizeEntries(diskPath, fileSystem.listDirectory(diskPath), watchProblem);
+      List<DirectoryEntry> entries = fileSystem.listDirectory(diskPath);
+      return Listing.summarizeEntries(
+          filter, diskPath, entries, finder.listWarnings(diskPath, entries), watchProblem);
     } catch (IOException e) {
       return new Unreadable(Errors.describeError(e));
     }

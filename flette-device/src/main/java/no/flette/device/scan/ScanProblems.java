@@ -9,12 +9,14 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.filter.PathWarning;
 import no.flette.device.work.BlockedPath;
 import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.fs.DirectoryEntry;
+import org.jspecify.annotations.Nullable;
 
-/** The paths that scans found to be unsyncable or unreadable. */
+/** The paths that scans found to be unsyncable or unreadable, and their warnings. */
 public final class ScanProblems {
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
@@ -26,6 +28,9 @@ public final class ScanProblems {
 
   /** The subset of those paths that may hide a local change until a read error ends. */
   private final BlockedPaths unreadable = new BlockedPaths();
+
+  /** By directory and name on disk. Each listing replaces its directory's. */
+  private final Map<String, Map<String, PathWarning>> warningsByDirectory = new TreeMap<>();
 
   ScanProblems(FolderContext context, DirectoryPoller poller) {
     this.context = context;
@@ -42,6 +47,14 @@ public final class ScanProblems {
         .map(entry -> new BlockedPath(entry.getKey(), entry.getValue()));
   }
 
+  public long countWarnings() {
+    return warningsByDirectory.values().stream().mapToLong(Map::size).sum();
+  }
+
+  public Stream<PathWarning> streamWarnings() {
+    return warningsByDirectory.values().stream().flatMap(warnings -> warnings.values().stream());
+  }
+
   public BlockedPaths getUnreadable() {
     return unreadable;
   }
@@ -49,6 +62,19 @@ public final class ScanProblems {
   /** Returns whether the last listing of {@code directory} failed or had a blocked child. */
   boolean hasBlockedPaths(String directory) {
     return blockedByDirectory.containsKey(directory);
+  }
+
+  void recordWarnings(String path, Observation observation) {
+    if (observation instanceof Observation.Listing listing) {
+      warningsByDirectory.remove(path);
+      listing
+          .warnings()
+          .forEach(warning -> setWarning(path, PathKeys.getName(warning.path()), warning));
+    } else if (observation instanceof Observation.Path observed
+        && !context.filter().isLockFile(path)) {
+      // A lock file is judged by its siblings, and each of its events also causes a listing.
+      setWarning(PathKeys.getParent(path), PathKeys.getName(path), observed.warning());
+    }
   }
 
   void recordListing(
@@ -66,8 +92,18 @@ public final class ScanProblems {
   }
 
   void forgetDirectory(String directory) {
+    warningsByDirectory.remove(directory);
     replaceBlocked(directory, Map.of(), Set.of());
     poller.stopPolling(directory);
+  }
+
+  private void setWarning(String directory, String name, @Nullable PathWarning warning) {
+    Map<String, PathWarning> warnings = warningsByDirectory.get(directory);
+    if (warning != null) {
+      warningsByDirectory.computeIfAbsent(directory, _ -> new TreeMap<>()).put(name, warning);
+    } else if (warnings != null && warnings.remove(name) != null && warnings.isEmpty()) {
+      warningsByDirectory.remove(directory);
+    }
   }
 
   /** Returns the entries whose metadata is unreadable, and those that wait for the ignore file. */
@@ -102,8 +138,7 @@ public final class ScanProblems {
   }
 
   private boolean isReported(String path, boolean isDirectory) {
-    return path.isEmpty()
-        || context.filter().classifyPath(path, isDirectory) != PathFilter.Verdict.IGNORED;
+    return context.filter().classifyPath(path, isDirectory) != PathFilter.Verdict.IGNORED;
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.publish.ChangeQueue;
 import no.flette.device.scan.ScanQueue.Request;
 import no.flette.device.scan.ScanQueue.Scope;
@@ -176,10 +177,11 @@ public final class Scanner {
     changeBatchCount(lane, 1);
     List<String> diskPaths =
         batch.stream().map(request -> context.index().getDiskPath(request.path())).toList();
+    PathFilter filter = context.filter();
     context
         .getScheduler()
         .observeFuture(
-            context.getScheduler().offloadWork(lane, () -> readBatch(batch, diskPaths)),
+            context.getScheduler().offloadWork(lane, () -> readBatch(filter, batch, diskPaths)),
             observations -> compareBatch(lane, batch, observations),
             error -> {
               changeBatchCount(lane, -1);
@@ -212,14 +214,18 @@ public final class Scanner {
         });
   }
 
-  private List<Observation> readBatch(List<Request> batch, List<String> diskPaths)
-      throws IOException {
+  private List<Observation> readBatch(
+      PathFilter filter, List<Request> batch, List<String> diskPaths) throws IOException {
     context.workingCopy().verifyRoot();
     List<Observation> observations = new ArrayList<>(batch.size());
     for (int index = 0; index < batch.size(); index++) {
       observations.add(
           Observation.readPath(
-              context.getFileSystem(), watcher, diskPaths.get(index), batch.get(index).scope()));
+              context.getFileSystem(),
+              watcher,
+              filter,
+              diskPaths.get(index),
+              batch.get(index).scope()));
     }
     context.workingCopy().verifyRoot();
     return observations;

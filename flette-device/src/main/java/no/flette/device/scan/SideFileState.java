@@ -9,8 +9,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import no.flette.core.IgnoreRules;
 import no.flette.core.PathKeys;
+import no.flette.device.filter.PathFilter;
 import no.flette.grid.client.OpenNotices;
 import no.flette.platform.fs.DirectoryEntry;
 
@@ -26,9 +28,9 @@ public final class SideFileState {
     this.onOpenPathsChange = onOpenPathsChange;
   }
 
-  /** Returns whether a change of the file {@code name} can change the state of its directory. */
-  static boolean isSign(String name) {
-    return isLock(name) || isRevitLog(name);
+  /** Returns whether a change of the file {@code path} can change the state of its directory. */
+  static boolean isSign(PathFilter filter, String path) {
+    return filter.isLockFile(path) || isRevitLog(PathKeys.getName(path));
   }
 
   public Optional<String> findWorksharingWarning() {
@@ -39,16 +41,16 @@ public final class SideFileState {
                 + " belongs to a Revit central model; file-based worksharing needs real locks and is unsupported in a synced folder");
   }
 
-  void updateDirectory(String directory, List<DirectoryEntry> entries) {
-    List<String> lockNames =
-        entries.stream().map(DirectoryEntry::name).filter(SideFileState::isLock).toList();
+  void updateDirectory(PathFilter filter, String directory, List<DirectoryEntry> entries) {
+    Predicate<String> isLock = name -> filter.isLockFile(PathKeys.joinPath(directory, name));
+    List<String> lockNames = entries.stream().map(DirectoryEntry::name).filter(isLock).toList();
     List<String> openPaths =
         lockNames.isEmpty()
             ? List.of()
             : entries.stream()
                 .map(DirectoryEntry::name)
                 .filter(name ->
-                    !isLock(name)
+                    !isLock.test(name)
                         && lockNames.stream()
                             .anyMatch(lockName -> IgnoreRules.isLockFor(lockName, name)))
                 .map(name -> PathKeys.joinPath(directory, PathKeys.normalizePath(name)))
@@ -70,10 +72,6 @@ public final class SideFileState {
     } else {
       worksharingDirectories.remove(directory);
     }
-  }
-
-  private static boolean isLock(String name) {
-    return IgnoreRules.classifyName(name, false) == IgnoreRules.Tier.LOCK;
   }
 
   private static boolean isRevitLog(String name) {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
+import no.flette.device.filter.FilterLoader;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Snapshot;
@@ -34,7 +35,7 @@ public record FolderContext(
     String folderName,
     FolderIndex index,
     WorkingCopy workingCopy,
-    PathFilter filter,
+    FilterLoader filterLoader,
     PrivateArea privateArea,
     SwapLocks swapLocks,
     FolderLog log,
@@ -44,6 +45,11 @@ public record FolderContext(
     WorkTracker localWork,
     WorkTracker remoteWork,
     QueueBudgets budgets) {
+  /** Returns the current filter, which may be passed to workers. */
+  public PathFilter filter() {
+    return filterLoader.getFilter();
+  }
+
   public Scheduler getScheduler() {
     return environment.scheduler();
   }

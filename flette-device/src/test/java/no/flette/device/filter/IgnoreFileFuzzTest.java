@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
+import no.flette.core.IgnoreRules.Tier;
 import no.flette.simulation.fuzz.Fuzzer;
 import no.flette.simulation.fuzz.Mutator;
 import org.junit.jupiter.api.Test;
@@ -24,8 +25,8 @@ class IgnoreFileFuzzTest {
           IgnoreFile rules = IgnoreFile.parseRules(bytes);
           for (String path :
               List.of("a", "a/x/b11.dwg", "keep.log", "m\u00e5l/" + "x".repeat(255))) {
-            rules.matchesPath(path, false);
-            rules.matchesPath(path, true);
+            rules.ignoresPath(path, false, Tier.LOCK);
+            rules.ignoresPath(path, true, Tier.SYNCED);
           }
         });
   }

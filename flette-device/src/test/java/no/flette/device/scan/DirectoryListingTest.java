@@ -6,6 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +36,10 @@ class DirectoryListingTest {
       String directory, String name, FileStat.@Nullable Type type, String expected) {
     DirectoryListing listing = DirectoryListing.createEmpty();
     listing.addEntries(
+        PathFilter.DEFAULT,
         directory,
         List.of(new DirectoryEntry(name, type == null ? null : createStat(type))),
-        PathKeys::getName);
+        _ -> null);
 
     String path = PathKeys.joinPath(directory, name);
     assertThat(listing.children().containsKey(path)).isEqualTo(expected.equals("synced"));
@@ -52,7 +56,13 @@ class DirectoryListingTest {
             .toList();
     for (List<DirectoryEntry> order : List.of(entries, entries.reversed())) {
       DirectoryListing listing = DirectoryListing.createEmpty();
-      listing.addEntries("", order, _ -> isDecomposedIndexed ? DECOMPOSED : COMPOSED);
+      listing.addEntries(
+          PathFilter.DEFAULT,
+          "",
+          order,
+          _ ->
+              LocalFile.ofUnpublished(
+                  Snapshot.ofDirectory(), isDecomposedIndexed ? DECOMPOSED : null));
 
       assertThat(listing.children())
           .isEqualTo(

@@ -8,9 +8,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import no.flette.device.DeviceConfig;
+import no.flette.device.filter.PathWarning;
 import no.flette.device.filter.Selection;
 import no.flette.device.work.BlockedPath;
 import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,7 +124,7 @@ class FilterScenarioTest extends BaseScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"P\\Scans", "s\0e\0", "*a*a*a*a*a*a*a", "*a*a*a*b"})
+  @ValueSource(strings = {"P\\Scans", "P\\*", "s\0e\0", "*a*a*a*a*a*a*a", "*a*a*a*b"})
   void invalidIgnoreFileIsReportedAndHoldsBackNewFiles(String rules) throws IOException {
     alpha.writeText(".fletteignore", rules);
     alpha.writeText("top", "edited");
@@ -134,6 +136,98 @@ class FilterScenarioTest extends BaseScenarioTest {
     assertThat(beta.readAllTexts()).containsEntry("top", "edited").doesNotContainKey("new");
     writeAndSync(alpha, ".fletteignore", "");
     assertThat(beta.readAllTexts()).containsKey("new");
+  }
+
+  @Test
+  void everyConcurrentVersionOfTheIgnoreFileApplies() throws IOException {
+    createIgnoreFileConflict("*.log\n", "Private/\n");
+    for (SimulatedDevice device : cluster.getDevices()) {
+      device.writeText("Private/" + device, "private");
+      device.writeText(device + ".log", "log");
+    }
+    gamma.restartProcess();
+    cluster.awaitSynced();
+    assertThat(alpha.getFolderStatus().fileCount()).isEqualTo(FILES.size() + 1);
+
+    resolveConflict(beta, ".fletteignore", ".fletteignore");
+    cluster.awaitSynced();
+    cluster.awaitSynced();
+    assertThat(alpha.readAllTexts())
+        .containsKey(gamma + ".log")
+        .doesNotContainKey("Private/" + gamma);
+  }
+
+  @Test
+  void deviceThatStartsOfflineReadsTheConflictCopiesOfTheIgnoreFile() throws IOException {
+    createIgnoreFileConflict("*.log\n", "Private/\n");
+    gamma.setIsolated(true);
+    gamma.restartProcess();
+    gamma.writeText("Private/x", "private");
+    gamma.writeText("a.log", "log");
+    runFor(60);
+    assertThat(gamma.getFolderStatus().queuedCount()).isZero();
+  }
+
+  @Test
+  void versionOfTheIgnoreFileAppliesWhileItCannotBeInstalled() throws IOException {
+    writeAndSync(alpha, ".fletteignore", "*.log\n");
+    beta.getDisk().setUsableBytes(0);
+    alpha.writeText(".fletteignore", "*.log\nsecret\n");
+    alpha.awaitAcknowledged();
+    runFor(5);
+    beta.getDisk().runWithUnlimitedSpace(() -> beta.writeText("secret", "secret"));
+    beta.getDisk().runWithUnlimitedSpace(() -> beta.writeText("public", "public"));
+    waitUntil(() -> containsText(alpha, "public"));
+    runFor(10);
+    assertThat(beta.readText(".fletteignore")).isEqualTo("*.log\n");
+    assertThat(alpha.readAllTexts()).doesNotContainKey("secret");
+  }
+
+  @Test
+  void invalidConcurrentVersionOfTheIgnoreFileIsReportedWithItsAuthor() throws IOException {
+    createIgnoreFileConflict("*.log\n", "Payroll\\*\n");
+    alpha.writeText("Payroll/2027", "salaries");
+    assertThatThrownBy(alpha::awaitAcknowledged)
+        .hasMessageContainingAll("version by " + beta, "line 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a/P", "P, Q", "P/Scan"})
+  void unmatchedIncludeIsReportedAndRemovesNothing(String path) throws IOException {
+    selectPaths(List.of(path, "p/scans"), List.of());
+    assertThat(beta.getFolderStatus().problems())
+        .singleElement()
+        .asString()
+        .contains("'" + path + "'")
+        .doesNotContain("p/scans");
+    assertThat(beta.readAllTexts()).isEqualTo(FILES);
+
+    beta.getDisk().deleteRecursively("Q");
+    writeAndSync(alpha, "R/new", "new");
+    assertThat(alpha.readAllTexts()).containsAllEntriesOf(FILES);
+    assertThat(beta.listEntries()).doesNotContainKey("R");
+  }
+
+  @Test
+  void includeTakesEffectOnceItsDirectoryExists() throws IOException {
+    selectPaths(List.of("r"), List.of("Q", "Typo"));
+    assertThat(beta.readAllTexts()).containsOnlyKeys("top", "P/plan", "P/Scans/s1");
+    writeAndSync(alpha, "R/new", "new");
+    assertThat(beta.readAllTexts()).containsOnlyKeys("top", "R/new");
+    assertThat(beta.getFolderStatus().problems()).isEmpty();
+    assertThat(beta.getFolderStatus().warnings())
+        .extracting(PathWarning::path)
+        .containsExactly("Typo");
+  }
+
+  private void createIgnoreFileConflict(String alphaRules, String betaRules) throws IOException {
+    writeAndSync(alpha, ".fletteignore", "");
+    setPaused(beta, true);
+    beta.writeText(".fletteignore", betaRules);
+    alpha.writeText(".fletteignore", alphaRules);
+    alpha.awaitAcknowledged();
+    setPaused(beta, false);
+    cluster.awaitSynced();
   }
 
   private void selectPaths(List<String> included, List<String> excluded) throws IOException {

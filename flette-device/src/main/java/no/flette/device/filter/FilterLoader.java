@@ -1,0 +1,195 @@
+package no.flette.device.filter;
+
+import static no.flette.device.filter.PathFilter.IGNORE_FILE_PATH;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import no.flette.core.DotSet;
+import no.flette.core.Version;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.grid.content.FolderContent;
+import no.flette.platform.Errors;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileOperations;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+
+/**
+ * Keeps a folder's {@link PathFilter} current. Confined to the event loop.
+ *
+ * <p>The rules in force are those of the ignore file on disk and of every live version that it does
+ * not replace. A rule therefore ends only when someone who has seen it removes it.
+ */
+public final class FilterLoader {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
+
+  private final Scheduler scheduler;
+  private final FileSystem fileSystem;
+  private final FolderIndex index;
+  private final Selection selection;
+  private final SelectionMatcher matcher;
+  private final IgnoreFileVersions versions;
+
+  private PathFilter filter;
+  private Runnable onChange = () -> {};
+  private Entry loadedEntry = Entry.ofEmpty(IGNORE_FILE_PATH);
+
+  /** The file on disk and, while that is invalid, its last valid content. */
+  private List<IgnoreFile> diskFiles = List.of();
+
+  /** The versions that {@code diskFiles} show or replace. */
+  private DotSet diskBase = DotSet.EMPTY;
+
+  private boolean isPollScheduled;
+
+  public FilterLoader(
+      Scheduler scheduler,
+      FileSystem fileSystem,
+      FolderIndex index,
+      FolderContent content,
+      Selection selection) {
+    this.scheduler = scheduler;
+    this.fileSystem = fileSystem;
+    this.index = index;
+    this.selection = selection;
+    this.matcher = new SelectionMatcher(index);
+    this.versions =
+        new IgnoreFileVersions(scheduler, fileSystem, index, content, this::reloadRules);
+    this.filter = new PathFilter(selection, false, List.of(), true);
+  }
+
+  public PathFilter getFilter() {
+    return filter;
+  }
+
+  /** Loads the first filter. {@code listener} runs whenever a later one has other rules. */
+  public void startLoading(Runnable listener) {
+    reloadRules();
+    onChange = listener;
+  }
+
+  /** Reloads the rules if the index row of the ignore file has changed. */
+  public void refreshRules() {
+    if (!index.getEntry(IGNORE_FILE_PATH).equals(loadedEntry)) {
+      reloadRules();
+    }
+  }
+
+  /** Reloads the rules without waiting for the next poll, if one is scheduled. */
+  public void retryRules() {
+    if (isPollScheduled) {
+      reloadRules();
+    }
+  }
+
+  /** Blocks the loop for a small read, so that no later event is judged by older rules. */
+  public void reloadRules() {
+    loadedEntry = index.getEntry(IGNORE_FILE_PATH);
+    if (readDiskFile()) {
+      LocalFile main = loadedEntry.getMain();
+      diskBase = main == null ? DotSet.EMPTY : main.base();
+    }
+    boolean areIncludesMatched = matcher.listUnmatchedPaths(selection.getIncludedPaths()).isEmpty();
+    PathFilter previous = filter;
+    filter = buildFilter(areIncludesMatched);
+    // Neither the end of a read error nor the arrival of an included path causes a reload.
+    if (!isPollScheduled && (filter.getProblem().isPresent() || !areIncludesMatched)) {
+      isPollScheduled = true;
+      scheduler.scheduleTask(
+          POLL_INTERVAL,
+          () -> {
+            isPollScheduled = false;
+            reloadRules();
+          });
+    }
+    if (!filter.hasRulesOf(previous)) {
+      onChange.run();
+    }
+  }
+
+  public Optional<String> findDownloadProblem() {
+    return versions
+        .getDownloadError()
+        .filter(_ -> filter.isAwaitingRules())
+        .map(error -> "new files wait for the download of " + IGNORE_FILE_PATH + ": " + error);
+  }
+
+  /** Names the included paths that match nothing. Meaningful once the log is merged. */
+  public Optional<String> findSelectionProblem() {
+    List<String> paths = matcher.listUnmatchedPaths(selection.getIncludedPaths());
+    return paths.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "nothing in the folder matches the included path '"
+                + String.join("', '", paths)
+                + "'; until the selection is corrected, files outside it are neither updated nor removed");
+  }
+
+  /** Returns a warning for each excluded path that matches nothing. */
+  public List<PathWarning> listSelectionWarnings() {
+    return matcher.listUnmatchedPaths(selection.getExcludedPaths()).stream()
+        .map(path -> new PathWarning(path, "nothing in the folder matches this excluded path"))
+        .toList();
+  }
+
+  private PathFilter buildFilter(boolean areIncludesMatched) {
+    versions.retainVersions(loadedEntry.getLive());
+    List<IgnoreFile> files = new ArrayList<>(diskFiles);
+    boolean isAwaitingRules = false;
+    for (Version version : loadedEntry.getLive()) {
+      if (diskBase.containsDot(version.dot())) {
+        continue;
+      }
+      IgnoreFile file = versions.loadVersion(loadedEntry, version);
+      if (file == null) {
+        isAwaitingRules = true;
+      } else if (file.problem() == null || diskFiles.contains(file)) {
+        files.add(file);
+      } else {
+        files.add(
+            new IgnoreFile(
+                file.rules(), "in the version by " + version.author() + ", " + file.problem()));
+      }
+    }
+    return new PathFilter(selection, areIncludesMatched, files, isAwaitingRules);
+  }
+
+  /** Updates {@code diskFiles}. Returns false if the file is being saved or cannot be read. */
+  private boolean readDiskFile() {
+    try {
+      FileStat stat = fileSystem.statPath(IGNORE_FILE_PATH);
+      if (stat == null) {
+        // Until the delete is indexed, the absence may be a step of a save.
+        if (loadedEntry.local() != null) {
+          return false;
+        }
+        diskFiles = List.of();
+      } else if (stat.size() > IgnoreFile.MAX_BYTES) {
+        setDiskFile(IgnoreFile.ofOversizedFile(stat.size()));
+      } else {
+        boolean isOpen =
+            stat.type() == FileStat.Type.FILE && fileSystem.isOpenForWriting(IGNORE_FILE_PATH);
+        if (!isOpen || diskFiles.isEmpty()) {
+          setDiskFile(IgnoreFile.parseRules(FileOperations.readAll(fileSystem, IGNORE_FILE_PATH)));
+        }
+        return !isOpen;
+      }
+      return true;
+    } catch (IOException e) {
+      setDiskFile(IgnoreFile.ofProblem(Errors.describeError(e)));
+      return false;
+    }
+  }
+
+  private void setDiskFile(IgnoreFile file) {
+    Stream<IgnoreFile> lastValid =
+        diskFiles.stream().filter(previous -> file.problem() != null && previous.problem() == null);
+    diskFiles = Stream.concat(Stream.of(file), lastValid).toList();
+  }
+}

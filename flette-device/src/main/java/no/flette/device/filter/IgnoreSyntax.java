@@ -1,0 +1,99 @@
+package no.flette.device.filter;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.eclipse.jgit.ignore.FastIgnoreRule;
+
+/**
+ * Parses one line of an ignore file. Gitignore syntax accepts almost any text, so a rule in another
+ * notation would silently match nothing. Such a rule is normalized if it has only one plausible
+ * meaning, and rejected otherwise.
+ */
+final class IgnoreSyntax {
+  /** Matching backtracks, so its time is exponential in this number. */
+  private static final int MAX_WILDCARDS_PER_RULE = 6;
+
+  /**
+   * Each wildcard that is not last multiplies the worst matching time by up to the name's length.
+   */
+  private static final int MAX_BACKTRACKING_WILDCARDS = 3;
+
+  private static final Pattern QUOTED = Pattern.compile("(?s)[\"'“‘«](.+)[\"'”’»](/?)");
+
+  /** The escapes in which the backslash cannot be a Windows separator. */
+  private static final Pattern ESCAPE =
+      Pattern.compile("(?<=^|[/ ])\\\\[#!\\[]|\\\\[ \\]]|\\\\\\[(?=[^\\\\]*\\\\])");
+
+  private record Ambiguity(Pattern pattern, String message) {
+    Ambiguity(String regex, String message) {
+      this(Pattern.compile(regex), message);
+    }
+  }
+
+  private static final List<Ambiguity> AMBIGUITIES =
+      List.of(
+          new Ambiguity("\\\\", "has a backslash; separate directories with '/'"),
+          new Ambiguity(
+              "^([a-z]:|~)/|//|(^|/)\\.\\.?(/|$)",
+              "is not a path relative to the folder's root, such as 'Render/cache/'"),
+          new Ambiguity(
+              "\\s#(?!\\d)",
+              "has a comment after the rule; move it to its own line, or write '\\#' in a name"),
+          new Ambiguity("[\"“”]", "has a quotation mark; write one rule per line, without quotes"),
+          new Ambiguity(
+              "(\\.\\w++|/)[,; ]++\\*\\.|/[,; ]|[,;]$|[|\\t]|\\{[^{},]*+,[^{}]*+}",
+              "has a list of patterns; write one rule per line"));
+
+  private IgnoreSyntax() {}
+
+  /**
+   * Parses a case-folded {@code line} that is neither blank nor a comment.
+   *
+   * @throws IOException with a message that continues "line N"
+   */
+  static IgnoreFile.Rule parseRule(String line) throws IOException {
+    String text = removeQuotes(line.strip());
+    boolean isNegation = text.startsWith("!");
+    String pattern =
+        (isNegation ? removeQuotes(text.substring(1).strip()) : text).replaceFirst("^\\./", "/");
+    if (pattern.endsWith("\\") && line.contains(pattern + " ")) {
+      pattern += " ";
+    }
+    String unescaped = ESCAPE.matcher(pattern).replaceAll("x");
+    for (Ambiguity ambiguity : AMBIGUITIES) {
+      if (ambiguity.pattern().matcher(unescaped).find()) {
+        throw new IOException(ambiguity.message());
+      }
+    }
+    checkWildcards(pattern);
+    FastIgnoreRule rule = new FastIgnoreRule(isNegation ? "!" + pattern : pattern);
+    if (rule.isEmpty()) {
+      throw new IOException("is not a valid pattern");
+    }
+    return new IgnoreFile.Rule(pattern, rule);
+  }
+
+  private static String removeQuotes(String text) {
+    Matcher matcher = QUOTED.matcher(text);
+    return matcher.matches() ? matcher.group(1) + matcher.group(2) : text;
+  }
+
+  private static void checkWildcards(String pattern) throws IOException {
+    if (countWildcards(pattern.replace("**", "*")) > MAX_WILDCARDS_PER_RULE) {
+      throw new IOException("has more than " + MAX_WILDCARDS_PER_RULE + " wildcards");
+    }
+    if (Arrays.stream(pattern.split("/", -1))
+        .anyMatch(name ->
+            countWildcards(name) - (name.endsWith("*") ? 1 : 0) > MAX_BACKTRACKING_WILDCARDS)) {
+      throw new IOException(
+          "has more than " + MAX_BACKTRACKING_WILDCARDS + " wildcards before the end of one name");
+    }
+  }
+
+  private static long countWildcards(String text) {
+    return text.chars().filter(character -> character == '*').count();
+  }
+}

@@ -1,0 +1,51 @@
+package no.flette.device.filter;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import no.flette.core.PathKeys;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+
+/** Finds the paths of a selection that exist neither on the grid nor in the working copy. */
+final class SelectionMatcher {
+  private final FolderIndex index;
+
+  /**
+   * The index's spelling of each path that has matched, which saves listing its ancestors again.
+   */
+  private final Map<String, String> indexPaths = new HashMap<>();
+
+  SelectionMatcher(FolderIndex index) {
+    this.index = index;
+  }
+
+  List<String> listUnmatchedPaths(List<String> paths) {
+    return paths.stream().filter(path -> !matchPath(path)).toList();
+  }
+
+  private boolean matchPath(String path) {
+    if (isPresent(index.getEntry(indexPaths.getOrDefault(path, path)))) {
+      return true;
+    }
+    Optional<String> indexPath = streamSpellings(Selection.foldPath(path)).findFirst();
+    indexPath.ifPresent(spelling -> indexPaths.put(path, spelling));
+    return indexPath.isPresent();
+  }
+
+  private Stream<String> streamSpellings(String foldedPath) {
+    return foldedPath.isEmpty()
+        ? Stream.of("")
+        : streamSpellings(PathKeys.getParent(foldedPath))
+            .flatMap(parent -> index.listChildren(parent).stream())
+            .filter(SelectionMatcher::isPresent)
+            .map(Entry::path)
+            .filter(path -> Selection.foldPath(path).equals(foldedPath));
+  }
+
+  private static boolean isPresent(Entry entry) {
+    return entry.isLive() || entry.local() != null;
+  }
+}

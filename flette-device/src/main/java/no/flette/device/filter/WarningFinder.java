@@ -1,0 +1,124 @@
+package no.flette.device.filter;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import no.flette.core.IgnoreRules;
+import no.flette.core.PathKeys;
+import no.flette.platform.fs.DirectoryEntry;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the entries of a working copy that may hold work that is not synced although no rule of the
+ * user says so. Blocking, but it reads only symbolic links and unusual AppleDouble files.
+ */
+public record WarningFinder(FileSystem fileSystem, PathFilter filter) {
+  /** macOS pads an AppleDouble file to this size. A folder can have one for every document. */
+  private static final int USUAL_APPLE_DOUBLE_BYTES = 4096;
+
+  private static final Pattern ABSOLUTE_PATH = Pattern.compile("[/\\\\]|[A-Za-z]:");
+
+  /** Returns the warnings about the children of {@code directory}. */
+  public List<PathWarning> listWarnings(String directory, List<DirectoryEntry> entries) {
+    List<PathWarning> warnings = new ArrayList<>();
+    for (DirectoryEntry entry : entries) {
+      findWarning(PathKeys.joinPath(directory, entry.name()), entry.stat(), entries)
+          .ifPresent(warnings::add);
+    }
+    return warnings;
+  }
+
+  /**
+   * Returns the warning about one entry.
+   *
+   * @param siblings the entries of its directory; needed only for a lock file
+   */
+  public Optional<PathWarning> findWarning(
+      String diskPath, @Nullable FileStat stat, List<DirectoryEntry> siblings) {
+    if (stat == null) {
+      return Optional.empty();
+    }
+    try {
+      String reason = findReason(diskPath, stat, siblings);
+      return reason == null
+              || filter.isIgnoredExplicitly(diskPath, stat.type() == FileStat.Type.DIRECTORY)
+          ? Optional.empty()
+          : Optional.of(new PathWarning(diskPath, reason));
+    } catch (IOException _) {
+      // One entry that has vanished or is unreadable must not fail the scan of its directory.
+      return Optional.empty();
+    }
+  }
+
+  private @Nullable String findReason(String path, FileStat stat, List<DirectoryEntry> siblings)
+      throws IOException {
+    return switch (filter.getTier(path, stat.type() == FileStat.Type.DIRECTORY)) {
+      case TEMPORARY -> describeDefaultRule("a temporary file");
+      case LOCK ->
+          isPlausibleLock(PathKeys.getName(path), stat, siblings)
+              ? null
+              : describeDefaultRule("a lock file");
+      case OS_METADATA ->
+          stat.size() != USUAL_APPLE_DOUBLE_BYTES
+                  && OsMetadata.isMisnamedDocument(fileSystem, path, stat)
+              ? describeDefaultRule("macOS metadata")
+              : null;
+      case SYNCED ->
+          stat.type() == FileStat.Type.SYMLINK
+              ? describeLink(path)
+              : describeUnusedIgnoreFile(path);
+    };
+  }
+
+  private static String describeDefaultRule(String kind) {
+    return "not synced, because it is named like %s; to sync it, rename it or add a '!' rule to %s"
+        .formatted(kind, PathFilter.IGNORE_FILE_PATH);
+  }
+
+  private static boolean isPlausibleLock(
+      String name, FileStat stat, List<DirectoryEntry> siblings) {
+    return !IgnoreRules.isTooLargeForLock(name, stat.size())
+        && siblings.stream().anyMatch(sibling -> IgnoreRules.isLockFor(name, sibling.name()));
+  }
+
+  private @Nullable String describeLink(String path) throws IOException {
+    String target = fileSystem.readSymlink(path);
+    return isExternalTarget(path, target)
+        ? "only the symbolic link is synced, not the files at its target '" + target + "'"
+        : null;
+  }
+
+  private static boolean isExternalTarget(String linkPath, String target) {
+    long depth = linkPath.chars().filter(character -> character == '/').count();
+    for (String name : target.split("[/\\\\]", -1)) {
+      depth +=
+          switch (name) {
+            case ".." -> -1;
+            case ".", "" -> 0;
+            default -> 1;
+          };
+      if (depth < 0) {
+        return true;
+      }
+    }
+    return ABSOLUTE_PATH.matcher(target).lookingAt();
+  }
+
+  /**
+   * Git reads an ignore file in every directory, and Notepad appends ".txt" to a new file's name.
+   */
+  private static @Nullable String describeUnusedIgnoreFile(String path) {
+    String name = PathKeys.getName(path);
+    return !path.equals(PathFilter.IGNORE_FILE_PATH)
+            && (name.equalsIgnoreCase(PathFilter.IGNORE_FILE_PATH)
+                || name.equalsIgnoreCase(PathFilter.IGNORE_FILE_PATH + ".txt"))
+        ? "its rules have no effect; only '"
+            + PathFilter.IGNORE_FILE_PATH
+            + "' at the folder's root is read"
+        : null;
+  }
+}

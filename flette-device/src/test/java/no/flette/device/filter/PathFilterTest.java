@@ -1,0 +1,108 @@
+package no.flette.device.filter;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.Stream;
+import no.flette.device.filter.PathFilter.Verdict;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PathFilterTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Bygg A/", "    Bygg A/", "\tBygg A/ \t", "./Bygg A/", "\"Bygg A/\"", "\"Bygg A\"/",
+        "'Bygg A'", "“Bygg A”", "«Bygg A»", "Bygg\\ A/", "BYGG\u00a0A/*", "  # note\n*.dwg",
+        "plan #2*", "plan \\#2*", "*\\[old\\].dwg"
+      })
+  void appliesRulesAsPeopleTypeThem(String rules) {
+    PathFilter filter = createFilter(rules);
+    assertThat(filter.getProblem()).isEmpty();
+    assertThat(filter.classifyPath("Bygg A/plan #2 [old].dwg", false)).isEqualTo(Verdict.IGNORED);
+    assertThat(filter.classifyPath("Bygg B/plan.pdf", false)).isEqualTo(Verdict.SYNCED);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      value = {
+        "Payroll\\* => backslash",
+        "Payroll\\ => backslash",
+        "!Leveranse\\*.bak => backslash",
+        "Payroll\\.cache => backslash",
+        "Payroll\\[old] => backslash",
+        "Payroll\\#1 => backslash",
+        "Payroll\\\\2027 => backslash",
+        "C:/Flette/a/Payroll => relative",
+        "~/Flette/a/Payroll => relative",
+        "../Payroll => relative",
+        "Payroll//2027 => relative",
+        "Payroll/ # confidential => comment",
+        "*.bak #backups => comment",
+        "\"Bygg A\" \"Bygg B\" => quotation",
+        "*.bak, *.skb => list",
+        "*.bak;*.skb => list",
+        "*.bak *.skb => list",
+        "*.{bak,skb} => list",
+        "Payroll/, Private/ => list",
+        "Payroll | Private => list",
+        "Payroll; => list"
+      })
+  void reportsAmbiguousRuleAndAppliesTheOthers(String rule, String expectedCause) {
+    PathFilter filter = createFilter("*.log\n" + rule + "\n*.old");
+    assertThat(filter.getProblem().orElseThrow()).contains("line 2 ", expectedCause);
+    assertThat(filter.classifyPath("a.log", false)).isEqualTo(Verdict.IGNORED);
+    assertThat(filter.classifyPath("a.old", false)).isEqualTo(Verdict.IGNORED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', d/a.v2.part, IGNORED",
+    "!*.part, d/a.v2.part, SYNCED",
+    "! ./d/a.tmp, d/a.tmp, SYNCED",
+    "!d/*, d/a.tmp, SYNCED",
+    "!d/*, e/a.tmp, IGNORED",
+    "!*.dwg, .Trash-1000/files/a.dwg, IGNORED",
+    "!Revit_temp/, Revit_temp/a.rvt, SYNCED",
+    "!~$ budget.xlsx, d/~$ budget.xlsx, SYNCED",
+    "!d/._*, d/._x, SYNCED",
+    "!*.xlsx, d/~$budget.xlsx, IGNORED",
+    "!d/**, d/.DS_Store, IGNORED",
+    "!.flette/, .flette/marker, IGNORED",
+    "*, .fletteignore, SYNCED"
+  })
+  void negationOverridesDefaultRule(String rules, String path, Verdict expected) {
+    assertThat(createFilter(rules).classifyPath(path, false)).isEqualTo(expected);
+  }
+
+  @Test
+  void syncedFileIsNotALock() {
+    assertThat(createFilter("!*.dwl").isLockFile("a.dwl")).isFalse();
+    assertThat(createFilter("!*.dwl").isLockFile("a.dwl2")).isTrue();
+    assertThat(createFilter("*.dwl").isLockFile("a.dwl")).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a.log, IGNORED", "keep.bak, IGNORED", "a.tmp, IGNORED", "both.tmp, SYNCED"})
+  void ignoresWhatAnyVersionIgnores(String path, Verdict expected) {
+    PathFilter filter = createFilter("*.bak\n!keep.bak\n!*.tmp", "*.bak\n*.log\n!both.tmp");
+    assertThat(filter.classifyPath(path, false)).isEqualTo(expected);
+  }
+
+  @Test
+  void comparesRulesWithoutComments() {
+    assertThat(createFilter("a/*.b").hasRulesOf(createFilter("# note\nA/*.b"))).isTrue();
+    assertThat(createFilter("a/*.b").hasRulesOf(createFilter("!a/*.b"))).isFalse();
+  }
+
+  private static PathFilter createFilter(String... versions) {
+    return new PathFilter(
+        Selection.ALL,
+        true,
+        Stream.of(versions).map(text -> IgnoreFile.parseRules(text.getBytes(UTF_8))).toList(),
+        false);
+  }
+}
