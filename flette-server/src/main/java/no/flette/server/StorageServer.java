@@ -9,6 +9,7 @@ import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.grid.trust.ServerInfo;
 import no.flette.platform.Environment;
+import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.net.Network;
 import no.flette.platform.store.KeyValueStore;
@@ -25,7 +26,7 @@ import no.flette.server.store.ShareStore;
 
 /** A storage server. Confined to the event loop. */
 public final class StorageServer implements Closeable {
-  private final ClosableScheduler scheduler;
+
   private final ShareStore store;
   private final Peers peers;
   private final RepairServices repairServices;
@@ -73,7 +74,7 @@ public final class StorageServer implements Closeable {
       ShareStore store,
       ServerConfig config)
       throws IOException {
-    this.scheduler = new ClosableScheduler(environment.scheduler());
+    Scheduler scheduler = store.getScheduler();
     this.store = store;
     this.peers = new Peers(environment, scheduler, network, self, membership, config.repairAfter());
     CommitLog commitLog = new CommitLog(scheduler, store);
@@ -90,7 +91,6 @@ public final class StorageServer implements Closeable {
             scheduler,
             environment.clock(),
             membership,
-            config,
             store,
             commitLog,
             checkpointLog,
@@ -120,7 +120,7 @@ public final class StorageServer implements Closeable {
   /** Stops serving. Every write that was confirmed is already durable. */
   @Override
   public void close() throws IOException {
-    scheduler.close();
+
     peers.close();
     try (store) {
       rpcServer.close();

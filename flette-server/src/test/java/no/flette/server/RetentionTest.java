@@ -263,6 +263,23 @@ class RetentionTest {
   }
 
   @Test
+  void othersCollectWithoutAServerThatCannotStoreTheCheckpoint() throws IOException {
+    TestSegment large = grid.writeSegment(600_000, FIRST_TEN);
+    dead.add(large);
+    grid.getDisk(10).setUsableBytes(0);
+    grid.writeCheckpoint(live, dead);
+    grid.runForSeconds(COLLECTION_SECONDS);
+    for (int number : FIRST_TEN) {
+      assertThat(grid.hasShare(number, large)).isFalse();
+    }
+    assertThat(grid.verifyShares().problems()).isEmpty();
+
+    grid.getDisk(10).setUsableBytes(1 << 30);
+    grid.runForSeconds(COLLECTION_SECONDS);
+    assertCollected();
+  }
+
+  @Test
   void drainMovesTruncatedVersionsAndIsReportedWhenComplete() throws IOException {
     grid.writeCheckpoint(live, dead);
     grid.runForSeconds(COLLECTION_SECONDS);

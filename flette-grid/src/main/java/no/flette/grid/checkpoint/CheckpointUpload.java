@@ -133,8 +133,9 @@ public final class CheckpointUpload {
   }
 
   private EncodedPages encodePages(List<List<CheckpointEntry>> pages) throws IOException {
-    PackBuilder entryPack = new PackBuilder(environment.random(), keys);
-    PackBuilder referencePack = new PackBuilder(environment.random(), PageCodec.PUBLIC_KEYS);
+    PackBuilder entryPack = PackBuilder.createForReclamation(environment.random(), keys);
+    PackBuilder referencePack =
+        PackBuilder.createForReclamation(environment.random(), PageCodec.PUBLIC_KEYS);
     List<List<ChunkRef>> entryChunks = new ArrayList<>();
     List<List<ChunkRef>> referenceChunks = new ArrayList<>();
     for (List<CheckpointEntry> page : pages) {

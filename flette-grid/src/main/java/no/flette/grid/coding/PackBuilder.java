@@ -35,10 +35,25 @@ public final class PackBuilder {
   /** Starts a pack whose arrays and shares come from {@code pool}, if there is one. */
   public PackBuilder(RandomGenerator random, FolderKeys keys, @Nullable BufferPool pool)
       throws IOException {
+    this(generateId(random), keys, pool);
+  }
+
+  private PackBuilder(PackId packId, FolderKeys keys, @Nullable BufferPool pool)
+      throws IOException {
     this.buffers = new BufferLease(pool);
-    this.packId = new PackId(random.nextLong(), random.nextLong());
+    this.packId = packId;
     this.keyEpoch = keys.getCurrentEpoch();
     this.cipher = new ChunkCipher(keys.getKey(keyEpoch), packId);
+  }
+
+  /** Starts a pack that full servers accept; see {@link PackId#isForReclamation}. */
+  public static PackBuilder createForReclamation(RandomGenerator random, FolderKeys keys)
+      throws IOException {
+    return new PackBuilder(generateId(random).markForReclamation(), keys, null);
+  }
+
+  private static PackId generateId(RandomGenerator random) {
+    return new PackId(random.nextLong(), random.nextLong());
   }
 
   /** Returns a pool for packs that each hold one block of {@link ContentChunker}. */

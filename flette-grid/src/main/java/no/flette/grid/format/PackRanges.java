@@ -16,6 +16,11 @@ public final class PackRanges {
 
   private PackRanges() {}
 
+  /** Returns whether a full server accepts all of {@code ranges}. */
+  public static boolean isForReclamation(List<PackRange> ranges) {
+    return ranges.stream().allMatch(range -> range.packId().isForReclamation());
+  }
+
   /** Returns the fewest ranges that cover exactly the same bytes, in {@link #ORDER}. */
   public static List<PackRange> coalesceRanges(Collection<PackRange> ranges) {
     List<PackRange> sorted = new ArrayList<>(ranges);

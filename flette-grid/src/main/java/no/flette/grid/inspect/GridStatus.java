@@ -59,7 +59,13 @@ public record GridStatus(int minShareCount, List<Server> servers) {
             .filter(server -> server.state() == State.UNREACHABLE)
             .filter(server -> !isReplaced(server, reachable))
             .count();
-    long holderCount = Math.min(Placement.HOLDER_COUNT - unreplacedCount, reachable.size());
+    // A full server keeps its shares, but substitutes for no unreachable one.
+    long writableCount = reachable.stream().filter(server -> server.state() != State.FULL).count();
+    int listedCount = Placement.HOLDER_COUNT - (servers.size() - reachable.size());
+    long holderCount =
+        Math.min(
+            Math.min(Placement.HOLDER_COUNT - unreplacedCount, reachable.size()),
+            Math.max(writableCount, listedCount));
     return new GridStatus(
         (int) Math.max(0, holderCount - incompleteCount),
         servers.stream()

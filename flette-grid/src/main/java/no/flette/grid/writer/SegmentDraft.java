@@ -59,8 +59,14 @@ record SegmentDraft(
       FolderKeys keys,
       RandomGenerator random)
       throws IOException {
-    PackBuilder builder = new PackBuilder(random, keys);
-    BaseVector base = chooseBase(segment.context(), bases, builder);
+    boolean hasOnlyDeletes = segment.records().stream().allMatch(record -> record.item() == null);
+    PackBuilder builder =
+        hasOnlyDeletes
+            ? PackBuilder.createForReclamation(random, keys)
+            : new PackBuilder(random, keys);
+    BaseVector base =
+        chooseBase(
+            segment.context(), hasOnlyDeletes ? selectForReclamation(bases) : bases, builder);
     List<ChunkRef> body =
         builder.appendSplit(
             ChunkSalts.insertSalts(SegmentCodec.encodeSegment(segment, base), random));
@@ -105,6 +111,11 @@ record SegmentDraft(
         inlinePacks,
         CommitFilter.encodeFilter(segment, keys.getKey(body.getFirst().keyEpoch())),
         base);
+  }
+
+  /** A full server could not replicate any other base vector that it lacks. */
+  private static List<BaseVector> selectForReclamation(List<BaseVector> bases) {
+    return bases.stream().filter(base -> PackRanges.isForReclamation(base.listRanges())).toList();
   }
 
   /** Returns the first of {@code bases} that makes the context small, or appends a new one. */

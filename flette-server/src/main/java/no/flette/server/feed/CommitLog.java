@@ -123,7 +123,7 @@ public final class CommitLog {
             .setIsSubstitute(isNewPin)
             .build();
     scheduler.observeFuture(
-        store.putCommit(commit.folder(), record),
+        store.putCommit(commit.folder(), header, record),
         _ -> finishWrite(write, null),
         failure -> finishWrite(write, failure));
     return write.result();

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import no.flette.core.ServerSet;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.ParsedHeader;
 import no.flette.grid.format.SignedCommit;
@@ -22,6 +21,7 @@ import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.server.feed.CommitLog;
+import no.flette.server.store.Availability;
 import no.flette.server.store.CheckpointIndex;
 import no.flette.server.store.CommitIndex;
 import no.flette.server.store.CommitKey;
@@ -51,7 +51,7 @@ final class CommitImporter {
   }
 
   /** Completes when each commit of {@code page} is durable, and pinned if it should be. */
-  CompletableFuture<Void> importPage(int peer, LogPage page, ServerSet available) {
+  CompletableFuture<Void> importPage(int peer, LogPage page, Availability availability) {
     List<CommitKey> keys = new ArrayList<>();
     for (LogPage.Entry entry : page.getEntriesList()) {
       CommitKey key = CommitKey.of(entry.getKey());
@@ -61,15 +61,15 @@ final class CommitImporter {
       }
       StoredCommit stored = commits.findCommit(key);
       if (stored == null
-          || (!commits.isPinned(stored.commit()) && shouldHold(stored.commit(), available))) {
+          || (!commits.isPinned(stored.commit()) && shouldHold(stored.commit(), availability))) {
         keys.add(key);
       }
     }
-    return importCommits(peer, keys, available);
+    return importCommits(peer, keys, availability);
   }
 
   private CompletableFuture<Void> importCommits(
-      int peer, List<CommitKey> keys, ServerSet available) {
+      int peer, List<CommitKey> keys, Availability availability) {
     if (keys.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -85,10 +85,10 @@ final class CommitImporter {
         .thenCompose(segments ->
             CompletableFuture.allOf(
                     segments.stream()
-                        .map(segment -> admitSegment(peer, segment, available))
+                        .map(segment -> admitSegment(peer, segment, availability))
                         .toArray(CompletableFuture<?>[]::new))
                 .thenCompose(_ ->
-                    importCommits(peer, keys.subList(segments.size(), keys.size()), available)));
+                    importCommits(peer, keys.subList(segments.size(), keys.size()), availability)));
   }
 
   private static List<VerifiedSegment> verifySegments(
@@ -109,10 +109,10 @@ final class CommitImporter {
   }
 
   private CompletableFuture<Void> admitSegment(
-      int peer, VerifiedSegment segment, ServerSet available) {
+      int peer, VerifiedSegment segment, Availability availability) {
     SignedCommit commit = segment.commit();
     return commitLog
-        .importCommit(commit, segment.header(), shouldHold(commit, available))
+        .importCommit(commit, segment.header(), shouldHold(commit, availability))
         .exceptionallyCompose(error -> {
           IOException failure = Futures.requireIoException(error);
           if (!RemoteException.hasCode(failure, Failure.Code.DOTS_TAKEN)) {
@@ -127,7 +127,8 @@ final class CommitImporter {
         });
   }
 
-  private boolean shouldHold(SignedCommit commit, ServerSet available) {
-    return Holders.shouldHold(peers.getSelfNumber(), commit.folder(), commit.holders(), available);
+  private boolean shouldHold(SignedCommit commit, Availability availability) {
+    return Holders.shouldHold(
+        peers.getSelfNumber(), commit.folder(), commit.holders(), availability);
   }
 }

@@ -11,6 +11,7 @@ import no.flette.server.store.Extent;
 import no.flette.server.store.ShareData;
 import no.flette.server.store.ShareStore;
 import no.flette.server.store.Table;
+import no.flette.server.store.WriteOrigin;
 import no.flette.server.store.WritePurpose;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +20,7 @@ import org.slf4j.LoggerFactory;
 final class DamageRepairer {
   private static final Logger LOGGER = LoggerFactory.getLogger(DamageRepairer.class);
   private static final int PARALLEL_EXTENT_COUNT = 8;
+  private static final WriteOrigin ORIGIN = WriteOrigin.ofServer(WritePurpose.COMPLETION);
 
   private final ShareStore store;
   private final Rebuilder rebuilder;
@@ -49,14 +51,13 @@ final class DamageRepairer {
             data.getFirst().isEmpty()
                 ? rebuilder
                     .rebuildRanges(
-                        Lane.BULK,
-                        WritePurpose.DATA,
-                        extent.folderId(),
-                        List.of(range),
-                        ServerSet.EMPTY)
+                        Lane.BULK, ORIGIN, extent.folderId(), List.of(range), ServerSet.EMPTY)
                     .thenAccept(_ -> {})
                 : store.putShares(
-                    Lane.BULK, extent.folderId(), List.of(new ShareData(range, data.getFirst()))))
+                    Lane.BULK,
+                    ORIGIN,
+                    extent.folderId(),
+                    List.of(new ShareData(range, data.getFirst()))))
         .exceptionally(error -> {
           LOGGER.debug("Repairing {} failed", range, Futures.requireIoException(error));
           return null;

@@ -5,6 +5,7 @@ import java.util.List;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.placement.Placement;
+import no.flette.server.store.Availability;
 
 /**
  * Decides which servers hold a segment: its listed holders, then substitutes in a fixed order. The
@@ -14,16 +15,16 @@ import no.flette.grid.placement.Placement;
 public final class Holders {
   private Holders() {}
 
-  /** Returns whether {@code server} is listed, or is among the first 10 that are available. */
+  /** Returns whether {@code server} is listed, or is among the first 10 candidates. */
   public static boolean shouldHold(
-      int server, FolderId folderId, ServerSet listed, ServerSet available) {
+      int server, FolderId folderId, ServerSet listed, Availability availability) {
     if (listed.numbers().contains(server)) {
       return true;
     }
-    if (available.numbers().containsAll(listed.numbers())) {
+    if (availability.available().numbers().containsAll(listed.numbers())) {
       return false;
     }
-    int index = orderServers(folderId, listed, available).indexOf(server);
+    int index = orderServers(folderId, listed, availability.getCandidates(listed)).indexOf(server);
     return index >= 0 && index < Placement.HOLDER_COUNT;
   }
 

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import no.flette.core.ServerSet;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.Failure;
 import no.flette.grid.proto.LogCursor;
@@ -15,8 +14,10 @@ import no.flette.grid.proto.Request;
 import no.flette.grid.rpc.RemoteException;
 import no.flette.platform.Scheduler;
 import no.flette.server.proto.PeerCursorRow;
-import no.flette.server.store.Index;
-import no.flette.server.store.Table;
+import no.flette.server.proto.PeerCursorRowOrBuilder;
+import no.flette.server.store.Availability;
+import no.flette.server.store.DiskFullException;
+import no.flette.server.store.RepairProgress;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * Reads one peer's log and imports its checkpoints and the commits that this server should hold.
  *
  * <p>The cursor is stored on this server's disk and advances only past durable commits, so a wipe
- * or a rollback rewinds it exactly as far as needed. When a server stops being available, older
- * entries are read again with a second cursor, behind any new entries.
+ * or a rollback rewinds it exactly as far as needed. When a server stops being available or becomes
+ * full, older entries are read again with a second cursor, behind any new entries.
  */
 final class LogFollower {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogFollower.class);
@@ -34,7 +35,7 @@ final class LogFollower {
 
   private final Scheduler scheduler;
   private final Peers peers;
-  private final Index index;
+  private final RepairProgress progress;
   private final CommitImporter importer;
   private final CheckpointImporter checkpointImporter;
   private final Recovery recovery;
@@ -47,21 +48,19 @@ final class LogFollower {
   LogFollower(
       Scheduler scheduler,
       Peers peers,
-      Index index,
+      RepairProgress progress,
       CommitImporter importer,
       CheckpointImporter checkpointImporter,
       Recovery recovery,
       int peer) {
     this.scheduler = scheduler;
     this.peers = peers;
-    this.index = index;
+    this.progress = progress;
     this.importer = importer;
     this.checkpointImporter = checkpointImporter;
     this.recovery = recovery;
     this.peer = peer;
-    PeerCursorRow stored =
-        index.getMessage(Table.PEER_CURSOR.encodeKey(peer), PeerCursorRow.parser());
-    this.state = stored == null ? PeerCursorRow.getDefaultInstance() : stored;
+    this.state = progress.getPeerCursor(peer);
   }
 
   void markBehind() {
@@ -71,8 +70,7 @@ final class LogFollower {
 
   /** Returns whether some entries were not yet filtered with the servers that are available now. */
   boolean isRescanning() {
-    return state.hasRescanCursor()
-        || !state.getAvailableServers().equals(WireTypes.toProto(peers.getAvailableServers()));
+    return state.hasRescanCursor() || !isFilteredWith(peers.getAvailability());
   }
 
   /** Starts the next step, if there is one and none is running. */
@@ -80,51 +78,62 @@ final class LogFollower {
     if (isRunning || !peers.isReachable(peer)) {
       return;
     }
-    ServerSet available = peers.getAvailableServers();
-    applyAvailableServers(WireTypes.toProto(available));
+    Availability availability = peers.getAvailability();
+    applyAvailability(availability);
     if (isBehind || state.hasRescanCursor()) {
       isRunning = true;
       boolean isRescan = !isBehind;
       isBehind = false;
-      readPage(isRescan, available);
+      readPage(isRescan, availability);
     }
   }
 
-  /** This server becomes a substitute only when another one leaves the set, or it joins the set. */
-  private void applyAvailableServers(ByteString available) {
-    ByteString previous = state.getAvailableServers();
-    if (previous.equals(available)) {
+  private boolean isFilteredWith(Availability availability) {
+    return availability.equalsEncoded(state.getAvailableServers(), state.getFullServers());
+  }
+
+  /** This server becomes a substitute only if it can hold more than before, or another one less. */
+  private void applyAvailability(Availability availability) {
+    if (isFilteredWith(availability)) {
       return;
     }
-    boolean needsRescan =
-        !containsServer(previous, (byte) peers.getSelfNumber())
-            && containsServer(available, (byte) peers.getSelfNumber());
-    for (byte number : previous) {
-      needsRescan |= !containsServer(available, number);
+    PeerCursorRow.Builder next =
+        state.toBuilder()
+            .setAvailableServers(WireTypes.toProto(availability.available()))
+            .setFullServers(WireTypes.toProto(availability.full()));
+    byte self = (byte) peers.getSelfNumber();
+    boolean needsRescan = getHoldingLevel(next, self) > getHoldingLevel(state, self);
+    for (byte number : state.getAvailableServers()) {
+      needsRescan |=
+          number != self && getHoldingLevel(next, number) < getHoldingLevel(state, number);
     }
-    PeerCursorRow.Builder next = state.toBuilder().setAvailableServers(available);
     if (needsRescan && state.getCursor().getSequence() > 0) {
       next.setRescanCursor(LogCursor.getDefaultInstance());
     }
     state = next.build();
   }
 
-  private void readPage(boolean isRescan, ServerSet available) {
+  private void readPage(boolean isRescan, Availability availability) {
     ReadLog.Builder request =
         ReadLog.newBuilder()
             .setAfter(isRescan ? state.getRescanCursor() : state.getCursor())
             // A lost disk may have held a commit as a substitute, which no peer can know.
             .setIsUnfiltered(!isRescan && recovery.needsUnfilteredLog(peer))
-            .setAvailableServers(state.getAvailableServers());
+            .setAvailableServers(state.getAvailableServers())
+            .setFullServers(state.getFullServers());
     scheduler.observeFuture(
         peers
             .sendRequest(peer, Request.newBuilder().setReadLog(request))
-            .thenCompose(response ->
-                importCheckpoints(response.getLogPage())
-                    .thenCompose(_ -> importer.importPage(peer, response.getLogPage(), available))
-                    .thenApply(_ -> response.getLogPage())),
+            .thenCompose(response -> importPage(response.getLogPage(), availability)),
         page -> finishPage(isRescan, page),
         this::retryLater);
+  }
+
+  private CompletableFuture<LogPage> importPage(LogPage page, Availability availability) {
+    peers.setDiskState(peer, page.getDiskState());
+    return importCheckpoints(page)
+        .thenCompose(_ -> importer.importPage(peer, page, availability))
+        .thenApply(_ -> page);
   }
 
   /** Precedes the commits, because the peer omits those that its base covers. */
@@ -151,8 +160,7 @@ final class LogFollower {
     }
     if (!state.equals(next.build())) {
       state = next.build();
-      index.putMessage(Table.PEER_CURSOR.encodeKey(peer), state);
-      index.commitWrites();
+      progress.savePeerCursor(peer, state);
     }
     if (isRescan) {
       scheduler.scheduleTask(RESCAN_PAGE_DELAY, this::finishStep);
@@ -169,6 +177,7 @@ final class LogFollower {
   private void retryLater(IOException failure) {
     // A peer may drop a checkpoint between listing and sending it.
     if (peers.isReachable(peer)
+        && !(failure instanceof DiskFullException)
         && !RemoteException.hasCode(failure, Failure.Code.UNKNOWN_CHECKPOINT)) {
       LOGGER.warn("Importing the log of server {} failed: {}", peer, failure.toString());
     }
@@ -179,6 +188,14 @@ final class LogFollower {
   private void finishStep() {
     isRunning = false;
     resumeFollowing();
+  }
+
+  /** Returns 0 for an unavailable server, 1 for a full one, and 2 for a possible substitute. */
+  private static int getHoldingLevel(PeerCursorRowOrBuilder row, byte number) {
+    if (!containsServer(row.getAvailableServers(), number)) {
+      return 0;
+    }
+    return containsServer(row.getFullServers(), number) ? 1 : 2;
   }
 
   private static boolean containsServer(ByteString servers, byte number) {

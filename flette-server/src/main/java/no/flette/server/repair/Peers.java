@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import no.flette.core.ServerSet;
+import no.flette.grid.proto.DiskState;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
@@ -20,14 +21,16 @@ import no.flette.grid.trust.ServerInfo;
 import no.flette.platform.Environment;
 import no.flette.platform.Scheduler;
 import no.flette.platform.net.Network;
+import no.flette.server.store.Availability;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A link to every other server. A peer is <em>missing</em> once it has been unreachable for the
- * repair delay while a majority was reachable; a server that is itself cut off misses nobody. A
- * peer of another protocol version is running and keeps its shares, so it is never missing.
+ * A link to every other server. A peer is <em>missing</em> once it has been unreachable or {@link
+ * DiskState#STALLED} for the repair delay while a majority was reachable; a server that is itself
+ * cut off misses nobody. A peer of another protocol version is running and keeps its shares, so it
+ * is never missing.
  */
 public final class Peers {
   private static final Logger LOGGER = LoggerFactory.getLogger(Peers.class);
@@ -50,6 +53,7 @@ public final class Peers {
   private final NavigableMap<Integer, Peer> peers = new TreeMap<>();
   private final Runnable membershipListener = this::applyMembership;
   private @Nullable Listener listener;
+  private DiskState ownDiskState = DiskState.WRITABLE;
 
   /**
    * Creates no link before {@link #startLinks}.
@@ -119,6 +123,37 @@ public final class Peers {
             .toList());
   }
 
+  public Availability getAvailability() {
+    ServerSet available = getAvailableServers();
+    return new Availability(
+        available,
+        new ServerSet(
+            available.numbers().stream()
+                .filter(number -> getDiskState(number) != DiskState.WRITABLE)
+                .toList()));
+  }
+
+  /** Returns the last known state of a peer or of this server. */
+  DiskState getDiskState(int number) {
+    Peer peer = peers.get(number);
+    return peer == null ? ownDiskState : peer.diskState;
+  }
+
+  void setDiskState(int number, DiskState state) {
+    if (state == getDiskState(number)) {
+      return;
+    }
+    LOGGER.info("The disk of server {} is {}", number, state);
+    Peer peer = peers.get(number);
+    if (peer != null) {
+      peer.diskState = state;
+      peer.isMissing = false;
+    } else if (number == self.number()) {
+      ownDiskState = state;
+    }
+    applyReachability();
+  }
+
   public CompletableFuture<Response> sendRequest(int number, Request.Builder request) {
     Peer peer = peers.get(number);
     if (peer == null) {
@@ -158,7 +193,7 @@ public final class Peers {
     }
     boolean hasMajority = 2 * (listReachable().size() + 1) > peers.size() + 1;
     for (Peer peer : peers.values()) {
-      if (!hasMajority || peer.link.isUp() || peer.isIncompatible) {
+      if (!hasMajority || peer.isPresent()) {
         peer.cancelTimer();
       } else if (peer.timer == null && !peer.isMissing) {
         peer.timer = scheduler.scheduleTask(repairAfter, peer::markMissing);
@@ -171,6 +206,7 @@ public final class Peers {
     private final int number;
     private final ServerLink link;
     private Scheduler.@Nullable Timer timer;
+    private DiskState diskState = DiskState.WRITABLE;
     private boolean isMissing;
     private boolean isIncompatible;
 
@@ -182,8 +218,8 @@ public final class Peers {
 
     @Override
     public void onUp(RpcChannel channel) {
-      isMissing = false;
       isIncompatible = false;
+      isMissing &= !isPresent();
       applyReachability();
       reportLogChange();
     }
@@ -213,9 +249,15 @@ public final class Peers {
       }
     }
 
+    boolean isPresent() {
+      return isIncompatible || (link.isUp() && diskState != DiskState.STALLED);
+    }
+
     void markMissing() {
       LOGGER.warn(
-          "Server {} has been unreachable for {}; replacing its shares", number, repairAfter);
+          "Server {} has been unreachable or unable to repair for {}; replacing its shares",
+          number,
+          repairAfter);
       timer = null;
       isMissing = true;
       applyReachability();

@@ -23,7 +23,7 @@ import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.server.store.ShareData;
 import no.flette.server.store.ShareStore;
-import no.flette.server.store.WritePurpose;
+import no.flette.server.store.WriteOrigin;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,7 +71,7 @@ public final class Rebuilder {
    * @param hint the probable holders
    */
   public CompletableFuture<List<PackRange>> rebuildRanges(
-      Lane lane, WritePurpose purpose, FolderId folderId, List<PackRange> ranges, ServerSet hint) {
+      Lane lane, WriteOrigin origin, FolderId folderId, List<PackRange> ranges, ServerSet hint) {
     CompletableFuture<List<PackRange>> result =
         CompletableFuture.completedFuture(store.getExtents().findMissingRanges(folderId, ranges));
     for (Attempt attempt : Attempt.values()) {
@@ -79,7 +79,7 @@ public final class Rebuilder {
           result.thenCompose(missing ->
               missing.isEmpty()
                   ? CompletableFuture.completedFuture(missing)
-                  : runAttempt(attempt, lane, purpose, folderId, missing, hint));
+                  : runAttempt(attempt, lane, origin, folderId, missing, hint));
     }
     return result;
   }
@@ -87,7 +87,7 @@ public final class Rebuilder {
   private CompletableFuture<List<PackRange>> runAttempt(
       Attempt attempt,
       Lane lane,
-      WritePurpose purpose,
+      WriteOrigin origin,
       FolderId folderId,
       List<PackRange> missing,
       ServerSet hint) {
@@ -105,13 +105,13 @@ public final class Rebuilder {
                 RebuildPlan.createPlans(
                         missing, missingByPeer, attempt.minSourceCount, attempt.maxSourceCount)
                     .stream()
-                    .map(plan -> executePlan(attempt, lane, purpose, folderId, plan))
+                    .map(plan -> executePlan(attempt, lane, origin, folderId, plan))
                     .toArray(CompletableFuture<?>[]::new)))
         .thenApply(_ -> store.getExtents().findMissingRanges(folderId, missing));
   }
 
   private CompletableFuture<Void> executePlan(
-      Attempt attempt, Lane lane, WritePurpose purpose, FolderId folderId, RebuildPlan plan) {
+      Attempt attempt, Lane lane, WriteOrigin origin, FolderId folderId, RebuildPlan plan) {
     Request.Builder request =
         Request.newBuilder()
             .setFolderId(folderId.value())
@@ -131,7 +131,7 @@ public final class Rebuilder {
           return scheduler.offloadWork(
               lane, () -> computeShares(self, plan, answers, requiredCount));
         })
-        .thenCompose(shares -> store.putShares(lane, purpose, folderId, shares));
+        .thenCompose(shares -> store.putShares(lane, origin, folderId, shares));
   }
 
   /**

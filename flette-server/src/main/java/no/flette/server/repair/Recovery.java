@@ -10,7 +10,6 @@ import no.flette.grid.proto.LogPage;
 import no.flette.platform.Scheduler;
 import no.flette.server.repair.RecoveryRule.Evidence;
 import no.flette.server.store.ShareStore;
-import no.flette.server.store.Table;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +41,7 @@ public final class Recovery {
 
   /** Returns whether this disk has completed a recovery, in this run or an earlier one. */
   public boolean isIntact() {
-    return !isRecovering || store.getIndex().containsKey(Table.INTACT.encodeKey());
+    return !isRecovering || store.getRepairProgress().isIntact();
   }
 
   /**
@@ -108,8 +107,7 @@ public final class Recovery {
     }
     LOGGER.info("Caught up with {} of {} peers", evidence.size(), numbers.size());
     if (!isIntact()) {
-      store.getIndex().putKey(Table.INTACT.encodeKey());
-      store.getIndex().commitWrites();
+      store.getRepairProgress().markIntact();
       store.syncIndex();
     }
     isRecovering = false;

@@ -17,6 +17,7 @@ import no.flette.platform.Scheduler;
 import no.flette.server.store.Pin;
 import no.flette.server.store.RepairQueue.Task;
 import no.flette.server.store.ShareStore;
+import no.flette.server.store.WriteOrigin;
 import no.flette.server.store.WritePurpose;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,8 +80,8 @@ final class RepairBatch {
         List<PackRange> missing = store.getPins().findMissingRanges(task.key());
         WritePurpose purpose =
             task.key().kind() == SegmentKey.Kind.PAGES
-                ? WritePurpose.CHECKPOINT
-                : WritePurpose.DATA;
+                ? WritePurpose.RECLAMATION
+                : WritePurpose.DATA.raiseFor(missing);
         rangesBySource
             .computeIfAbsent(
                 new Source(task.key().folderId(), purpose, pin.holders()), _ -> new ArrayList<>())
@@ -113,7 +114,7 @@ final class RepairBatch {
             .thenCompose(_ ->
                 rebuilder.rebuildRanges(
                     Lane.BULK,
-                    source.purpose(),
+                    WriteOrigin.ofServer(source.purpose()),
                     source.folderId(),
                     transfer.ranges(),
                     source.holders())),

@@ -5,14 +5,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import no.flette.core.ServerSet;
 import no.flette.grid.format.SignedCommit;
+import no.flette.grid.proto.DiskState;
+import no.flette.grid.proto.SegmentKey;
 import no.flette.platform.Clock;
 import no.flette.platform.RetryTimer;
 import no.flette.platform.Scheduler;
 import no.flette.server.config.ServerConfig;
 import no.flette.server.feed.CheckpointLog;
 import no.flette.server.feed.CommitLog;
+import no.flette.server.store.Availability;
 import no.flette.server.store.CommitKey;
 import no.flette.server.store.Pin;
 import no.flette.server.store.PinKey;
@@ -71,10 +75,17 @@ public final class RepairServices {
     DamageRepairer damageRepairer = new DamageRepairer(store, rebuilder, repairLimiter);
     damageSweep =
         new TableSweep(
-            scheduler, store.getIndex(), Table.DAMAGED_EXTENT, damageRepairer::repairExtents);
+            scheduler,
+            Table.DAMAGED_EXTENT,
+            fromKey -> !store.getExtents().listExtents(Table.DAMAGED_EXTENT, fromKey, 1).isEmpty(),
+            damageRepairer::repairExtents);
     trimmer = new Trimmer(peers, store.getPins());
     trimSweep =
-        new TableSweep(scheduler, store.getIndex(), Table.SUBSTITUTE, trimmer::trimSegments);
+        new TableSweep(
+            scheduler,
+            Table.SUBSTITUTE,
+            fromKey -> !store.getPins().listSubstitutes(fromKey, 1).isEmpty(),
+            trimmer::trimSegments);
     scrubber = new Scrubber(scheduler, clock, store, scrubLimiter, config.scrubInterval());
     commitLog.addListener(this::handleCommit);
     checkpointLog.addListener(_ -> notifier.reportChange());
@@ -86,6 +97,8 @@ public final class RepairServices {
     recovery.addListener(notifier::reportChange);
     recovery.startRecovery();
     scrubber.startScrubbing();
+    store.getVerifier().startPeriodicPasses();
+    store.getSpaceMonitor().startMonitoring(this::updateDiskState);
     peers.startLinks(
         new Peers.Listener() {
           @Override
@@ -137,8 +150,9 @@ public final class RepairServices {
     // follow.
     long baseCount =
         listUnpinnedBases().stream().filter(base -> !checkpointLog.wasPromoted(base)).count();
-    byte[] prefix = Table.DAMAGED_EXTENT.encodeKey();
-    int extentCount = store.getIndex().scanPrefix(prefix, prefix, MAX_REPORTED_REPAIR_COUNT).size();
+    int extentCount =
+        store.getExtents().countDamagedExtents(MAX_REPORTED_REPAIR_COUNT)
+            + store.getVerifier().countChangedVolumes();
     // Until the rescan ends, nothing shows what a server must take over from a removed one.
     int rescanCount = isRescanning() ? 1 : 0;
     return (int)
@@ -159,15 +173,44 @@ public final class RepairServices {
     return peers.getIncompatibleServers();
   }
 
+  public DiskState getDiskState() {
+    return peers.getDiskState(peers.getSelfNumber());
+  }
+
+  private void updateDiskState() {
+    DiskState state = DiskState.WRITABLE;
+    if (store.getSpaceMonitor().isFull()) {
+      state = lacksListedShares() ? DiskState.STALLED : DiskState.FULL;
+    }
+    if (state != getDiskState()) {
+      peers.setDiskState(peers.getSelfNumber(), state);
+      notifier.reportChange();
+    }
+  }
+
+  /** A substitute's shares do not count: the next candidate takes those while this one is full. */
+  private boolean lacksListedShares() {
+    return !recovery.isIntact()
+        || store.getExtents().countDamagedExtents(1) > 0
+        || store
+            .getRepairQueue()
+            .listTasks(RepairQueue.UNRANKED, MAX_REPORTED_REPAIR_COUNT)
+            .stream()
+            .filter(task -> task.key().kind() != SegmentKey.Kind.PAGES)
+            .flatMap(task -> Stream.ofNullable(store.getPins().findPin(task.key())))
+            .anyMatch(pin -> pin.holders().numbers().contains(peers.getSelfNumber()));
+  }
+
   private boolean isRescanning() {
-    return peers.listReachable().stream().anyMatch(peer -> getFollower(peer).isRescanning());
+    return getDiskState() == DiskState.WRITABLE
+        && peers.listReachable().stream().anyMatch(peer -> getFollower(peer).isRescanning());
   }
 
   private List<StoredCheckpoint> listUnpinnedBases() {
-    ServerSet available = peers.getAvailableServers();
+    Availability availability = peers.getAvailability();
     return store.getCheckpoints().listFolders().stream()
         .flatMap(folderId -> store.getCheckpoints().listCurrentBases(folderId).stream())
-        .filter(base -> !store.getGroups().isPinnedFor(base, available))
+        .filter(base -> !store.getGroups().isPinnedFor(base, availability))
         .toList();
   }
 
@@ -194,6 +237,12 @@ public final class RepairServices {
         peer,
         _ ->
             new LogFollower(
-                scheduler, peers, store.getIndex(), importer, checkpointImporter, recovery, peer));
+                scheduler,
+                peers,
+                store.getRepairProgress(),
+                importer,
+                checkpointImporter,
+                recovery,
+                peer));
   }
 }

@@ -45,7 +45,7 @@ final class Scrubber {
   }
 
   void startScrubbing() {
-    ScrubRow stored = store.getIndex().getMessage(Table.SCRUB.encodeKey(), ScrubRow.parser());
+    ScrubRow stored = store.getRepairProgress().findScrubPosition();
     passStartMillis = stored == null ? clock.getWallMillis() : stored.getPassStartMillis();
     if (stored == null) {
       saveProgress(new byte[0]);
@@ -98,7 +98,6 @@ final class Scrubber {
             .setPassStartMillis(passStartMillis)
             .setNextKey(ByteString.copyFrom(nextKey))
             .build();
-    store.getIndex().putMessage(Table.SCRUB.encodeKey(), row);
-    store.getIndex().commitWrites();
+    store.getRepairProgress().saveScrubPosition(row);
   }
 }

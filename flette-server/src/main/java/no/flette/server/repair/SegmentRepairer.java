@@ -56,7 +56,7 @@ final class SegmentRepairer {
 
   /** Starts the next step, if there is one and none is running. */
   void resumeRepairs() {
-    if (isRunning || store.getIndex().isReadOnly()) {
+    if (isRunning || queue.isReadOnly()) {
       return;
     }
     if (isRetryDue) {
@@ -94,38 +94,38 @@ final class SegmentRepairer {
   }
 
   private CompletableFuture<Void> rankTasks(List<Task> tasks) {
+    List<Task> unpinnedTasks = new ArrayList<>();
     List<Task> pinnedTasks = new ArrayList<>();
     List<Pin> pins = new ArrayList<>();
     for (Task task : tasks) {
       Pin pin = store.getPins().findPin(task.key());
       if (pin == null) {
-        queue.removeTask(task);
+        unpinnedTasks.add(task);
       } else {
         pinnedTasks.add(task);
         pins.add(pin);
       }
     }
-    store.getIndex().commitWrites();
+    queue.replaceTasks(unpinnedTasks, List.of());
     if (pins.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     return HolderQuery.findHolders(peers, pins)
         .thenAccept(holders -> {
+          List<Task> ranked = new ArrayList<>();
           for (int index = 0; index < pins.size(); index++) {
-            queue.setRank(pinnedTasks.get(index), holders.get(index).numbers().size() + 1L);
+            ranked.add(new Task(holders.get(index).numbers().size() + 1L, pins.get(index).key()));
           }
-          store.getIndex().commitWrites();
+          queue.replaceTasks(pinnedTasks, ranked);
         });
   }
 
   private void finishTasks(List<Task> tasks) {
-    for (Task task : tasks) {
-      if (store.getPins().findMissingRanges(task.key()).isEmpty()) {
-        queue.removeTask(task);
-      } else {
-        queue.setRank(task, RepairQueue.DEFERRED);
-      }
-    }
-    store.getIndex().commitWrites();
+    queue.replaceTasks(
+        tasks,
+        tasks.stream()
+            .filter(task -> !store.getPins().findMissingRanges(task.key()).isEmpty())
+            .map(task -> new Task(RepairQueue.DEFERRED, task.key()))
+            .toList());
   }
 }

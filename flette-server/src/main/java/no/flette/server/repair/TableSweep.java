@@ -2,6 +2,7 @@ package no.flette.server.repair;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import no.flette.platform.RetryTimer;
 import no.flette.platform.Scheduler;
 import no.flette.server.store.Index;
@@ -14,7 +15,7 @@ final class TableSweep {
   record Progress(byte[] lastKey, boolean hasPendingWork) {}
 
   private final Scheduler scheduler;
-  private final Index index;
+  private final Predicate<byte[]> hasRows;
   private final byte[] prefix;
   private final Function<byte[], CompletableFuture<Progress>> step;
   private final RetryTimer retryTimer;
@@ -24,15 +25,16 @@ final class TableSweep {
   /**
    * Creates an idle sweep.
    *
+   * @param hasRows tests whether the table has a row from the given key
    * @param step processes at least one row from the given key
    */
   TableSweep(
       Scheduler scheduler,
-      Index index,
       Table table,
+      Predicate<byte[]> hasRows,
       Function<byte[], CompletableFuture<Progress>> step) {
     this.scheduler = scheduler;
-    this.index = index;
+    this.hasRows = hasRows;
     this.prefix = table.encodeKey();
     this.step = step;
     this.retryTimer = new RetryTimer(scheduler, RepairServices.RETRY_DELAYS, this::startPass);
@@ -46,7 +48,7 @@ final class TableSweep {
   }
 
   private void schedulePass() {
-    if (needsPass && !isRunning && hasRows(prefix)) {
+    if (needsPass && !isRunning && hasRows.test(prefix)) {
       retryTimer.scheduleRetry();
     }
   }
@@ -57,7 +59,7 @@ final class TableSweep {
   }
 
   private void continuePass(byte[] fromKey) {
-    isRunning = hasRows(fromKey);
+    isRunning = hasRows.test(fromKey);
     if (!isRunning) {
       schedulePass();
       return;
@@ -68,9 +70,5 @@ final class TableSweep {
           needsPass |= progress.hasPendingWork();
           continuePass(Index.getSuccessor(progress.lastKey()));
         });
-  }
-
-  private boolean hasRows(byte[] fromKey) {
-    return !index.scanPrefix(prefix, fromKey, 1).isEmpty();
   }
 }

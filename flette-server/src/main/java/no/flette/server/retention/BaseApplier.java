@@ -53,7 +53,7 @@ final class BaseApplier implements BackgroundJob.Step {
     }
     CheckpointIndex checkpoints = store.getCheckpoints();
     for (StoredCheckpoint base : checkpoints.listCurrentBases(folderId)) {
-      if (!store.getGroups().isPinnedFor(base, peers.getAvailableServers())) {
+      if (!store.getGroups().isPinnedFor(base, peers.getAvailability())) {
         return pinGroups(base);
       }
       BasePinsRow progress = Objects.requireNonNull(store.getGroups().findProgress(base));

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.placement.Placement;
 import no.flette.grid.proto.CheckpointStatus;
@@ -17,7 +18,8 @@ import no.flette.server.repair.Peers;
 import no.flette.server.store.StoredCheckpoint;
 
 /** What each available server reported about one folder's checkpoints. */
-record CheckpointReports(Map<Integer, List<CheckpointStatus>> statusesByServer) {
+record CheckpointReports(
+    Map<Integer, List<CheckpointStatus>> statusesByServer, ServerSet fullServers) {
   /** Fails unless at least 10 servers are available and each of them answers. */
   static CompletableFuture<CheckpointReports> takeCensus(
       Peers peers, CheckpointLog checkpointLog, FolderId folderId) {
@@ -41,16 +43,23 @@ record CheckpointReports(Map<Integer, List<CheckpointStatus>> statusesByServer) 
                         .thenAccept(response ->
                             statuses.put(server, response.getCheckpoints().getEntriesList())))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> new CheckpointReports(statuses));
+        .thenApply(_ -> new CheckpointReports(statuses, peers.getAvailability().full()));
   }
 
-  /** Returns the servers that did not confirm their share of every page of {@code stored}. */
+  /**
+   * Returns the servers that did not confirm their share of every page of {@code stored}. A full
+   * server may never store it, and is omitted once 10 servers have confirmed.
+   */
   List<Integer> listUnconfirmedServers(StoredCheckpoint stored) {
-    return statusesByServer.entrySet().stream()
-        .filter(server ->
-            findStatus(server.getValue(), stored).noneMatch(CheckpointStatus::getHasPages))
-        .map(Map.Entry::getKey)
-        .toList();
+    List<Integer> unconfirmed =
+        statusesByServer.entrySet().stream()
+            .filter(server ->
+                findStatus(server.getValue(), stored).noneMatch(CheckpointStatus::getHasPages))
+            .map(Map.Entry::getKey)
+            .toList();
+    return statusesByServer.size() - unconfirmed.size() < Placement.HOLDER_COUNT
+        ? unconfirmed
+        : unconfirmed.stream().filter(server -> !fullServers.numbers().contains(server)).toList();
   }
 
   /** Requires a majority, so that one server's clock cannot shorten the retention period. */

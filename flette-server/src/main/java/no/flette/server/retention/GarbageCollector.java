@@ -40,7 +40,7 @@ public final class GarbageCollector {
     this.store = store;
     this.checkpointLog = checkpointLog;
     this.repairServices = repairServices;
-    VolumeCompactor compactor = store.createCompactor(scheduler);
+    VolumeCompactor compactor = store.getCompactor();
     RateLimiter rateLimiter = new RateLimiter(scheduler, clock, config.backgroundBytesPerSecond());
     compaction =
         new BackgroundJob(scheduler, store.getIndex(), new Compaction(compactor, rateLimiter));

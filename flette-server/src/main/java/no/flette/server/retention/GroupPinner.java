@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.PageCodec;
@@ -15,6 +14,7 @@ import no.flette.platform.Scheduler;
 import no.flette.server.proto.BasePinsRow;
 import no.flette.server.repair.Holders;
 import no.flette.server.repair.Peers;
+import no.flette.server.store.Availability;
 import no.flette.server.store.PinKey;
 import no.flette.server.store.RepairQueue;
 import no.flette.server.store.ShareStore;
@@ -32,7 +32,7 @@ final class GroupPinner {
   private final Peers peers;
   private final ShareStore store;
   private final StoredCheckpoint base;
-  private final ServerSet available;
+  private final Availability availability;
   private final Queue<PageCodec.ReferenceGroup> parts = new ArrayDeque<>();
   private int pageIndex;
   private long partNumber;
@@ -42,12 +42,11 @@ final class GroupPinner {
     this.peers = peers;
     this.store = store;
     this.base = base;
-    this.available = peers.getAvailableServers();
+    this.availability = peers.getAvailability();
   }
 
   boolean isCurrent(StoredCheckpoint currentBase) {
-    return base.getId().equals(currentBase.getId())
-        && available.equals(peers.getAvailableServers());
+    return base.getId().equals(currentBase.getId()) && availability.equals(peers.getAvailability());
   }
 
   /** Pins some groups or reads a page, and returns whether the pass is complete. */
@@ -69,7 +68,8 @@ final class GroupPinner {
         .saveProgress(
             base,
             BasePinsRow.newBuilder()
-                .setAvailableServers(WireTypes.toProto(available))
+                .setAvailableServers(WireTypes.toProto(availability.available()))
+                .setFullServers(WireTypes.toProto(availability.full()))
                 .setIsTruncated(previous != null && previous.getIsTruncated())
                 .build());
     store.getIndex().commitWrites();
@@ -94,7 +94,7 @@ final class GroupPinner {
   /** A surplus copy may be the tenth, so it is pinned too, until trimming confirms 10 others. */
   private void pinPart(PageCodec.ReferenceGroup part, long number) {
     FolderId folderId = base.getFolderId();
-    if (Holders.shouldHold(peers.getSelfNumber(), folderId, part.holders(), available)) {
+    if (Holders.shouldHold(peers.getSelfNumber(), folderId, part.holders(), availability)) {
       PinKey key = store.getGroups().pinGroup(base, number, part);
       if (!store.getExtents().findMissingRanges(folderId, part.ranges()).isEmpty()) {
         store.getRepairQueue().addTask(new RepairQueue.Task(RepairQueue.UNRANKED, key));

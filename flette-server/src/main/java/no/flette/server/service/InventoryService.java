@@ -3,7 +3,10 @@ package no.flette.server.service;
 import static no.flette.grid.format.FormatException.checkRange;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
 import no.flette.core.ServerSet;
@@ -20,8 +23,10 @@ import no.flette.grid.proto.Response;
 import no.flette.grid.proto.SegmentChecks;
 import no.flette.grid.proto.SegmentKey;
 import no.flette.grid.proto.Segments;
+import no.flette.platform.Lane;
 import no.flette.server.proto.LogRow;
 import no.flette.server.repair.Holders;
+import no.flette.server.store.Availability;
 import no.flette.server.store.CommitIndex;
 import no.flette.server.store.CommitKey;
 import no.flette.server.store.Index;
@@ -45,7 +50,10 @@ final class InventoryService {
   }
 
   LogPage readLog(int peerNumber, ReadLog request) throws FormatException {
-    ServerSet available = WireTypes.toServerSet(request.getAvailableServers());
+    Availability availability =
+        new Availability(
+            WireTypes.toServerSet(request.getAvailableServers()),
+            WireTypes.toServerSet(request.getFullServers()));
     LogCursor cursor =
         isInLog(request.getAfter()) ? request.getAfter() : LogCursor.getDefaultInstance();
     LogPage.Builder page = LogPage.newBuilder();
@@ -56,7 +64,7 @@ final class InventoryService {
       DotSet baseVector = context.store().getCheckpoints().getBaseVector(key.folderId());
       if (!baseVector.containsDot(key.getLastDot())
           && (request.getIsUnfiltered()
-              || Holders.shouldHold(peerNumber, key.folderId(), listed, available))) {
+              || Holders.shouldHold(peerNumber, key.folderId(), listed, availability))) {
         page.addEntries(
             LogPage.Entry.newBuilder().setKey(key.toProto()).setHolders(row.getHolders()));
       }
@@ -64,6 +72,7 @@ final class InventoryService {
     boolean isComplete = rows.size() < MAX_KEY_COUNT;
     return page.setCursor(createCursor(isComplete ? commits.getHead() : rows.getLast()))
         .setIsComplete(isComplete)
+        .setDiskState(context.repairServices().getDiskState())
         .setCheckpointDigest(context.store().getCheckpoints().getDigest())
         .setIsRecovering(context.repairServices().getRecovery().isRecovering())
         .setIsIntact(context.repairServices().getRecovery().isIntact())
@@ -73,7 +82,7 @@ final class InventoryService {
   Response getSegments(GetSegments request) throws FormatException {
     List<CommitKey> keys = parseKeys(request.getKeysList());
     for (CommitKey key : keys) {
-      if (!context.store().getIndex().containsKey(key.encodeKey(Table.COMMIT))) {
+      if (!commits.containsCommit(key)) {
         throw new FormatException("no stored commit ends at " + key);
       }
     }
@@ -90,12 +99,27 @@ final class InventoryService {
             MAX_KEY_COUNT));
   }
 
-  Response checkSegments(CheckSegments request) throws FormatException {
-    SegmentChecks.Builder checks = SegmentChecks.newBuilder();
+  /** A peer may release its copy on this answer, so the volumes are checked first. */
+  CompletableFuture<Response> checkSegments(CheckSegments request) throws FormatException {
     checkRange("key count", request.getKeysCount(), 1, MAX_KEY_COUNT);
-    Pins pins = context.store().getPins();
+    List<PinKey> keys = new ArrayList<>();
+    Set<Long> volumeIds = new TreeSet<>();
     for (SegmentKey key : request.getKeysList()) {
-      Pin pin = pins.findPin(PinKey.of(key));
+      keys.add(PinKey.of(key));
+      volumeIds.addAll(context.store().getPins().locateRanges(keys.getLast()).volumeIds());
+    }
+    return context
+        .store()
+        .getVerifier()
+        .checkVolumes(Lane.BULK, volumeIds)
+        .thenApply(_ -> createChecksResponse(keys));
+  }
+
+  private Response createChecksResponse(List<PinKey> keys) {
+    SegmentChecks.Builder checks = SegmentChecks.newBuilder();
+    Pins pins = context.store().getPins();
+    for (PinKey key : keys) {
+      Pin pin = pins.findPin(key);
       checks.addSegmentIds(
           pin != null && pins.findMissingRanges(pin.key()).isEmpty()
               ? WireTypes.toProto(pin.id())

@@ -37,12 +37,14 @@ import no.flette.platform.Lane;
 import no.flette.server.feed.Backlog;
 import no.flette.server.feed.BatchBuilder;
 import no.flette.server.proto.PrepareRecord;
+import no.flette.server.store.ExtentIndex;
 import no.flette.server.store.Index;
 import no.flette.server.store.PreparedIndex;
 import no.flette.server.store.ShareData;
 import no.flette.server.store.ShareStore;
 import no.flette.server.store.StoredCommit;
 import no.flette.server.store.Table;
+import no.flette.server.store.WriteOrigin;
 
 /** Answers authorized requests that prepare, commit, abort and look up segments. */
 final class SegmentService {
@@ -84,10 +86,11 @@ final class SegmentService {
           "segment %s overlaps the stored commit %s".formatted(first, stored.commit().getDots()));
     }
     List<PackRange> supplied = shares.stream().map(ShareData::range).toList();
-    List<PackRange> missing =
+    ExtentIndex.Lookup reused =
         store
             .getExtents()
-            .findMissingRanges(folderId, PackRanges.subtractRanges(header.references(), supplied));
+            .locateRanges(folderId, PackRanges.subtractRanges(header.references(), supplied));
+    List<PackRange> missing = reused.missingRanges();
     boolean isPinned =
         stored != null
             ? store.getCommits().isPinned(stored.commit())
@@ -100,14 +103,18 @@ final class SegmentService {
             .setOwner(peer.fingerprint().hex())
             .setTimeMillis(context.clock().getWallMillis())
             .build();
-    long freeCount = store.getExtents().getFreeCount();
+    long lossCount = store.getExtents().getLossCount();
+    WriteOrigin origin = WriteOrigin.ofRequest(peer.fingerprint(), header.references());
     CompletableFuture<Void> write =
         isPinned || !missing.isEmpty()
-            ? store.putShares(lane, folderId, shares)
-            : store.putPrepared(lane, folderId, shares, record);
-    return write.thenApply(_ ->
-        ShareService.createMissingResponse(
-            missing.isEmpty() ? findFreedRanges(folderId, header, freeCount) : missing));
+            ? store.putShares(lane, origin, folderId, shares)
+            : store.putPrepared(lane, origin, folderId, shares, record);
+    return store
+        .getVerifier()
+        .checkDuringWrite(reused.volumeIds(), write)
+        .thenApply(_ ->
+            ShareService.createMissingResponse(
+                missing.isEmpty() ? findLostRanges(folderId, header, lossCount) : missing));
   }
 
   CompletableFuture<Response> putCommit(FolderId folderId, PutCommit request) throws IOException {
@@ -137,14 +144,14 @@ final class SegmentService {
                 : getPreparedHeader(commit));
     header.checkCommit(commit);
     requireReferences(commit, header);
-    long freeCount = store.getExtents().getFreeCount();
+    long lossCount = store.getExtents().getLossCount();
     return admitCommit(commit, header)
         .thenCompose(_ ->
-            findFreedRanges(folderId, header, freeCount).isEmpty()
+            findLostRanges(folderId, header, lossCount).isEmpty()
                 ? CompletableFuture.completedFuture(Response.getDefaultInstance())
                 : RpcChannel.refuseRequest(
                     Failure.Code.NOT_PREPARED,
-                    "a range of segment " + commit.segmentId() + " was collected"));
+                    "a range of segment " + commit.segmentId() + " was collected or is damaged"));
   }
 
   Response listPrepared(FolderId folderId) {
@@ -195,12 +202,13 @@ final class SegmentService {
   }
 
   /**
-   * Returns the references that were collected between a check and the indexing of the record that
-   * pins them. After that none can be, so the check and the pin are atomic for the sender.
+   * Returns the references that were collected or found damaged between a check and the indexing of
+   * the record that pins them. After that none can be collected, so the check and the pin are
+   * atomic for the sender.
    */
-  private List<PackRange> findFreedRanges(
-      FolderId folderId, ParsedHeader header, long checkedFreeCount) {
-    return store.getExtents().getFreeCount() == checkedFreeCount
+  private List<PackRange> findLostRanges(
+      FolderId folderId, ParsedHeader header, long checkedLossCount) {
+    return store.getExtents().getLossCount() == checkedLossCount
             || isCoveredByBase(folderId, header.getDots())
         ? List.of()
         : store.getExtents().findMissingRanges(folderId, header.references());

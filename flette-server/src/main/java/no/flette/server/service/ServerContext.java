@@ -6,7 +6,6 @@ import no.flette.grid.proto.ServerStatus;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.Clock;
 import no.flette.platform.Scheduler;
-import no.flette.server.config.ServerConfig;
 import no.flette.server.feed.CheckpointLog;
 import no.flette.server.feed.CommitLog;
 import no.flette.server.repair.RepairServices;
@@ -19,28 +18,33 @@ public record ServerContext(
     Scheduler scheduler,
     Clock clock,
     MembershipStore membership,
-    ServerConfig config,
     ShareStore store,
     CommitLog commitLog,
     CheckpointLog checkpointLog,
     RepairServices repairServices,
     GarbageCollector collector,
     NoticeRelay notices) {
+  /**
+   * Looks at the disk first, so that a volume which has just vanished shows as a pending repair.
+   */
   public CompletableFuture<ServerStatus> readStatus() {
-    ServerStatus.Builder status =
-        ServerStatus.newBuilder()
-            .setIsRecovering(repairServices.getRecovery().isRecovering())
-            .setShareBytes(store.getExtents().getShareBytes())
-            .setCommitCount(store.getCommits().getCommitCount())
-            .addAllIncompatibleServers(repairServices.getIncompatibleServers().numbers())
-            .setPendingRepairCount(repairServices.countPendingRepairs())
-            .setReplacedServers(WireTypes.toProto(repairServices.getReplacedServers()));
     return store
-        .readUsableBytes()
-        .thenApply(usableBytes ->
-            status
-                .setUsableBytes(usableBytes)
-                .setIsFull(usableBytes <= config.reservedBytes())
-                .build());
+        .getVerifier()
+        .startPass()
+        .thenCompose(_ -> store.getSpaceMonitor().readUsableBytes())
+        .thenApply(this::createStatus);
+  }
+
+  private ServerStatus createStatus(long usableBytes) {
+    return ServerStatus.newBuilder()
+        .setIsRecovering(repairServices.getRecovery().isRecovering())
+        .setShareBytes(store.getExtents().getShareBytes())
+        .setCommitCount(store.getCommits().getCommitCount())
+        .addAllIncompatibleServers(repairServices.getIncompatibleServers().numbers())
+        .setPendingRepairCount(repairServices.countPendingRepairs())
+        .setReplacedServers(WireTypes.toProto(repairServices.getReplacedServers()))
+        .setUsableBytes(usableBytes)
+        .setIsFull(store.getSpaceMonitor().isRefusingWrites())
+        .build();
   }
 }

@@ -60,7 +60,7 @@ public final class Session implements RpcChannel.Handler {
     this.context = context;
     this.peer = peer;
     this.channel = channel;
-    this.shares = new ShareService(context);
+    this.shares = new ShareService(context, peer.fingerprint());
     this.segments = new SegmentService(context, peer);
     this.checkpoints = new CheckpointService(context, peer);
     this.inventory = new InventoryService(context);
@@ -160,6 +160,7 @@ public final class Session implements RpcChannel.Handler {
       case BARRIER -> awaitBarrier(folderId, request.getBarrier().getIsPartial());
       case FIND_COMMITS -> CommitSearch.findCommits(context, folderId, request.getFindCommits());
       case GET_STATUS -> inventory.getStatus();
+      case CHECK_SEGMENTS -> inventory.checkSegments(request.getCheckSegments());
       default -> CompletableFuture.completedFuture(answerFromIndex(folderId, request));
     };
   }
@@ -176,7 +177,7 @@ public final class Session implements RpcChannel.Handler {
       case READ_LOG -> readLog(request.getReadLog());
       case GET_SEGMENTS -> inventory.getSegments(request.getGetSegments());
       case LIST_SEGMENTS -> inventory.listSegments(folderId, request.getListSegments());
-      case CHECK_SEGMENTS -> inventory.checkSegments(request.getCheckSegments());
+
       default -> throw new FormatException("request type " + request.getBodyCase() + " is unknown");
     };
   }

@@ -22,9 +22,10 @@ import no.flette.grid.proto.Response;
 import no.flette.grid.proto.Share;
 import no.flette.grid.proto.Shares;
 import no.flette.platform.Lane;
+import no.flette.platform.net.Fingerprint;
 import no.flette.server.store.ShareData;
 import no.flette.server.store.ShareStore;
-import no.flette.server.store.WritePurpose;
+import no.flette.server.store.WriteOrigin;
 
 /** Answers authorized requests for shares. */
 final class ShareService {
@@ -36,8 +37,10 @@ final class ShareService {
 
   private final ServerContext context;
   private final ShareStore store;
+  private final Fingerprint peer;
 
-  ShareService(ServerContext context) {
+  ShareService(ServerContext context, Fingerprint peer) {
+    this.peer = peer;
     this.context = context;
     this.store = context.store();
   }
@@ -45,10 +48,15 @@ final class ShareService {
   CompletableFuture<Response> putShares(FolderId folderId, PutShares request)
       throws FormatException {
     List<ShareData> shares = parseShares(request.getSharesList());
-    context.collector().recordUpload(folderId);
+    WriteOrigin origin =
+        WriteOrigin.ofRequest(peer, shares.stream().map(ShareData::range).toList());
     return store
-        .putShares(ShareStore.chooseLane(request.getSerializedSize()), folderId, shares)
-        .thenApply(_ -> Response.getDefaultInstance());
+        .putShares(ShareStore.chooseLane(request.getSerializedSize()), origin, folderId, shares)
+        .thenApply(_ -> {
+          // A refused upload must not keep the orphans whose space it needs.
+          context.collector().recordUpload(folderId);
+          return Response.getDefaultInstance();
+        });
   }
 
   CompletableFuture<Response> getShares(FolderId folderId, GetShares request)
@@ -73,7 +81,7 @@ final class ShareService {
         .getRebuilder()
         .rebuildRanges(
             chooseLane(ranges),
-            WritePurpose.DATA,
+            WriteOrigin.ofRequest(peer, ranges),
             folderId,
             ranges,
             WireTypes.toServerSet(request.getSourceServers()))

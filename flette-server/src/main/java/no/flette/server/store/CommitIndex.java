@@ -168,7 +168,12 @@ public final class CommitIndex {
 
   /** Answers without parsing the commit, because each of the other holders asks about it. */
   public boolean isStoredAsHolder(CommitKey key, ByteString holders) {
-    return isListedIn(holders) && index.containsKey(key.encodeKey(Table.COMMIT));
+    return isListedIn(holders) && containsCommit(key);
+  }
+
+  /** Returns whether a stored commit ends at the dot of {@code key}. */
+  public boolean containsCommit(CommitKey key) {
+    return index.containsKey(key.encodeKey(Table.COMMIT));
   }
 
   private boolean isListedIn(ByteString holders) {

@@ -3,6 +3,8 @@ package no.flette.server.store;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import no.flette.core.PackRange;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.PackRanges;
@@ -17,9 +19,12 @@ public final class ExtentIndex {
   private static final int FIRST_SCAN_ROWS = 2;
   private static final int NEXT_SCAN_ROWS = 64;
 
+  /** The result of {@link #locateRanges}. */
+  public record Lookup(List<PackRange> missingRanges, Set<Long> volumeIds) {}
+
   private final Index index;
   private final VolumeIndex volumes;
-  private long freeCount;
+  private long lossCount;
 
   ExtentIndex(Index index, VolumeIndex volumes) {
     this.volumes = volumes;
@@ -28,15 +33,24 @@ public final class ExtentIndex {
 
   /** Returns the coalesced parts of {@code ranges} that are absent or known to be damaged. */
   public List<PackRange> findMissingRanges(FolderId folderId, Collection<PackRange> ranges) {
+    return locateRanges(folderId, ranges).missingRanges();
+  }
+
+  /**
+   * Returns the result of {@link #findMissingRanges}, and the volumes that have the other parts.
+   */
+  public Lookup locateRanges(FolderId folderId, Collection<PackRange> ranges) {
+    Set<Long> volumeIds = new TreeSet<>();
     List<PackRange> intact = new ArrayList<>();
     for (PackRange range : PackRanges.coalesceRanges(ranges)) {
       for (Extent extent : findExtents(folderId, range)) {
         if (!extent.row().getIsDamaged()) {
           intact.add(extent.getRange());
+          volumeIds.add(extent.row().getVolumeId());
         }
       }
     }
-    return PackRanges.subtractRanges(ranges, intact);
+    return new Lookup(PackRanges.subtractRanges(ranges, intact), volumeIds);
   }
 
   /**
@@ -48,13 +62,25 @@ public final class ExtentIndex {
         .toList();
   }
 
-  public long getShareBytes() {
-    return index.getLong(Table.SHARE_BYTES.encodeKey());
+  public int countDamagedExtents(int limit) {
+    byte[] prefix = Table.DAMAGED_EXTENT.encodeKey();
+    return index.scanPrefix(prefix, prefix, limit).size();
   }
 
-  /** Returns a number that changes whenever collection frees a range. */
-  public long getFreeCount() {
-    return freeCount;
+  public long getShareBytes() {
+    byte[] prefix = Table.SHARE_BYTES.encodeKey();
+    return index.scanPrefix(prefix, prefix, Integer.MAX_VALUE).stream()
+        .mapToLong(index::parseLong)
+        .sum();
+  }
+
+  long getShareBytes(FolderId folderId) {
+    return index.getLong(Table.SHARE_BYTES.encodeKey(folderId.value()));
+  }
+
+  /** Returns a number that changes whenever a range is freed or found damaged. */
+  public long getLossCount() {
+    return lossCount;
   }
 
   /** Returns whether any byte of {@code ranges} is stored. */
@@ -116,7 +142,7 @@ public final class ExtentIndex {
   }
 
   void freeRange(FolderId folderId, PackRange range) {
-    freeCount++;
+    lossCount++;
     findExtents(folderId, range).forEach(extent -> removePart(extent, range));
   }
 
@@ -125,6 +151,7 @@ public final class ExtentIndex {
    * stays readable, because the failure may be transient and this may be one of the last 3 shares.
    */
   void markDamaged(Extent extent, PackRange range) {
+    lossCount++;
     for (Extent current : findExtents(extent.folderId(), range)) {
       if (current.row().getVolumeId() == extent.row().getVolumeId()
           && current.row().getDataPosition() == extent.row().getDataPosition()
@@ -143,7 +170,8 @@ public final class ExtentIndex {
       index.deleteKey(extent.encodeKey(Table.DAMAGED_EXTENT));
     }
     volumes.removeLocation(extent.getLocation());
-    index.addToLong(Table.SHARE_BYTES.encodeKey(), -extent.row().getLength());
+    index.addToLong(
+        Table.SHARE_BYTES.encodeKey(extent.folderId().value()), -extent.row().getLength());
     putParts(extent, PackRanges.subtractRanges(List.of(extent.getRange()), List.of(range)));
   }
 
@@ -155,7 +183,7 @@ public final class ExtentIndex {
         index.putMessage(part.encodeKey(Table.DAMAGED_EXTENT), part.row());
       }
       volumes.addLocation(part.getLocation(), part.encodeKey(Table.EXTENT));
-      index.addToLong(Table.SHARE_BYTES.encodeKey(), range.length());
+      index.addToLong(Table.SHARE_BYTES.encodeKey(extent.folderId().value()), range.length());
     }
   }
 

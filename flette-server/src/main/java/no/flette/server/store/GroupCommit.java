@@ -1,15 +1,13 @@
 package no.flette.server.store;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.server.store.RecordFormat.Entry;
-import no.flette.server.store.RecordFormat.StoredRecord;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,17 +20,26 @@ final class GroupCommit {
 
   /** Adds durable records to the index. */
   interface Indexer {
-    void indexBatch(List<StoredRecord> records) throws IOException;
+    void indexBatch(VolumeWriter.Batch batch) throws IOException;
   }
 
   private record Append(
-      WritePurpose purpose, List<Entry> entries, CompletableFuture<Void> result) {}
+      long byteCount, long minFreeBytes, List<Entry> entries, CompletableFuture<Void> result) {
+    long getRequiredBytes() {
+      return byteCount + minFreeBytes;
+    }
+  }
+
+  private record Refusal(Append append, DiskFullException cause) {}
+
+  /** What was written, if any append fitted, and the appends that did not. */
+  private record Outcome(VolumeWriter.@Nullable Batch written, List<Refusal> refusals) {}
 
   private final Scheduler scheduler;
   private final Lane lane;
   private final VolumeWriter writer;
   private final Indexer indexer;
-  private final Queue<Append> appends = new ArrayDeque<>();
+  private final List<Append> appends = new ArrayList<>();
   private boolean isWriting;
   private boolean isFailing;
   private boolean isClosed;
@@ -44,11 +51,14 @@ final class GroupCommit {
     this.indexer = indexer;
   }
 
-  /** Completes when {@code newEntries} are durable and indexed. */
-  CompletableFuture<Void> appendEntries(WritePurpose purpose, List<Entry> newEntries) {
+  /**
+   * Completes when {@code newEntries} are durable and indexed, or fails if they would leave less
+   * than {@code minFreeBytes}.
+   */
+  CompletableFuture<Void> appendEntries(long minFreeBytes, List<Entry> newEntries) {
     CompletableFuture<Void> result = new CompletableFuture<>();
 
-    appends.add(new Append(purpose, newEntries, result));
+    appends.add(new Append(Entry.sumSizes(newEntries), minFreeBytes, newEntries, result));
     startBatch();
     return result;
   }
@@ -70,24 +80,42 @@ final class GroupCommit {
       return;
     }
     isWriting = true;
-    // A batch has one purpose, so that a full disk refuses data without failing a compaction.
-    WritePurpose purpose = appends.element().purpose();
-    List<Entry> batch = new ArrayList<>();
-    List<CompletableFuture<Void>> batchWaiters = new ArrayList<>();
-    while (!appends.isEmpty() && appends.element().purpose() == purpose) {
-      batch.addAll(appends.element().entries());
-      batchWaiters.add(appends.remove().result());
-    }
+    List<Append> batch = List.copyOf(appends);
+    appends.clear();
+    List<CompletableFuture<Void>> waiters = batch.stream().map(Append::result).toList();
     scheduler.observeFuture(
-        scheduler.offloadWork(lane, () -> writer.appendBatch(purpose, batch)),
-        records -> completeBatch(records, batchWaiters),
-        failure -> failBatch(failure, batchWaiters));
+        scheduler.offloadWork(lane, () -> writeBatch(batch)),
+        outcome -> completeBatch(outcome, waiters),
+        failure -> failBatch(failure, waiters));
   }
 
-  private void completeBatch(List<StoredRecord> records, List<CompletableFuture<Void>> batch) {
-    if (!isClosed) {
+  /** Blocking. Each append has its own limit, so one that does not fit fails no other. */
+  private Outcome writeBatch(List<Append> batch) throws IOException {
+    long usableBytes = writer.getUsableBytes();
+    long acceptedBytes = 0;
+    long requiredBytes = 0;
+    List<Entry> entries = new ArrayList<>();
+    List<Refusal> refusals = new ArrayList<>();
+    for (Append append : batch) {
+      if (usableBytes - acceptedBytes < append.getRequiredBytes()) {
+        refusals.add(
+            new Refusal(
+                append,
+                new DiskFullException(usableBytes - acceptedBytes, append.getRequiredBytes())));
+      } else {
+        requiredBytes = Math.max(requiredBytes, acceptedBytes + append.getRequiredBytes());
+        acceptedBytes += append.byteCount();
+        entries.addAll(append.entries());
+      }
+    }
+    return new Outcome(
+        entries.isEmpty() ? null : writer.appendBatch(entries, requiredBytes), refusals);
+  }
+
+  private void completeBatch(Outcome outcome, List<CompletableFuture<Void>> batch) {
+    if (!isClosed && outcome.written() != null) {
       try {
-        indexer.indexBatch(records);
+        indexer.indexBatch(outcome.written());
       } catch (IOException failure) {
         failBatch(failure, batch);
         return;
@@ -95,6 +123,9 @@ final class GroupCommit {
     }
     isFailing = false;
     if (endBatch()) {
+      outcome
+          .refusals()
+          .forEach(refusal -> refusal.append().result().completeExceptionally(refusal.cause()));
       batch.forEach(waiter -> waiter.complete(null));
     }
   }

@@ -2,7 +2,6 @@ package no.flette.server.store;
 
 import java.util.List;
 import no.flette.core.PackRange;
-import no.flette.core.ServerSet;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.WireTypes;
@@ -35,10 +34,11 @@ public final class GroupIndex {
     return index.getMessage(base.encodeKey(Table.BASE_PINS), BasePinsRow.parser());
   }
 
-  /** Returns whether the groups of {@code base} were selected with {@code available} servers. */
-  public boolean isPinnedFor(StoredCheckpoint base, ServerSet available) {
+  /** Returns whether the groups of {@code base} were selected with {@code availability}. */
+  public boolean isPinnedFor(StoredCheckpoint base, Availability availability) {
     BasePinsRow progress = findProgress(base);
-    return progress != null && progress.getAvailableServers().equals(WireTypes.toProto(available));
+    return progress != null
+        && availability.equalsEncoded(progress.getAvailableServers(), progress.getFullServers());
   }
 
   public void saveProgress(StoredCheckpoint base, BasePinsRow progress) {

@@ -9,22 +9,24 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import no.flette.platform.Errors;
 import no.flette.platform.store.KeyValueStore;
 import no.flette.platform.store.KeyValueStore.Row;
 import no.flette.platform.store.RowChecksums;
+import no.flette.platform.store.StoreDamagedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Checksummed rows in a {@link KeyValueStore}. A corrupt row stops the server, because a wrong row
- * could confirm a share that is not stored. The next start rebuilds the index.
+ * Checksummed rows in a {@link KeyValueStore}. A corrupt row raises a {@link
+ * StoreDamagedException}, because a wrong row could confirm a share that is not stored. The daemon
+ * then restarts the server, which rebuilds the index.
  */
 public final class Index {
   private static final Logger LOGGER = LoggerFactory.getLogger(Index.class);
-  private static final String STORE_NAME = "index";
+  static final String STORE_NAME = "index";
   private static final int MAX_KEY_BYTES = 1 + 6 * Long.BYTES;
-  private static final int CLEAR_BATCH_ROWS = 4096;
 
   private final KeyValueStore.Factory stores;
   private KeyValueStore store;
@@ -65,11 +67,11 @@ public final class Index {
     return store;
   }
 
-  public boolean containsKey(byte[] key) {
+  boolean containsKey(byte[] key) {
     return store.getValue(key) != null;
   }
 
-  public <T> @Nullable T getMessage(byte[] key, Parser<T> parser) {
+  <T> @Nullable T getMessage(byte[] key, Parser<T> parser) {
     byte[] value = store.getValue(key);
     return value == null ? null : parseRow(new Row(key, value), parser);
   }
@@ -84,32 +86,32 @@ public final class Index {
   }
 
   /** Returns 0 if {@code key} is absent. */
-  public long getLong(byte[] key) {
+  long getLong(byte[] key) {
     byte[] value = store.getValue(key);
     return value == null ? 0 : parseLong(new Row(key, value));
   }
 
-  public void putMessage(byte[] key, MessageLite message) {
+  void putMessage(byte[] key, MessageLite message) {
     putBytes(key, message.toByteArray());
   }
 
-  public void putLong(byte[] key, long value) {
+  void putLong(byte[] key, long value) {
     putBytes(key, ByteBuffer.allocate(Long.BYTES).putLong(value).array());
   }
 
   /** Stores a row whose presence is its only content. */
-  public void putKey(byte[] key) {
+  void putKey(byte[] key) {
     putBytes(key, new byte[0]);
   }
 
-  public void deleteKey(byte[] key) {
+  void deleteKey(byte[] key) {
     if (failure == null) {
       store.deleteKey(key);
     }
   }
 
   /** Returns at most {@code limit} rows that start with {@code prefix}, from {@code fromKey}. */
-  public List<Row> scanPrefix(byte[] prefix, byte[] fromKey, int limit) {
+  List<Row> scanPrefix(byte[] prefix, byte[] fromKey, int limit) {
     byte[] toKey = Arrays.copyOf(prefix, MAX_KEY_BYTES + 1);
     Arrays.fill(toKey, prefix.length, toKey.length, (byte) 0xff);
     return store.scanRows(fromKey, toKey, limit);
@@ -120,7 +122,7 @@ public final class Index {
     return Arrays.copyOf(key, key.length + 1);
   }
 
-  public <T> T parseRow(Row row, Parser<T> parser) {
+  <T> T parseRow(Row row, Parser<T> parser) {
     try {
       return parser.parseFrom(row.value(), 0, verifyRow(row));
     } catch (InvalidProtocolBufferException e) {
@@ -140,6 +142,9 @@ public final class Index {
     try {
       store.commitWrites();
     } catch (UncheckedIOException e) {
+      if (Errors.findCause(e, StoreDamagedException.class).isPresent()) {
+        throw e;
+      }
       failure = e.getCause();
       LOGGER.error("The index is read-only until the disk has space: {}", e.getMessage());
       failureListener.run();
@@ -151,16 +156,12 @@ public final class Index {
     failureListener = listener;
   }
 
-  /** Deletes every row. {@link Table#FORMAT} goes first, so an interrupted call is repeated. */
   void clearRows() throws IOException {
-    deleteKey(Table.FORMAT.encodeKey());
-    List<Row> rows;
-    do {
-      rows = scanPrefix(new byte[0], new byte[0], CLEAR_BATCH_ROWS);
-      rows.forEach(row -> deleteKey(row.key()));
-      commitWrites();
-      requireWritable();
-    } while (!rows.isEmpty());
+    if (!scanPrefix(new byte[0], new byte[0], 1).isEmpty()) {
+      store.close();
+      stores.deleteStore(STORE_NAME);
+      store = stores.openStore(STORE_NAME);
+    }
   }
 
   /** Marks the index for a rebuild and returns the exception that stops the server. */
@@ -168,9 +169,8 @@ public final class Index {
     deleteKey(Table.FORMAT.encodeKey());
     commitWrites();
     return new UncheckedIOException(
-        new IOException(
-            "index row %s is corrupt or missing; the next start rebuilds the index from the volumes"
-                .formatted(HexFormat.of().formatHex(key))));
+        new StoreDamagedException(
+            "index row %s is corrupt or missing".formatted(HexFormat.of().formatHex(key))));
   }
 
   byte[] parseBytes(Row row) {

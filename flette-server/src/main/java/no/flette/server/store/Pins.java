@@ -2,6 +2,7 @@ package no.flette.server.store;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import no.flette.core.PackRange;
 import no.flette.grid.proto.SegmentKey;
 import org.jspecify.annotations.Nullable;
@@ -50,10 +51,15 @@ public final class Pins {
 
   /** Returns the pinned ranges that are absent or known to be damaged; none without a pin. */
   public List<PackRange> findMissingRanges(PinKey key) {
+    return locateRanges(key).missingRanges();
+  }
+
+  /** Applies {@link ExtentIndex#locateRanges} to the pinned ranges. */
+  public ExtentIndex.Lookup locateRanges(PinKey key) {
     if (findPin(key) == null) {
-      return List.of();
+      return new ExtentIndex.Lookup(List.of(), Set.of());
     }
-    return extents.findMissingRanges(
+    return extents.locateRanges(
         key.folderId(),
         switch (key.kind()) {
           case GROUP -> groups.getRanges(key);

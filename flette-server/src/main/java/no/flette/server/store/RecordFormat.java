@@ -2,9 +2,14 @@ package no.flette.server.store;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
+import no.flette.core.PackRange;
+import no.flette.grid.FolderId;
+import no.flette.grid.format.ShareMessages;
 import no.flette.server.proto.Location;
 import no.flette.server.proto.RecordMetadata;
+import no.flette.server.proto.ShareRecord;
 
 /** The layout of a volume record: a fixed header, the metadata, and the data of a share. */
 final class RecordFormat {
@@ -26,6 +31,10 @@ final class RecordFormat {
 
   /** A record to append. {@code data} is empty unless the record is a share. */
   record Entry(RecordMetadata metadata, ByteString data) {
+    static long sumSizes(List<Entry> entries) {
+      return entries.stream().mapToLong(Entry::getSize).sum();
+    }
+
     int getSize() {
       return HEADER_BYTES + metadata.getSerializedSize() + data.size();
     }
@@ -49,6 +58,24 @@ final class RecordFormat {
   }
 
   private RecordFormat() {}
+
+  static Entry createShareEntry(FolderId folderId, PackRange range, ByteString data) {
+    ShareRecord.Builder record =
+        ShareRecord.newBuilder()
+            .setPackHigh(range.packId().high())
+            .setPackLow(range.packId().low())
+            .setOffset(range.offset())
+            .setLength(range.length());
+    for (int offset = 0; offset < range.length(); offset += RecordFormat.BLOCK_BYTES) {
+      int end = Math.min(range.length(), offset + RecordFormat.BLOCK_BYTES);
+      record.addBlockChecksums(ShareMessages.computeChecksum(data.substring(offset, end)));
+    }
+    return new Entry(newMetadata(folderId).setShare(record).build(), data);
+  }
+
+  static RecordMetadata.Builder newMetadata(FolderId folderId) {
+    return RecordMetadata.newBuilder().setFolderId(folderId.value());
+  }
 
   /** Returns the header and the metadata of a record that starts at {@code position}. */
   static byte[] encodePrefix(

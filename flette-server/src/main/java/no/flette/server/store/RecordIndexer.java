@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RecordIndexer {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordIndexer.class);
-  private static final long INDEX_VERSION = 2;
+
   private static final int REPLAY_TRANSACTION_RECORDS = 1024;
 
   private final FileSystem fileSystem;
@@ -47,15 +47,12 @@ final class RecordIndexer {
     this.fileSystem = fileSystem;
     this.index = index;
     this.serverNumber = serverNumber;
-    long format = INDEX_VERSION << 8 | serverNumber;
-    if (index.getLong(Table.FORMAT.encodeKey()) != format
+    this.tables = IndexTables.createTables(index, clock, serverNumber);
+    if (!IndexFormat.upgradeIndex(index, tables, fileSystem, serverNumber)
         || isIndexAhead(Lane.BULK)
         || isIndexAhead(Lane.INTERACTIVE)) {
-      index.clearRows();
-      index.putLong(Table.FORMAT.encodeKey(), format);
-      index.commitWrites();
+      IndexFormat.resetIndex(index, serverNumber);
     }
-    this.tables = IndexTables.createTables(index, clock, serverNumber);
     index.setFailureListener(tables::loadCachedRows);
   }
 
@@ -69,9 +66,9 @@ final class RecordIndexer {
   }
 
   /** Indexes a batch that was just made durable. */
-  void indexBatch(Lane lane, List<StoredRecord> records) throws IOException {
+  void indexBatch(Lane lane, VolumeWriter.Batch batch) throws IOException {
     index.requireWritable();
-    for (StoredRecord record : records) {
+    for (StoredRecord record : batch.records()) {
       if (record.metadata().getIsCopy()) {
         indexCopy(record);
       } else if (record.metadata().hasShare()) {
@@ -80,7 +77,7 @@ final class RecordIndexer {
         indexMetadata(record);
       }
     }
-    commitPosition(lane, records.getLast().volumeId(), records.getLast().getEndPosition());
+    commitPosition(lane, batch.records().getLast().volumeId(), batch.stamp().size(), batch.stamp());
   }
 
   /** Indexes the records that follow the indexed positions. */
@@ -104,7 +101,8 @@ final class RecordIndexer {
   private void replayVolume(Lane lane, long volumeId, long start) throws IOException {
     String path = Volumes.getPath(volumeId);
     try (FileHandle file = fileSystem.openFile(path, FileSystem.OpenMode.READ)) {
-      long size = file.getStat().size();
+      VolumeStamp stamp = VolumeStamp.readStamp(fileSystem, volumeId);
+      long size = stamp.size();
       if (start > 0 && size == start) {
         return;
       }
@@ -122,10 +120,10 @@ final class RecordIndexer {
           indexMetadata(record);
         }
         if (++recordCount % REPLAY_TRANSACTION_RECORDS == 0) {
-          commitPosition(lane, volumeId, Math.min(size, record.getEndPosition()));
+          commitPosition(lane, volumeId, Math.min(size, record.getEndPosition()), stamp);
         }
       }
-      commitPosition(lane, volumeId, size);
+      commitPosition(lane, volumeId, size, stamp);
       LOGGER.info("Indexed {} records of {} from position {}", recordCount, path, start);
     }
   }
@@ -250,8 +248,9 @@ final class RecordIndexer {
     return position == null ? VolumePosition.getDefaultInstance() : position;
   }
 
-  private void commitPosition(Lane lane, long volumeId, long position) throws IOException {
-    tables.volumes().setSize(volumeId, position);
+  private void commitPosition(Lane lane, long volumeId, long position, VolumeStamp stamp)
+      throws IOException {
+    tables.volumes().setStamp(volumeId, stamp);
     index.putMessage(
         encodePositionKey(lane),
         VolumePosition.newBuilder().setVolumeId(volumeId).setPosition(position).build());

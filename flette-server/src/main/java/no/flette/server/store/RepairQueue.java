@@ -2,7 +2,7 @@ package no.flette.server.store;
 
 import java.util.List;
 
-/** The pins that may lack a range, by rank. The caller commits the index. */
+/** The pins that may lack a range, by rank. */
 public final class RepairQueue {
   /** The rank of a pin whose shares have not been counted. */
   public static final long UNRANKED = 0;
@@ -19,17 +19,21 @@ public final class RepairQueue {
     this.index = index;
   }
 
+  /** The caller commits the index, together with the pin. */
   public void addTask(Task task) {
     index.putKey(encodeKey(task));
   }
 
-  public void removeTask(Task task) {
-    index.deleteKey(encodeKey(task));
+  /** In one transaction, removes {@code tasks} and adds {@code successors}. */
+  public void replaceTasks(List<Task> tasks, List<Task> successors) {
+    tasks.forEach(task -> index.deleteKey(encodeKey(task)));
+    successors.forEach(this::addTask);
+    index.commitWrites();
   }
 
-  public void setRank(Task task, long rank) {
-    removeTask(task);
-    addTask(new Task(rank, task.key()));
+  /** Returns whether changes are ignored, because the index cannot be written. */
+  public boolean isReadOnly() {
+    return index.isReadOnly();
   }
 
   /** Returns the first tasks whose rank is at least {@code minRank}. */

@@ -1,5 +1,7 @@
 package no.flette.server.store;
 
+import static no.flette.server.store.RecordFormat.newMetadata;
+
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
@@ -7,23 +9,23 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
 import no.flette.core.Hash;
 import no.flette.core.PackRange;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.PackRanges;
-import no.flette.grid.format.ShareMessages;
+import no.flette.grid.format.ParsedHeader;
 import no.flette.grid.format.WireTypes;
 import no.flette.platform.Environment;
+import no.flette.platform.Errors;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.store.KeyValueStore;
+import no.flette.platform.store.StoreDamagedException;
 import no.flette.server.proto.CheckpointRecord;
 import no.flette.server.proto.CommitRecord;
 import no.flette.server.proto.PrepareRecord;
 import no.flette.server.proto.RecordMetadata;
-import no.flette.server.proto.ShareRecord;
 import no.flette.server.store.RecordFormat.Entry;
 import no.flette.server.store.RecordFormat.StoredRecord;
 import org.slf4j.Logger;
@@ -44,19 +46,25 @@ public final class ShareStore implements Closeable {
   private static final long INDEX_SYNC_INTERVAL_BYTES = 256 << 20;
   private static final int INDEX_SYNC_INTERVAL_RECORDS = 20_000;
 
-  private final Scheduler scheduler;
+  private final ClosableScheduler scheduler;
   private final FileSystem fileSystem;
   private final long reservedBytes;
   private final Index index;
   private final RecordIndexer indexer;
+  private final SpaceQuota quota;
+  private final SpaceMonitor spaceMonitor;
+  private final VolumeCompactor compactor;
+  private final VolumeVerifier verifier;
   private final GroupCommit bulkQueue;
   private final GroupCommit interactiveQueue;
   private Runnable damageListener = () -> {};
   private long unsyncedBytes;
   private int unsyncedRecordCount;
-  private boolean isClosed;
 
-  /** Opens or creates the store and indexes what the last run had not. Blocking. */
+  /**
+   * Opens or creates the store and indexes what the last run had not, or everything if the index is
+   * damaged. Blocking.
+   */
   public static ShareStore openStore(
       Environment environment,
       FileSystem fileSystem,
@@ -68,7 +76,25 @@ public final class ShareStore implements Closeable {
       fileSystem.createDirectory(Volumes.DIRECTORY);
     }
     fileSystem.syncPaths(List.of(""));
-    Index index = new Index(stores);
+    try {
+      return openWithIndex(environment, fileSystem, new Index(stores), serverNumber, reservedBytes);
+    } catch (IOException | UncheckedIOException failure) {
+      if (Errors.findCause(failure, StoreDamagedException.class).isEmpty()) {
+        throw failure;
+      }
+      LOGGER.warn("Rebuilding the index from the volumes: {}", failure.getMessage());
+      stores.deleteStore(Index.STORE_NAME);
+      return openWithIndex(environment, fileSystem, new Index(stores), serverNumber, reservedBytes);
+    }
+  }
+
+  private static ShareStore openWithIndex(
+      Environment environment,
+      FileSystem fileSystem,
+      Index index,
+      int serverNumber,
+      long reservedBytes)
+      throws IOException {
     try {
       return new ShareStore(environment, fileSystem, index, serverNumber, reservedBytes);
     } catch (IOException | UncheckedIOException failure) {
@@ -85,14 +111,19 @@ public final class ShareStore implements Closeable {
       int serverNumber,
       long reservedBytes)
       throws IOException {
-    this.scheduler = environment.scheduler();
+    this.scheduler = new ClosableScheduler(environment.scheduler());
     this.fileSystem = fileSystem;
     this.index = index;
     this.reservedBytes = reservedBytes;
     this.indexer = new RecordIndexer(fileSystem, index, environment.clock(), serverNumber);
     indexer.replayVolumes();
-    this.bulkQueue = createQueue(Lane.BULK, environment.random(), serverNumber);
-    this.interactiveQueue = createQueue(Lane.INTERACTIVE, environment.random(), serverNumber);
+    this.quota =
+        new SpaceQuota(index, environment.clock(), indexer.getTables().extents(), reservedBytes);
+    this.spaceMonitor = new SpaceMonitor(scheduler, fileSystem, reservedBytes);
+    this.compactor = new VolumeCompactor(scheduler, fileSystem, this, indexer, reservedBytes);
+    this.verifier = new VolumeVerifier(scheduler, fileSystem, this, indexer);
+    this.bulkQueue = createQueue(Lane.BULK, environment, serverNumber);
+    this.interactiveQueue = createQueue(Lane.INTERACTIVE, environment, serverNumber);
   }
 
   /** Returns the lane of a transfer. A save of up to 1 MiB has shares of about 350 KiB. */
@@ -100,6 +131,12 @@ public final class ShareStore implements Closeable {
     return shareBytes <= MAX_INTERACTIVE_BYTES ? Lane.INTERACTIVE : Lane.BULK;
   }
 
+  /** Returns a scheduler that runs nothing after this store has closed. */
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  /** Other packages can only end transactions with the result; rows belong to the tables. */
   public Index getIndex() {
     return index;
   }
@@ -132,9 +169,20 @@ public final class ShareStore implements Closeable {
     return indexer.getTables().pins();
   }
 
-  /** Returns a compactor whose callbacks run on {@code owner}, which stops before this store. */
-  public VolumeCompactor createCompactor(Scheduler owner) {
-    return new VolumeCompactor(owner, fileSystem, this, indexer, reservedBytes);
+  public RepairProgress getRepairProgress() {
+    return new RepairProgress(index);
+  }
+
+  public VolumeCompactor getCompactor() {
+    return compactor;
+  }
+
+  public VolumeVerifier getVerifier() {
+    return verifier;
+  }
+
+  public SpaceMonitor getSpaceMonitor() {
+    return spaceMonitor;
   }
 
   /** Sets the callback that runs after a read has found damage. */
@@ -143,38 +191,44 @@ public final class ShareStore implements Closeable {
   }
 
   /** Stores the parts of {@code shares} that are missing or damaged. */
-  public CompletableFuture<Void> putShares(Lane lane, FolderId folderId, List<ShareData> shares) {
-    return putShares(lane, WritePurpose.DATA, folderId, shares);
-  }
-
   public CompletableFuture<Void> putShares(
-      Lane lane, WritePurpose purpose, FolderId folderId, List<ShareData> shares) {
-    return appendEntries(lane, purpose, createShareEntries(folderId, shares));
+      Lane lane, WriteOrigin origin, FolderId folderId, List<ShareData> shares) {
+    return appendWithinQuota(lane, origin, folderId, createShareEntries(folderId, shares));
   }
 
   /** Stores {@code shares} and pins a segment; in the interactive lane both share one fsync. */
   public CompletableFuture<Void> putPrepared(
-      Lane lane, FolderId folderId, List<ShareData> shares, PrepareRecord record) {
-    RecordMetadata.Builder metadata = newMetadata(folderId).setPrepare(record);
-    return lane == Lane.BULK
-        ? putShares(lane, folderId, shares).thenCompose(_ -> appendMetadata(List.of(), metadata))
-        : appendMetadata(createShareEntries(folderId, shares), metadata);
+      Lane lane,
+      WriteOrigin origin,
+      FolderId folderId,
+      List<ShareData> shares,
+      PrepareRecord record) {
+    if (lane == Lane.BULK) {
+      return putShares(lane, origin, folderId, shares)
+          .thenCompose(_ -> putPrepared(Lane.INTERACTIVE, origin, folderId, List.of(), record));
+    }
+    List<Entry> entries = new ArrayList<>(createShareEntries(folderId, shares));
+    entries.add(new Entry(newMetadata(folderId).setPrepare(record).build(), ByteString.EMPTY));
+    return appendWithinQuota(lane, origin, folderId, entries);
   }
 
   public CompletableFuture<Void> abortPrepared(FolderId folderId, Hash segmentId) {
     return appendMetadata(
-        List.of(), newMetadata(folderId).setAbortedSegmentId(WireTypes.toProto(segmentId)));
+        WritePurpose.COMPLETION,
+        newMetadata(folderId).setAbortedSegmentId(WireTypes.toProto(segmentId)));
   }
 
-  /** Stores a commit that the caller has verified together with its header. */
-  public CompletableFuture<Void> putCommit(FolderId folderId, CommitRecord record) {
-    return appendMetadata(List.of(), newMetadata(folderId).setCommit(record));
+  /** Stores a commit that the caller has verified together with its {@code header}. */
+  public CompletableFuture<Void> putCommit(
+      FolderId folderId, ParsedHeader header, CommitRecord record) {
+    return appendMetadata(
+        WritePurpose.COMPLETION.raiseFor(header.references()),
+        newMetadata(folderId).setCommit(record));
   }
 
   /** Stores a checkpoint that the caller has verified, or makes a stored one a base. */
   public CompletableFuture<Void> putCheckpoint(FolderId folderId, CheckpointRecord record) {
-    Entry entry = new Entry(newMetadata(folderId).setCheckpoint(record).build(), ByteString.EMPTY);
-    return appendEntries(Lane.INTERACTIVE, WritePurpose.CHECKPOINT, List.of(entry));
+    return appendMetadata(WritePurpose.RECLAMATION, newMetadata(folderId).setCheckpoint(record));
   }
 
   /**
@@ -198,9 +252,6 @@ public final class ShareStore implements Closeable {
               }
             })
         .thenCompose(shares -> {
-          if (isClosed) {
-            return new CompletableFuture<>();
-          }
           if (!reader.getDamages().isEmpty() && !extents.equals(findExtents(folderId, ranges))) {
             // Compaction may have moved an extent and deleted its volume during the read.
             return readShares(lane, folderId, ranges);
@@ -208,10 +259,6 @@ public final class ShareStore implements Closeable {
           recordDamages(reader.getDamages());
           return CompletableFuture.completedFuture(shares);
         });
-  }
-
-  public CompletableFuture<Long> readUsableBytes() {
-    return scheduler.offloadWork(Lane.BULK, fileSystem::getUsableBytes);
   }
 
   /** Starts making the index durable. A failure costs only a longer replay. */
@@ -233,7 +280,7 @@ public final class ShareStore implements Closeable {
   /** Unfinished operations never complete, as after a crash. */
   @Override
   public void close() throws IOException {
-    isClosed = true;
+    scheduler.close();
     bulkQueue.close();
     interactiveQueue.close();
     index.getStore().close();
@@ -249,17 +296,44 @@ public final class ShareStore implements Closeable {
       damages.forEach(damage -> getExtents().markDamaged(damage.extent(), damage.range()));
       index.commitWrites();
       scheduler.execute(damageListener);
+      scheduler.observeFuture(verifier.startPass(), _ -> {});
     }
   }
 
+  boolean isWriting(Lane lane) {
+    return !getQueue(lane).isIdle();
+  }
+
+  private GroupCommit getQueue(Lane lane) {
+    return lane == Lane.BULK ? bulkQueue : interactiveQueue;
+  }
+
   private CompletableFuture<Void> appendMetadata(
-      List<Entry> shareEntries, RecordMetadata.Builder metadata) {
-    List<Entry> entries = new ArrayList<>(shareEntries);
-    entries.add(new Entry(metadata.build(), ByteString.EMPTY));
-    return appendEntries(Lane.INTERACTIVE, WritePurpose.DATA, entries);
+      WritePurpose purpose, RecordMetadata.Builder metadata) {
+    return appendEntries(
+        Lane.INTERACTIVE, purpose, List.of(new Entry(metadata.build(), ByteString.EMPTY)));
+  }
+
+  private CompletableFuture<Void> appendWithinQuota(
+      Lane lane, WriteOrigin origin, FolderId folderId, List<Entry> entries) {
+    return appendEntries(lane, quota.getMinFreeBytes(folderId, origin), entries)
+        .thenRun(() -> quota.recordWrite(folderId, origin, Entry.sumSizes(entries)));
   }
 
   CompletableFuture<Void> appendEntries(Lane lane, WritePurpose purpose, List<Entry> entries) {
+    return appendEntries(lane, purpose.getMinFreeBytes(reservedBytes), entries);
+  }
+
+  private CompletableFuture<Void> appendEntries(Lane lane, long minFreeBytes, List<Entry> entries) {
+    return queueEntries(lane, minFreeBytes, entries)
+        .whenComplete((_, error) -> {
+          if (error instanceof DiskFullException refusal) {
+            spaceMonitor.recordRefusal(refusal, Entry.sumSizes(entries));
+          }
+        });
+  }
+
+  private CompletableFuture<Void> queueEntries(Lane lane, long minFreeBytes, List<Entry> entries) {
     if (entries.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -270,12 +344,13 @@ public final class ShareStore implements Closeable {
     } catch (IOException failure) {
       return CompletableFuture.failedFuture(failure);
     }
-    return (lane == Lane.BULK ? bulkQueue : interactiveQueue).appendEntries(purpose, entries);
+    return getQueue(lane).appendEntries(minFreeBytes, entries);
   }
 
   /** Recovers from a disk that another program filled. Any other cause stops the server. */
   private void restoreIndex() throws IOException {
-    DiskFullException.requireSpace(fileSystem, reservedBytes + 1);
+    DiskFullException.requireSpace(
+        fileSystem, WritePurpose.RECLAMATION.getMinFreeBytes(reservedBytes) + 1);
     if (bulkQueue.isIdle() && interactiveQueue.isIdle()) {
       try {
         index.reopenStore();
@@ -290,10 +365,11 @@ public final class ShareStore implements Closeable {
     index.requireWritable();
   }
 
-  private GroupCommit createQueue(Lane lane, RandomGenerator random, int serverNumber)
+  private GroupCommit createQueue(Lane lane, Environment environment, int serverNumber)
       throws IOException {
-    VolumeWriter writer = new VolumeWriter(fileSystem, lane, random, serverNumber, reservedBytes);
-    return new GroupCommit(scheduler, lane, writer, records -> indexBatch(lane, records));
+    VolumeWriter writer =
+        new VolumeWriter(fileSystem, lane, environment.random(), serverNumber, reservedBytes);
+    return new GroupCommit(environment.scheduler(), lane, writer, batch -> indexBatch(lane, batch));
   }
 
   private List<Entry> createShareEntries(FolderId folderId, List<ShareData> shares) {
@@ -305,33 +381,16 @@ public final class ShareStore implements Closeable {
         PackRange range = batch.getFirst();
         int start = range.offset() - share.range().offset();
         entries.add(
-            createShareEntry(
+            RecordFormat.createShareEntry(
                 folderId, range, share.data().substring(start, start + range.length())));
       }
     }
     return entries;
   }
 
-  static Entry createShareEntry(FolderId folderId, PackRange range, ByteString data) {
-    ShareRecord.Builder record =
-        ShareRecord.newBuilder()
-            .setPackHigh(range.packId().high())
-            .setPackLow(range.packId().low())
-            .setOffset(range.offset())
-            .setLength(range.length());
-    for (int offset = 0; offset < range.length(); offset += RecordFormat.BLOCK_BYTES) {
-      int end = Math.min(range.length(), offset + RecordFormat.BLOCK_BYTES);
-      record.addBlockChecksums(ShareMessages.computeChecksum(data.substring(offset, end)));
-    }
-    return new Entry(newMetadata(folderId).setShare(record).build(), data);
-  }
-
-  static RecordMetadata.Builder newMetadata(FolderId folderId) {
-    return RecordMetadata.newBuilder().setFolderId(folderId.value());
-  }
-
-  private void indexBatch(Lane lane, List<StoredRecord> records) throws IOException {
-    indexer.indexBatch(lane, records);
+  private void indexBatch(Lane lane, VolumeWriter.Batch batch) throws IOException {
+    indexer.indexBatch(lane, batch);
+    List<StoredRecord> records = batch.records();
     unsyncedRecordCount += records.size();
     unsyncedBytes += records.getLast().getEndPosition() - records.getFirst().dataPosition();
     if (unsyncedBytes > INDEX_SYNC_INTERVAL_BYTES

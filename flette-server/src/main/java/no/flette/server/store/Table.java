@@ -54,8 +54,10 @@ public enum Table {
   LOCATION('J'),
   /** No words: the number of rows in {@link #COMMIT}. */
   COMMIT_COUNT('I'),
-  /** No words: the total size of all extents. */
-  SHARE_BYTES('Z');
+  /** Folder: the total size of its extents. */
+  SHARE_BYTES('Z'),
+  /** Folder, first word of a key fingerprint: that node's recent uploads. */
+  UPLOAD_BYTES('u');
 
   private final byte prefix;
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PackRange;
 import no.flette.grid.FolderId;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileSystem;
@@ -20,17 +21,24 @@ import no.flette.server.proto.ExtentRow;
 import no.flette.server.proto.PreparedRow;
 import no.flette.server.proto.RecordMetadata;
 import no.flette.server.store.RecordFormat.Entry;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The steps that empty and delete a volume. Each is safe by itself: a copy is an ordinary record,
  * and a volume is deleted only after a durable index has no row that depends on it.
  */
 public final class VolumeCompactor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(VolumeCompactor.class);
   private static final int BATCH_ROW_COUNT = 256;
   private static final int BATCH_BYTES = 512 << 10;
 
   /** The outcome of one batch. It is the end of the volume if {@code byteCount} is 0. */
   public record Batch(long nextPosition, long byteCount) {}
+
+  /** The live ranges and the other live records of one batch. */
+  private record Contents(
+      Batch batch, Map<FolderId, List<PackRange>> shares, List<Entry> records) {}
 
   private final Scheduler scheduler;
   private final FileSystem fileSystem;
@@ -88,6 +96,38 @@ public final class VolumeCompactor {
 
   /** Copies the next live records. An unreadable share stays until it is repaired or collected. */
   public CompletableFuture<Batch> copyBatch(long volumeId, long fromPosition) {
+    Contents contents = listContents(volumeId, fromPosition);
+    List<CompletableFuture<Void>> writes = new ArrayList<>();
+    writes.add(store.appendEntries(Lane.INTERACTIVE, WritePurpose.COMPACTION, contents.records()));
+    contents.shares().forEach((folderId, ranges) -> writes.add(copyShares(folderId, ranges)));
+    return Futures.awaitAll(writes).thenApply(_ -> contents.batch());
+  }
+
+  /**
+   * Reads the next live shares, which flags their damage, and writes the other records again from
+   * the index. That write may fail, because a rebuilt index gets what it lacks from the peers.
+   */
+  CompletableFuture<Batch> verifyBatch(long volumeId, long fromPosition) {
+    Contents contents = listContents(volumeId, fromPosition);
+    List<CompletableFuture<Void>> steps = new ArrayList<>();
+    steps.add(
+        store
+            .appendEntries(Lane.INTERACTIVE, WritePurpose.DATA, contents.records())
+            .exceptionally(error -> {
+              LOGGER.debug(
+                  "Rewriting records of {} failed",
+                  Volumes.getPath(volumeId),
+                  Futures.requireIoException(error));
+              return null;
+            }));
+    contents
+        .shares()
+        .forEach((folderId, ranges) ->
+            steps.add(store.readShares(Lane.BULK, folderId, ranges).thenAccept(_ -> {})));
+    return Futures.awaitAll(steps).thenApply(_ -> contents.batch());
+  }
+
+  private Contents listContents(long volumeId, long fromPosition) {
     Map<FolderId, List<PackRange>> shares = new LinkedHashMap<>();
     List<Entry> records = new ArrayList<>();
     long nextPosition = fromPosition;
@@ -111,12 +151,7 @@ public final class VolumeCompactor {
         break;
       }
     }
-    List<CompletableFuture<Void>> writes = new ArrayList<>();
-    writes.add(store.appendEntries(Lane.INTERACTIVE, WritePurpose.COMPACTION, records));
-    shares.forEach((folderId, ranges) -> writes.add(copyShares(folderId, ranges)));
-    Batch batch = new Batch(nextPosition, byteCount);
-    return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> batch);
+    return new Contents(new Batch(nextPosition, byteCount), shares, records);
   }
 
   /** Deletes an ended volume, or fails if a row still depends on it. */
@@ -153,7 +188,7 @@ public final class VolumeCompactor {
           List<Entry> entries = new ArrayList<>();
           for (int i = 0; i < ranges.size(); i++) {
             if (!data.get(i).isEmpty()) {
-              Entry entry = ShareStore.createShareEntry(folderId, ranges.get(i), data.get(i));
+              Entry entry = RecordFormat.createShareEntry(folderId, ranges.get(i), data.get(i));
               entries.add(
                   new Entry(entry.metadata().toBuilder().setIsCopy(true).build(), entry.data()));
             }
@@ -164,7 +199,7 @@ public final class VolumeCompactor {
 
   /** The index has the whole content of every record that is not a share. */
   private RecordMetadata.Builder createMetadata(FolderId folderId, byte[] key) {
-    RecordMetadata.Builder metadata = ShareStore.newMetadata(folderId);
+    RecordMetadata.Builder metadata = RecordFormat.newMetadata(folderId);
     if (Table.PREPARED.containsKey(key)) {
       return metadata.setPrepare(index.requireMessage(key, PreparedRow.parser()).getRecord());
     }

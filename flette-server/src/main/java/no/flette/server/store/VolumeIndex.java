@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import no.flette.platform.store.KeyValueStore.Row;
 import no.flette.server.proto.Location;
 import no.flette.server.proto.VolumeRow;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that depend on each volume. Compaction copies only those, without reading the rest of
@@ -15,11 +16,16 @@ public final class VolumeIndex {
   /**
    * The space use of one volume.
    *
+   * @param stamp of the file, when it was last written or verified
    * @param liveBytes includes an upper bound on the headers of share records
    */
-  public record Usage(long volumeId, long size, long liveBytes) {
+  public record Usage(long volumeId, VolumeStamp stamp, long liveBytes) {
+    public long size() {
+      return stamp.size();
+    }
+
     public long getGarbageBytes() {
-      return Math.max(0, size - liveBytes);
+      return Math.max(0, size() - liveBytes);
     }
   }
 
@@ -41,7 +47,12 @@ public final class VolumeIndex {
     for (Row row : index.scanPrefix(prefix, prefix, Integer.MAX_VALUE)) {
       VolumeRow volume = index.parseRow(row, VolumeRow.parser());
       long volumeId = Table.readWord(row.key(), 0);
-      usages.put(volumeId, new Usage(volumeId, volume.getSize(), volume.getLiveBytes()));
+      usages.put(
+          volumeId,
+          new Usage(
+              volumeId,
+              new VolumeStamp(volume.getSize(), volume.getModifiedNanos()),
+              volume.getLiveBytes()));
     }
   }
 
@@ -75,8 +86,14 @@ public final class VolumeIndex {
     listener.run();
   }
 
-  void setSize(long volumeId, long size) {
-    putUsage(new Usage(volumeId, size, getUsage(volumeId).liveBytes()));
+  /** Returns null for a volume that is deleted. */
+  @Nullable VolumeStamp findStamp(long volumeId) {
+    Usage usage = usages.get(volumeId);
+    return usage == null ? null : usage.stamp();
+  }
+
+  void setStamp(long volumeId, VolumeStamp stamp) {
+    putUsage(new Usage(volumeId, stamp, getUsage(volumeId).liveBytes()));
   }
 
   void removeVolume(long volumeId) {
@@ -86,18 +103,22 @@ public final class VolumeIndex {
 
   private void addLiveBytes(long volumeId, long delta) {
     Usage usage = getUsage(volumeId);
-    putUsage(new Usage(volumeId, usage.size(), usage.liveBytes() + delta));
+    putUsage(new Usage(volumeId, usage.stamp(), usage.liveBytes() + delta));
   }
 
   private Usage getUsage(long volumeId) {
-    return usages.getOrDefault(volumeId, new Usage(volumeId, 0, 0));
+    return usages.getOrDefault(volumeId, new Usage(volumeId, VolumeStamp.ABSENT, 0));
   }
 
   private void putUsage(Usage usage) {
     usages.put(usage.volumeId(), usage);
     index.putMessage(
         Table.VOLUME.encodeKey(usage.volumeId()),
-        VolumeRow.newBuilder().setSize(usage.size()).setLiveBytes(usage.liveBytes()).build());
+        VolumeRow.newBuilder()
+            .setSize(usage.size())
+            .setModifiedNanos(usage.stamp().modifiedNanos())
+            .setLiveBytes(usage.liveBytes())
+            .build());
   }
 
   private static byte[] encodeKey(Location location) {

@@ -3,7 +3,10 @@ package no.flette.server.store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import no.flette.core.PackRange;
 import no.flette.grid.format.PackRanges;
 import no.flette.platform.fs.FileHandle;
@@ -11,18 +14,25 @@ import no.flette.server.proto.RecordMetadata;
 import no.flette.server.proto.ShareRecord;
 import no.flette.server.store.RecordFormat.StoredRecord;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Reads the records of a volume in order. A torn tail and a corrupt region are treated alike: the
- * scan continues at the next valid record, because each record is meaningful by itself. Blocking.
+ * Reads the records of a volume in order. A torn tail, a corrupt region and an unreadable sector
+ * are treated alike: the scan continues at the next valid record, because each record is meaningful
+ * by itself. Blocking.
  */
 final class VolumeScanner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(VolumeScanner.class);
   private static final int SEARCH_WINDOW_BYTES = 64 << 10;
+  private static final int SECTOR_BYTES = 4 << 10;
 
   private final FileHandle file;
   private final long volumeId;
   private final int serverNumber;
   private final long size;
+  // A disk can take seconds to fail a read, so each of these is tried only once.
+  private final Set<Long> unreadableSectors = new HashSet<>();
   private long position;
 
   VolumeScanner(FileHandle file, long volumeId, int serverNumber, long position)
@@ -48,16 +58,15 @@ final class VolumeScanner {
   }
 
   /** Returns the ranges of a share record whose blocks match their checksums. */
-  List<PackRange> findIntactRanges(StoredRecord record) throws IOException {
+  List<PackRange> findIntactRanges(StoredRecord record) {
     ShareRecord share = record.metadata().getShare();
     PackRange range = Extent.getRecordRange(share);
-    ByteBuffer data = ByteBuffer.allocate(range.length());
-    int readBytes = file.readBytes(record.dataPosition(), data.array(), 0, range.length());
+    ByteBuffer data = readBytes(record.dataPosition(), range.length());
     List<PackRange> blocks = new ArrayList<>();
     for (int block = 0; block < share.getBlockChecksumsCount(); block++) {
       int offset = block * RecordFormat.BLOCK_BYTES;
       int length = Math.min(RecordFormat.BLOCK_BYTES, range.length() - offset);
-      if (offset + length <= readBytes
+      if (record.dataPosition() + offset + length <= size
           && RecordFormat.computeBlockChecksum(data, offset) == share.getBlockChecksums(block)) {
         blocks.add(new PackRange(range.packId(), range.offset() + offset, length));
       }
@@ -94,7 +103,7 @@ final class VolumeScanner {
   }
 
   /** Returns the first position of the magic number from {@code start}, or the volume size. */
-  private long findMagic(long start) throws IOException {
+  private long findMagic(long start) {
     for (long base = start; base < size; base += SEARCH_WINDOW_BYTES) {
       ByteBuffer window = readBytes(base, SEARCH_WINDOW_BYTES + Integer.BYTES);
       for (int offset = 0; offset < SEARCH_WINDOW_BYTES; offset++) {
@@ -106,10 +115,38 @@ final class VolumeScanner {
     return size;
   }
 
-  /** Bytes past the end of the volume are zero. */
-  private ByteBuffer readBytes(long start, int length) throws IOException {
-    ByteBuffer bytes = ByteBuffer.allocate(length);
-    file.readBytes(start, bytes.array(), 0, length);
-    return bytes;
+  /** Unreadable bytes and those past the end of the volume are zero. */
+  private ByteBuffer readBytes(long start, int length) {
+    byte[] bytes = new byte[length];
+    try {
+      file.readBytes(start, bytes, 0, length);
+    } catch (IOException _) {
+      for (int offset = 0; offset < length && start + offset < size; ) {
+        int count = (int) Math.min(length - offset, SECTOR_BYTES - (start + offset) % SECTOR_BYTES);
+        if (!readWithinSector(start + offset, bytes, offset, count)) {
+          Arrays.fill(bytes, offset, offset + count, (byte) 0);
+        }
+        offset += count;
+      }
+    }
+    return ByteBuffer.wrap(bytes);
+  }
+
+  private boolean readWithinSector(long start, byte[] bytes, int offset, int length) {
+    if (unreadableSectors.contains(start / SECTOR_BYTES)) {
+      return false;
+    }
+    try {
+      file.readBytes(start, bytes, offset, length);
+      return true;
+    } catch (IOException failure) {
+      LOGGER.warn(
+          "Skipping the sector at {} of {}: {}",
+          start,
+          Volumes.getPath(volumeId),
+          failure.toString());
+      unreadableSectors.add(start / SECTOR_BYTES);
+      return false;
+    }
   }
 }

@@ -17,11 +17,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each run starts a new volume, so no record ever follows a torn tail. A volume is also
  * abandoned after any failure: the kernel may mark pages clean when an fsync fails, so a later
- * fsync of the same file proves nothing about them.
+ * fsync of the same file proves nothing about them. The same holds after another program has
+ * changed it.
  */
 final class VolumeWriter {
 
   private static final int BUFFER_BYTES = 64 << 10;
+
+  /** Durable records, and the stamp of their volume after the write. */
+  record Batch(List<StoredRecord> records, VolumeStamp stamp) {}
 
   private final FileSystem fileSystem;
   private final Lane lane;
@@ -31,7 +35,7 @@ final class VolumeWriter {
   private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
   private @Nullable FileHandle volume;
   private long volumeId;
-  private long durableSize;
+  private VolumeStamp durable = VolumeStamp.ABSENT;
   private long writtenSize;
 
   VolumeWriter(
@@ -49,23 +53,35 @@ final class VolumeWriter {
     this.volumeId = Volumes.listIds(fileSystem, lane).stream().reduce(0L, Math::max);
   }
 
-  /** Makes {@code entries} durable with one fsync. */
-  List<StoredRecord> appendBatch(WritePurpose purpose, List<Entry> entries) throws IOException {
-    long requiredBytes =
-        entries.stream().mapToLong(Entry::getSize).sum() + purpose.getMinFreeBytes(reservedBytes);
+  long getUsableBytes() throws IOException {
+    return fileSystem.getUsableBytes();
+  }
+
+  /**
+   * Makes {@code entries} durable with one fsync.
+   *
+   * @param requiredBytes the free space below which a failure is reported as a full disk
+   */
+  Batch appendBatch(List<Entry> entries, long requiredBytes) throws IOException {
     boolean startsVolume =
-        durableSize >= Volumes.getTargetBytes(reservedBytes)
-            || entries.stream().anyMatch(entry -> entry.metadata().getStartsVolume());
-    DiskFullException.requireSpace(fileSystem, requiredBytes);
+        durable.size() >= Volumes.getTargetBytes(reservedBytes)
+            || entries.stream().anyMatch(entry -> entry.metadata().getStartsVolume())
+            || (volume != null && !durable.equals(VolumeStamp.readStamp(fileSystem, volumeId)));
     try {
       FileHandle file = volume != null && !startsVolume ? volume : createVolume();
       List<StoredRecord> records = writeEntries(file, entries);
       file.syncFile();
-      if (durableSize == 0) {
+      if (durable.size() == 0) {
         fileSystem.syncPaths(List.of(Volumes.DIRECTORY));
       }
-      durableSize = writtenSize;
-      return records;
+      VolumeStamp stamp = VolumeStamp.readStamp(fileSystem, volumeId);
+      if (stamp.size() != writtenSize) {
+        throw new IOException(
+            "%s has %d bytes after a write; expected %d"
+                .formatted(Volumes.getPath(volumeId), stamp.size(), writtenSize));
+      }
+      durable = stamp;
+      return new Batch(records, stamp);
     } catch (IOException failure) {
       abandonVolume(failure);
       DiskFullException.requireSpace(fileSystem, requiredBytes);
@@ -84,7 +100,7 @@ final class VolumeWriter {
   private FileHandle createVolume() throws IOException {
     close();
     volumeId = Volumes.createNextId(volumeId, lane, random.nextInt());
-    durableSize = 0;
+    durable = VolumeStamp.ABSENT;
     writtenSize = 0;
     volume = fileSystem.openFile(Volumes.getPath(volumeId), FileSystem.OpenMode.CREATE_NEW);
     return volume;
@@ -134,10 +150,10 @@ final class VolumeWriter {
     }
     volume = null;
     try (file) {
-      if (durableSize == 0) {
+      if (durable.size() == 0) {
         fileSystem.deleteFile(Volumes.getPath(volumeId));
       } else {
-        file.truncateFile(durableSize);
+        file.truncateFile(durable.size());
       }
     } catch (IOException cleanupFailure) {
       failure.addSuppressed(cleanupFailure);

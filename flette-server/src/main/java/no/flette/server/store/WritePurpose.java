@@ -1,11 +1,17 @@
 package no.flette.server.store;
 
+import java.util.List;
+import no.flette.core.PackRange;
+import no.flette.grid.format.PackRanges;
+
 /** Decides how much of the reserve a write may use, so that a full server can still free space. */
 public enum WritePurpose {
   /** Uses none of the reserve. */
   DATA(8),
-  /** A checkpoint or its pages, without which nothing is collected. Uses up to half. */
-  CHECKPOINT(4),
+  /** Commits, aborts or repairs what the server has accepted. Uses up to an eighth. */
+  COMPLETION(7),
+  /** Deletes and checkpoints, without which nothing is collected. Uses up to half. */
+  RECLAMATION(4),
   /** Leaves an eighth for the index. */
   COMPACTION(1);
 
@@ -13,6 +19,11 @@ public enum WritePurpose {
 
   WritePurpose(int remainingEighths) {
     this.remainingEighths = remainingEighths;
+  }
+
+  /** Returns this purpose, or {@link #RECLAMATION} if all of {@code ranges} are for that. */
+  public WritePurpose raiseFor(List<PackRange> ranges) {
+    return PackRanges.isForReclamation(ranges) ? RECLAMATION : this;
   }
 
   /** Returns the free space that must remain after the write. */

@@ -99,6 +99,24 @@ class ShareStoreTest {
   }
 
   @Test
+  void indexOfVersion2IsMigratedInPlace() throws IOException {
+    world.awaitResult(putRange(Lane.BULK, new PackRange(PACK_ID, 0, 1000)));
+    store.getRepairProgress().markIntact();
+    Index index = store.getIndex();
+    index.putLong(Table.FORMAT.encodeKey(), 2 << 8 | 3);
+    index.deleteKey(Table.SHARE_BYTES.encodeKey(FOLDER_ID.value()));
+    index.putLong(Table.SHARE_BYTES.encodeKey(), 1000);
+    index.commitWrites();
+    store.close();
+
+    openStore("index");
+
+    assertThat(store.getRepairProgress().isIntact()).isTrue();
+    assertThat(store.getExtents().getShareBytes(FOLDER_ID)).isEqualTo(1000);
+    assertThat(store.getExtents().getShareBytes()).isEqualTo(1000);
+  }
+
+  @Test
   void everyTruncationKeepsTheEarlierRecord() throws IOException {
     PackRange first = new PackRange(PACK_ID, 0, 10);
     PackRange second = new PackRange(PACK_ID, 10, 10);
@@ -140,7 +158,11 @@ class ShareStoreTest {
   }
 
   private CompletableFuture<Void> putRange(Lane lane, PackRange range) {
-    return store.putShares(lane, FOLDER_ID, List.of(new ShareData(range, getBytes(range))));
+    return store.putShares(
+        lane,
+        WriteOrigin.ofServer(WritePurpose.DATA),
+        FOLDER_ID,
+        List.of(new ShareData(range, getBytes(range))));
   }
 
   private ByteString readRange(PackRange range) throws IOException {

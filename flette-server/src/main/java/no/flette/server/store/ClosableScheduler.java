@@ -1,4 +1,4 @@
-package no.flette.server;
+package no.flette.server.store;
 
 import java.time.Duration;
 import java.util.LinkedHashSet;

@@ -1,0 +1,27 @@
+package no.flette.server.store;
+
+import com.google.protobuf.ByteString;
+import no.flette.core.ServerSet;
+import no.flette.grid.format.WireTypes;
+
+/**
+ * The servers from which the holders of a segment are selected.
+ *
+ * @param available those that are neither missing nor draining
+ * @param full those that keep the shares for which they are listed, and take no others
+ */
+public record Availability(ServerSet available, ServerSet full) {
+  /** Returns the servers that can hold a segment whose listed holders are {@code listed}. */
+  public ServerSet getCandidates(ServerSet listed) {
+    return new ServerSet(
+        available.numbers().stream()
+            .filter(number -> listed.numbers().contains(number) || !full.numbers().contains(number))
+            .toList());
+  }
+
+  /** Compares with the fields of a row. */
+  public boolean equalsEncoded(ByteString availableServers, ByteString fullServers) {
+    return availableServers.equals(WireTypes.toProto(available))
+        && fullServers.equals(WireTypes.toProto(full));
+  }
+}

@@ -1,0 +1,80 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import no.flette.server.config.ServerConfig;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
+import no.flette.testkit.simulator.SimulatedServer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One device saves until the servers refuse it. */
+class FullGridScenarioTest {
+  private static final int RESERVED_BYTES = 4 << 20;
+  private static final int FREE_BYTES = 8 << 20;
+  private static final Duration RETENTION = Duration.ofMinutes(10);
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<String> paths = new ArrayList<>();
+  private final SimulatedCluster cluster = new SimulatedCluster(1, 10, 2, RETENTION);
+  private final SimulatedDevice bulkWriter = cluster.getDevice(0);
+  private final SimulatedDevice otherWriter = cluster.getDevice(1);
+
+  @BeforeEach
+  void fillGrid() throws IOException {
+    for (SimulatedServer server : cluster.getServers()) {
+      server.setConfig(ServerConfig.DEFAULT.withReservedBytes(RESERVED_BYTES));
+      server.getDisk().setUsableBytes(RESERVED_BYTES + FREE_BYTES);
+    }
+    cluster.startAll();
+    cluster.awaitSynced();
+    for (int size : List.of(4_000_000, 400_000, 40_000)) {
+      do {
+        paths.add(paths.size() + ".bin");
+      } while (trySave(bulkWriter, paths.getLast(), size));
+      bulkWriter.getDisk().deleteFile(paths.removeLast());
+    }
+    cluster.awaitSynced();
+  }
+
+  @Test
+  void anotherDeviceCanSaveAlsoAfterTheServersRestart() throws IOException {
+    for (SimulatedServer server : cluster.getServers()) {
+      server.restartProcess();
+    }
+    cluster.startServers();
+
+    assertThat(trySave(bulkWriter, "refused.bin", 150_000)).isFalse();
+    assertThat(bulkWriter.getFolderStatus().toString()).contains("the disk is full");
+    assertThat(trySave(otherWriter, "plan.dwg", 150_000)).isTrue();
+  }
+
+  @Test
+  void deletesPassARefusedSaveAndFreeSpaceForIt() throws IOException {
+    cluster.getServers().forEach(server -> server.getDisk().setUsableBytes(RESERVED_BYTES * 3 / 4));
+    assertThat(trySave(otherWriter, "plan.dwg", 10_000)).isFalse();
+
+    for (String path : paths) {
+      otherWriter.getDisk().deleteFile(path);
+    }
+    cluster.getWorld().runFor(RETENTION.multipliedBy(2));
+
+    assertThat(bulkWriter.listEntries()).containsOnlyKeys("plan.dwg");
+    assertThat(trySave(bulkWriter, "large.bin", 4_000_000)).isTrue();
+  }
+
+  /** Returns whether the new file reaches all devices. */
+  private boolean trySave(SimulatedDevice device, String path, int size) throws IOException {
+    byte[] content = new byte[size];
+    random.nextBytes(content);
+    device.getDisk().writeFile(path, content);
+    cluster.getWorld().runFor(Duration.ofSeconds(15));
+    return cluster.getDevices().stream().allMatch(reader -> reader.listEntries().containsKey(path));
+  }
+}
