@@ -3,10 +3,18 @@ package no.flette.core;
 /** What a version puts at its path. */
 public sealed interface Item {
   /** A regular file. */
-  record File(Content content, long modifiedNanos, boolean isExecutable) implements Item {}
+  record File(Content content, long modifiedNanos, Permissions permissions) implements Item {
+    public File(Content content, long modifiedNanos, boolean isExecutable) {
+      this(content, modifiedNanos, Permissions.of(isExecutable, false, false));
+    }
+  }
 
   /** A directory. Its children are separate paths. */
-  record Directory() implements Item {}
+  record Directory(Permissions permissions) implements Item {
+    public Directory() {
+      this(Permissions.DEFAULT);
+    }
+  }
 
   /** A symbolic link. The target is opaque and never followed. */
   record Symlink(String target) implements Item {}
@@ -28,6 +36,18 @@ public sealed interface Item {
 
   /** A new modification time of the content version {@code versionDot}. */
   record ModifiedTime(Dot versionDot, long modifiedNanos) implements Attribute {}
+
+  default Permissions permissions() {
+    return Permissions.DEFAULT;
+  }
+
+  /** Returns whether the permissions and, of two files, the modification times are equal. */
+  default boolean hasAttributesOf(Item other) {
+    return permissions().equals(other.permissions())
+        && !(this instanceof File file
+            && other instanceof File otherFile
+            && file.modifiedNanos() != otherFile.modifiedNanos());
+  }
 
   /** Returns the size of a regular file in bytes, and 0 for any other item. */
   default long getFileSize() {

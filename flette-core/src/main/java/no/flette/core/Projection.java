@@ -47,7 +47,9 @@ public record Projection(boolean isDirectory, @Nullable Sibling main, List<Sibli
           getContentKey(version),
           toSibling(version),
           (higher, lower) ->
-              new Sibling(higher.version(), higher.dots().computeUnion(lower.dots())));
+              new Sibling(
+                  selectShown(higher.version(), lower.version()),
+                  higher.dots().computeUnion(lower.dots())));
     }
     boolean isDirectory = hasLiveDescendants || siblings.containsKey(DIRECTORY);
     Sibling main =
@@ -62,11 +64,22 @@ public record Projection(boolean isDirectory, @Nullable Sibling main, List<Sibli
         .orElse(ranked.getFirst());
   }
 
+  /** Of two versions with equal content, one that is owner-only is shown whatever its rank. */
+  private static Version selectShown(Version higher, Version lower) {
+    return lower.item().permissions().isOwnerOnly() && !higher.item().permissions().isOwnerOnly()
+        ? lower
+        : higher;
+  }
+
   private static Sibling toSibling(Version version) {
     return new Sibling(version, DotSet.of(version.dot()));
   }
 
   private static Object getContentKey(Version version) {
-    return version.item() instanceof Item.File file ? file.content().hash() : version.item();
+    return switch (version.item()) {
+      case Item.File file -> file.content().hash();
+      case Item.Directory _ -> DIRECTORY;
+      default -> version.item();
+    };
   }
 }

@@ -57,7 +57,7 @@ public record Version(
             author,
             timeMillis,
             rank,
-            new Item.File(file.content(), modifiedNanos, file.isExecutable()),
+            new Item.File(file.content(), modifiedNanos, file.permissions()),
             holders,
             lineage,
             homePath)

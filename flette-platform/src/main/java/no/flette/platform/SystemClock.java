@@ -1,6 +1,6 @@
 package no.flette.platform;
 
-import no.flette.platform.fs.Uptime;
+import no.flette.platform.os.Uptime;
 
 /** The operating system's clocks. */
 public final class SystemClock implements Clock {

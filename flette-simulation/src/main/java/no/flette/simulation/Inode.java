@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import no.flette.core.Permissions;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ final class Inode {
   String symlinkTarget = "";
   long modifiedNanos;
   long changeNanos;
-  boolean isExecutable;
+  Permissions permissions = Permissions.DEFAULT;
   boolean isUnreadable;
   boolean isMountPoint;
   int writerCount;
@@ -31,7 +32,7 @@ final class Inode {
 
   private long syncedModifiedNanos;
   private long syncedChangeNanos;
-  private boolean isSyncedExecutable;
+  private Permissions syncedPermissions = Permissions.DEFAULT;
 
   Inode(long number, FileStat.Type type, long nowNanos) {
     this.number = number;
@@ -76,7 +77,7 @@ final class Inode {
     data.syncData();
     syncedModifiedNanos = modifiedNanos;
     syncedChangeNanos = changeNanos;
-    isSyncedExecutable = isExecutable;
+    syncedPermissions = permissions;
   }
 
   void losePower(RandomGenerator random) {
@@ -84,7 +85,7 @@ final class Inode {
     if (random.nextBoolean()) {
       modifiedNanos = syncedModifiedNanos;
       changeNanos = syncedChangeNanos;
-      isExecutable = isSyncedExecutable;
+      permissions = syncedPermissions;
     }
     syncInode();
   }
@@ -95,7 +96,7 @@ final class Inode {
     copy.data.writeBytes(0, ByteBuffer.wrap(data.toByteArray()));
     copy.symlinkTarget = symlinkTarget;
     copy.modifiedNanos = modifiedNanos;
-    copy.isExecutable = isExecutable;
+    copy.permissions = permissions;
     copy.isMountPoint = isMountPoint;
     copy.syncInode();
     children.forEach(

@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
 import no.flette.platform.Clock;
 import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.NoSpaceException;
 import no.flette.platform.fs.Watcher;
 import no.flette.simulation.Inode.Location;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ final class InodeTree {
   /** While not null, collects each inode that is changed or moved. */
   @Nullable List<Inode> changedInodes;
 
+  Permissions defaultPermissions = Permissions.DEFAULT;
   long timestampTickNanos = 4_000_000;
   long usableBytes = 1L << 40;
   long nextInodeNumber = 2;
@@ -53,7 +56,16 @@ final class InodeTree {
   }
 
   Inode allocateInode(FileStat.Type type) {
-    return new Inode(nextInodeNumber++, type, getTimestampNanos());
+    Inode inode = new Inode(nextInodeNumber++, type, getTimestampNanos());
+    inode.permissions = type == FileStat.Type.SYMLINK ? Permissions.DEFAULT : defaultPermissions;
+    inode.syncInode();
+    return inode;
+  }
+
+  void setPermissions(Inode inode, Permissions permissions) {
+    inode.permissions = Permissions.of(permissions.bits() | defaultPermissions.bits());
+    inode.changeNanos = getTimestampNanos();
+    notifyWatchers(inode, Watcher.Kind.CHANGED);
   }
 
   /** Resolves {@code path}. Unless {@code isExact}, any spelling that the profile folds matches. */
@@ -138,12 +150,12 @@ final class InodeTree {
         inode.modifiedNanos,
         isPosix ? inode.changeNanos : 0,
         isPosix ? inode.number : 0,
-        isPosix && inode.isExecutable,
+        isPosix ? inode.permissions : Permissions.of(false, false, inode.permissions.isReadOnly()),
         isOnOtherMount(inode));
   }
 
   static FileSystemException createDiskFullException(String path) {
-    return new FileSystemException(path, null, "No space left on device");
+    return new NoSpaceException(path);
   }
 
   private static boolean isOnOtherMount(@Nullable Inode inode) {

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import no.flette.core.Permissions;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileHandle;
@@ -76,6 +77,25 @@ final class ProcessFileSystem implements FileSystem {
   public void replaceFile(String source, String target, String displaced) throws IOException {
     runHook(Operation.REPLACE, target);
     disk.replaceFile(source, target, displaced, () -> runHook(Operation.RENAME, source));
+  }
+
+  @Override
+  public void setPermissions(String path, Permissions permissions) throws IOException {
+    runHook(Operation.WRITE, path);
+    disk.setPermissions(path, permissions);
+  }
+
+  @Override
+  public void inheritAccess(String source, String target, Permissions permissions)
+      throws IOException {
+    process.requireAlive();
+    disk.inheritAccess(source, target, permissions);
+  }
+
+  @Override
+  public void makePrivate(String directory) throws IOException {
+    process.requireAlive();
+    disk.makePrivate(directory);
   }
 
   @Override
@@ -196,9 +216,9 @@ final class ProcessFileSystem implements FileSystem {
     }
 
     @Override
-    public void setAttributes(long modifiedNanos, boolean isExecutable) throws IOException {
+    public void setAttributes(long modifiedNanos, Permissions permissions) throws IOException {
       runHook(Operation.SET_ATTRIBUTES, path);
-      delegate.setAttributes(modifiedNanos, isExecutable);
+      delegate.setAttributes(modifiedNanos, permissions);
     }
 
     @Override

@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
 import no.flette.platform.Clock;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.DirectoryEntry;
@@ -137,6 +138,27 @@ public final class SimulatedDisk implements FileSystem {
     tree.moveInode(exchange, oldInode, sourceLocation);
     betweenRenames.run();
     renamePath(source, displaced);
+  }
+
+  @Override
+  public void setPermissions(String path, Permissions permissions) throws IOException {
+    tree.setPermissions(tree.requireInode(path), permissions);
+  }
+
+  @Override
+  public void inheritAccess(String source, String target, Permissions permissions)
+      throws IOException {
+    Inode inode = tree.requireInode(source);
+    Permissions inherited = Permissions.of(permissions.bits() | tree.defaultPermissions.bits());
+    if (inode.type != FileStat.Type.SYMLINK && !inode.permissions.equals(inherited)) {
+      tree.setPermissions(inode, inherited);
+      inode.syncInode();
+    }
+  }
+
+  @Override
+  public void makePrivate(String directory) throws IOException {
+    tree.requireInode(directory).permissions = Permissions.of(Permissions.OWNER_ONLY);
   }
 
   @Override
@@ -326,6 +348,11 @@ public final class SimulatedDisk implements FileSystem {
   /** Makes {@link #probeWriters} return {@link WriterState#UNKNOWN}, as on a network drive. */
   public void setWritersUnknown(boolean areWritersUnknown) {
     this.areWritersUnknown = areWritersUnknown;
+  }
+
+  /** Makes new files and directories owner-only, as a umask of 077 does. */
+  public void restrictUmask() {
+    tree.defaultPermissions = Permissions.of(Permissions.OWNER_ONLY);
   }
 
   public void setWatcherFaults(WatcherFaults faults) {

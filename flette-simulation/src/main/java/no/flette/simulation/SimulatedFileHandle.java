@@ -3,6 +3,7 @@ package no.flette.simulation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import no.flette.core.Permissions;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.Watcher;
@@ -67,12 +68,10 @@ final class SimulatedFileHandle implements FileHandle {
   }
 
   @Override
-  public void setAttributes(long modifiedNanos, boolean isExecutable) throws IOException {
+  public void setAttributes(long modifiedNanos, Permissions permissions) throws IOException {
     requireOpen();
     inode.modifiedNanos = modifiedNanos;
-    inode.changeNanos = tree.getTimestampNanos();
-    inode.isExecutable = isExecutable;
-    tree.notifyWatchers(inode, Watcher.Kind.CHANGED);
+    tree.setPermissions(inode, permissions);
   }
 
   @Override

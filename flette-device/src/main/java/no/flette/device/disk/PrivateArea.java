@@ -1,16 +1,17 @@
 package no.flette.device.disk;
 
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import no.flette.core.PathKeys;
 import no.flette.platform.Lane;
-import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
+import org.slf4j.LoggerFactory;
 
 /**
  * The directories in {@code .flette} for staged, displaced and spooled files. They are on the
@@ -44,22 +45,35 @@ public final class PrivateArea {
   public static void prepareDirectories(FileSystem fileSystem, Set<String> usedPaths)
       throws IOException {
     FileOperations.ensureDirectory(fileSystem, ROOT);
+    fileSystem.makePrivate(PathKeys.METADATA_DIRECTORY);
     for (int index = 0; index <= BULK_DIRECTORY_COUNT; index++) {
       String directory = getDirectory(index);
       FileOperations.ensureDirectory(fileSystem, directory);
-      for (DirectoryEntry entry : fileSystem.listDirectory(directory)) {
-        String path = PathKeys.joinPath(directory, entry.name());
-        if (usedPaths.contains(path) || entry.stat() == null) {
-          continue;
-        }
-        if (entry.stat().type() != FileStat.Type.DIRECTORY) {
-          fileSystem.deleteFile(path);
-        } else if (fileSystem.listNames(path).isEmpty()) {
-          fileSystem.deleteDirectory(path);
-        }
-      }
+      fileSystem.makePrivate(directory);
+      discardFiles(
+          fileSystem,
+          fileSystem.listNames(directory).stream()
+              .map(name -> PathKeys.joinPath(directory, name))
+              .filter(path -> !usedPaths.contains(path))
+              .toList());
     }
     fileSystem.syncPaths(List.of(ROOT, PathKeys.METADATA_DIRECTORY));
+  }
+
+  /** Deletes private files. One that remains is only garbage, which the next start retries. */
+  static void discardFiles(FileSystem fileSystem, Collection<String> privatePaths) {
+    for (String path : privatePaths) {
+      try {
+        FileStat stat = fileSystem.statPath(path);
+        if (stat != null && stat.type() == FileStat.Type.DIRECTORY) {
+          fileSystem.deleteDirectory(path);
+        } else if (stat != null) {
+          fileSystem.deleteFile(path);
+        }
+      } catch (IOException e) {
+        LoggerFactory.getLogger(PrivateArea.class).debug("cannot delete {}", path, e);
+      }
+    }
   }
 
   static boolean hasFiles(FileSystem fileSystem) throws IOException {

@@ -14,7 +14,6 @@ import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * Blocking, thread-safe reads of a working copy that the scanner, publisher and installer share.
@@ -83,20 +82,9 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, String markerPath)
     }
   }
 
-  /** Deletes private files. One that remains is only garbage, which the next start deletes. */
+  /** Deletes private files as far as possible. */
   public void discardFiles(Collection<String> privatePaths) {
-    for (String path : privatePaths) {
-      try {
-        FileStat stat = fileSystem.statPath(path);
-        if (stat != null && stat.type() == FileStat.Type.DIRECTORY) {
-          fileSystem.deleteDirectory(path);
-        } else if (stat != null) {
-          fileSystem.deleteFile(path);
-        }
-      } catch (IOException e) {
-        LoggerFactory.getLogger(WorkingCopy.class).debug("cannot delete {}", path, e);
-      }
-    }
+    PrivateArea.discardFiles(fileSystem, privatePaths);
   }
 
   /** Returns why an entry of this type cannot be synced, if it cannot. */

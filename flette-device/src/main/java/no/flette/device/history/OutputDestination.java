@@ -189,7 +189,7 @@ final class OutputDestination implements Destination {
   }
 
   private static void setAttributes(Download download, FileHandle file) throws IOException {
-    file.setAttributes(download.getItem().modifiedNanos(), download.getItem().isExecutable());
+    file.setAttributes(download.getItem().modifiedNanos(), download.getItem().permissions());
   }
 
   private CompletableFuture<Void> runOnWorker(Lane lane, Workers.Action action) {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
@@ -77,9 +78,11 @@ public final class DirectoryDigests {
   }
 
   private static int encodeType(FileStat stat) {
+    Permissions permissions = stat.permissions();
+    int flags = (permissions.isOwnerOnly() ? 8 : 0) | (permissions.isReadOnly() ? 16 : 0);
     return switch (stat.type()) {
-      case FILE -> stat.isExecutable() ? 2 : 1;
-      case DIRECTORY -> stat.isMountPoint() ? 4 : 3;
+      case FILE -> flags | (permissions.isExecutable() ? 2 : 1);
+      case DIRECTORY -> flags | (stat.isMountPoint() ? 4 : 3);
       case SYMLINK -> 5;
       case OTHER -> 6;
     };

@@ -5,6 +5,7 @@ import java.util.List;
 import no.flette.core.Content;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
+import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.WireTypes;
@@ -29,6 +30,9 @@ final class LocalFileRows {
   private static final int IS_EXECUTABLE = 1 << 2;
   private static final int IS_RACY = 1 << 3;
   private static final int HAS_HASH = 1 << 4;
+  private static final int HAS_ALL_PERMISSIONS = 1 << 5;
+  private static final int IS_OWNER_ONLY = 1 << 6;
+  private static final int IS_READ_ONLY = 1 << 7;
 
   /** Special files are never indexed. */
   private static final List<FileStat.Type> TYPES =
@@ -109,7 +113,7 @@ final class LocalFileRows {
     boolean hasHash = !snapshot.hash().equals(file.content().hash());
     row.writeNumber(
         TYPES.indexOf(stat.type())
-            | (stat.isExecutable() ? IS_EXECUTABLE : 0)
+            | encodePermissions(stat.permissions())
             | (snapshot.isRacy() ? IS_RACY : 0)
             | (hasHash ? HAS_HASH : 0));
     row.writeSignedNumber(stat.size() - file.content().size());
@@ -133,7 +137,7 @@ final class LocalFileRows {
             row.readSignedNumber() + file.modifiedNanos(),
             row.readLong(),
             row.readNumber(),
-            (flags & IS_EXECUTABLE) != 0,
+            decodePermissions(flags),
             false);
     return new Snapshot(
         stat,
@@ -143,5 +147,20 @@ final class LocalFileRows {
 
   private static Item.File getFile(@Nullable Version version) {
     return version != null && version.item() instanceof Item.File file ? file : NO_FILE;
+  }
+
+  private static int encodePermissions(Permissions permissions) {
+    return (permissions.isExecutable() ? IS_EXECUTABLE : 0)
+        | (permissions.isOwnerOnly() ? IS_OWNER_ONLY : 0)
+        | (permissions.isReadOnly() ? IS_READ_ONLY : 0)
+        | (permissions.isPartial() ? 0 : HAS_ALL_PERMISSIONS);
+  }
+
+  private static Permissions decodePermissions(int flags) {
+    return Permissions.of(
+        ((flags & IS_EXECUTABLE) != 0 ? Permissions.EXECUTABLE : 0)
+            | ((flags & IS_OWNER_ONLY) != 0 ? Permissions.OWNER_ONLY : 0)
+            | ((flags & IS_READ_ONLY) != 0 ? Permissions.READ_ONLY : 0)
+            | ((flags & HAS_ALL_PERMISSIONS) != 0 ? 0 : Permissions.PARTIAL));
   }
 }

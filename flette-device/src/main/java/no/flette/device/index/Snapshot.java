@@ -4,7 +4,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import no.flette.core.Hash;
 import no.flette.core.Item;
+import no.flette.core.Permissions;
+import no.flette.core.Version;
 import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An observation of a directory entry.
@@ -19,10 +22,12 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
   private static final List<Long> TIMESTAMP_PRECISIONS_NANOS =
       List.of(100L, 1_000L, 1_000_000L, 10_000_000L, 1_000_000_000L, 2_000_000_000L);
 
-  /** Returns the snapshot of a directory, whose metadata is not synced. */
-  public static Snapshot ofDirectory() {
+  /** Returns the snapshot of a directory, whose other metadata is not synced. */
+  public static Snapshot ofDirectory(Permissions permissions) {
     return new Snapshot(
-        new FileStat(FileStat.Type.DIRECTORY, 0, 0, 0, 0, false, false), DIRECTORY_HASH, false);
+        new FileStat(FileStat.Type.DIRECTORY, 0, 0, 0, 0, permissions, false),
+        DIRECTORY_HASH,
+        false);
   }
 
   public static Hash getHash(Item item) {
@@ -68,8 +73,11 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
    * disk may have rounded the modification time, which must not count as an edit.
    */
   public boolean hasAttributesOf(FileStat current) {
+    if (isDirectory()) {
+      return stat.permissions().matchesRecorded(current.permissions());
+    }
     long differenceNanos = Math.abs(current.modifiedNanos() - stat.modifiedNanos());
-    return current.isExecutable() == stat.isExecutable()
+    return current.permissions().bits() == (stat.permissions().bits() & Permissions.ALL_BITS)
         && (differenceNanos == 0
             || TIMESTAMP_PRECISIONS_NANOS.stream()
                 .anyMatch(precision ->
@@ -78,20 +86,30 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
 
   /** Returns whether {@code current} shows no sign of a change since this observation. */
   public boolean matchesStat(FileStat current) {
-    if (current.type() != stat.type()) {
+    if (current.type() != stat.type()
+        || !stat.permissions().matchesRecorded(current.permissions())) {
       return false;
     }
     return isDirectory()
         || (current.size() == stat.size()
             && current.modifiedNanos() == stat.modifiedNanos()
             && current.changeNanos() == stat.changeNanos()
-            && current.inode() == stat.inode()
-            && current.isExecutable() == stat.isExecutable());
+            && current.inode() == stat.inode());
   }
 
   /** Returns whether {@code current} proves that the content is unchanged. */
   public boolean isCurrent(FileStat current) {
-    return !isRacy && matchesStat(current);
+    // A directory has no change time that would reveal a later change of unrecorded permissions.
+    return !isRacy && matchesStat(current) && !(isDirectory() && stat.permissions().isPartial());
+  }
+
+  /**
+   * Returns the permissions to publish for an entry that showed {@code version} and has changed.
+   */
+  public Permissions derivePermissions(@Nullable Version version, FileStat current) {
+    return version == null || current.type() != getType(version.item())
+        ? current.permissions()
+        : version.item().permissions().applyChange(stat.permissions(), current.permissions());
   }
 
   public Snapshot markRacy() {

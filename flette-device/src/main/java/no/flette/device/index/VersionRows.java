@@ -11,6 +11,7 @@ import no.flette.core.Item;
 import no.flette.core.Lineage;
 import no.flette.core.PackId;
 import no.flette.core.PackRange;
+import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.WireTypes;
@@ -28,6 +29,10 @@ final class VersionRows {
 
   /** Precedes the kind of a version that is not the creation of a file at the row's path. */
   private static final int LINEAGE = 34;
+
+  // Flags above the kind.
+  private static final int IS_OWNER_ONLY = 1 << 2;
+  private static final int IS_READ_ONLY = 1 << 3;
 
   private VersionRows() {}
 
@@ -50,6 +55,10 @@ final class VersionRows {
     row.writeNumber(version.timeMillis());
     row.writeSignedNumber(version.rank() - version.timeMillis());
     row.writeBytes(WireTypes.toProto(version.holders()).toByteArray());
+    Permissions permissions = version.item().permissions();
+    int flags =
+        (permissions.isOwnerOnly() ? IS_OWNER_ONLY : 0)
+            | (permissions.isReadOnly() ? IS_READ_ONLY : 0);
     if (!version.lineage().equals(Lineage.NONE) || version.homePath() != null) {
       row.writeNumber(LINEAGE);
       writeLineage(row, version);
@@ -66,13 +75,13 @@ final class VersionRows {
         writeDot(row, time.versionDot());
         row.writeLong(time.modifiedNanos());
       }
-      case Item.Directory _ -> row.writeNumber(DIRECTORY);
+      case Item.Directory _ -> row.writeNumber(DIRECTORY | flags);
       case Item.Symlink symlink -> {
         row.writeNumber(SYMLINK);
         row.writeText(symlink.target());
       }
       case Item.File file -> {
-        row.writeNumber(file.isExecutable() ? EXECUTABLE_FILE : FILE);
+        row.writeNumber((permissions.isExecutable() ? EXECUTABLE_FILE : FILE) | flags);
         row.writeLong(file.modifiedNanos());
         writeContent(row, file.content());
       }
@@ -120,13 +129,17 @@ final class VersionRows {
     return WireTypes.toDot(row.readLong(), row.readNumber());
   }
 
-  private static Item readItem(RowReader row, int kind) throws FormatException {
+  private static Item readItem(RowReader row, int flags) throws FormatException {
+    int kind = flags & ~(IS_OWNER_ONLY | IS_READ_ONLY);
+    Permissions permissions =
+        Permissions.of(
+            kind == EXECUTABLE_FILE, (flags & IS_OWNER_ONLY) != 0, (flags & IS_READ_ONLY) != 0);
     return switch (kind) {
-      case DIRECTORY -> new Item.Directory();
+      case DIRECTORY -> new Item.Directory(permissions);
       case SYMLINK -> new Item.Symlink(row.readText());
       case FILE, EXECUTABLE_FILE -> {
         long modifiedNanos = row.readLong();
-        yield new Item.File(readContent(row), modifiedNanos, kind == EXECUTABLE_FILE);
+        yield new Item.File(readContent(row), modifiedNanos, permissions);
       }
       case LOCATION -> new Item.Location(row.readPath(), row.readInt(), row.readInt());
       case MODIFIED_TIME -> new Item.ModifiedTime(readDot(row), row.readLong());

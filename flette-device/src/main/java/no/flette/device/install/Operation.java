@@ -47,11 +47,10 @@ record Operation(String path, @Nullable LocalFile previous, @Nullable Target tar
     if (!local.snapshot().hasContentOf(item)) {
       return false;
     }
-    return !(item instanceof Item.File file)
+    return !(item instanceof Item.File)
         || (local.version() != null
             && local.version().item() instanceof Item.File shown
-            && shown.modifiedNanos() == file.modifiedNanos()
-            && shown.isExecutable() == file.isExecutable());
+            && shown.hasAttributesOf(item));
   }
 
   /** Returns whether only the base changes. */

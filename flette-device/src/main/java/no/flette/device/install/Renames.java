@@ -133,7 +133,7 @@ final class Renames {
     if (target == null
         || version == null
         || actual.modifiedNanos() != expected.modifiedNanos()
-        || actual.isExecutable() != expected.isExecutable()) {
+        || !expected.permissions().matchesRecorded(actual.permissions())) {
       return false;
     }
     target.staged =

@@ -88,7 +88,7 @@ public final class Restorations {
         && (!(item instanceof Item.File file)
             || (local.version() != null
                 && local.version().item() instanceof Item.File shown
-                && shown.isExecutable() == file.isExecutable()));
+                && shown.permissions().equals(file.permissions())));
   }
 
   /** The base must be all that the path has: no unpublished bytes, and no version on its way. */

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.DisplacedName;
+import no.flette.device.disk.InstallAccess;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
@@ -113,12 +114,11 @@ final class SwapExecutor {
       if (failure != null) {
         return new Result(Outcome.of(failure));
       }
+      if (isRebase(intent)) {
+        return new Result(Outcome.of(Kind.APPLIED), updateDirectory(intent), null);
+      }
     } catch (IOException e) {
       return new Result(Outcome.of(Kind.FAILED, e));
-    }
-    if (isRebase(intent)) {
-      return new Result(
-          Outcome.of(Kind.APPLIED), Objects.requireNonNull(intent.next()).snapshot(), null);
     }
     try {
       swapFiles(intent);
@@ -169,6 +169,10 @@ final class SwapExecutor {
   private void swapFiles(Intent intent) throws IOException {
     LocalFile previous = intent.previous();
     LocalFile next = intent.next();
+    if (next != null && next.version() != null) {
+      InstallAccess.prepareStaged(
+          fileSystem, intent.stagedPath(), intent.diskPath(), previous, next);
+    }
     if (next != null && next.isDirectory() && next.version() == null) {
       fileSystem.createDirectory(intent.diskPath());
     } else if (previous == null) {
@@ -261,7 +265,7 @@ final class SwapExecutor {
       throws IOException {
     addDirectoriesToSync(intent);
     LocalFile previous = intent.previous();
-    Snapshot installed = intent.next() == null ? null : intent.next().snapshot();
+    Snapshot installed = updateDirectory(intent);
     if (installed != null && !installed.isDirectory()) {
       FileStat stat = fileSystem.statPath(intent.diskPath());
       if (stat == null || isRecovered || !isSameFile(stat, installed.stat())) {
@@ -281,6 +285,15 @@ final class SwapExecutor {
         previous == null || previous.isDirectory()
             ? null
             : examineDisplaced(intent, displacedPath));
+  }
+
+  /** Returns the intent's new snapshot, after setting the permissions if it is a directory's. */
+  private @Nullable Snapshot updateDirectory(Intent intent) throws IOException {
+    LocalFile next = intent.next();
+    if (next != null && next.isDirectory()) {
+      return InstallAccess.updateDirectory(fileSystem, intent.diskPath(), intent.previous(), next);
+    }
+    return next == null ? null : next.snapshot();
   }
 
   /** Identifies the old file. A directory that has taken its name returns to the working copy. */

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -217,7 +218,7 @@ final class Swapper {
       Snapshot snapshot =
           job.staged != null
               ? job.staged.snapshot()
-              : previous != null ? previous.snapshot() : Snapshot.ofDirectory();
+              : previous != null ? previous.snapshot() : Snapshot.ofDirectory(Permissions.DEFAULT);
       next =
           operation.target().toLocalFile(snapshot, previous == null ? null : previous.diskName());
     }

@@ -32,7 +32,7 @@ sealed interface Capture {
       implements Capture {
     Snapshot toSnapshot() {
       return stat.type() == FileStat.Type.DIRECTORY
-          ? Snapshot.ofDirectory()
+          ? Snapshot.ofDirectory(stat.permissions())
           : new Snapshot(stat, Objects.requireNonNull(hash), isRacy);
     }
 
@@ -49,7 +49,7 @@ sealed interface Capture {
         return false;
       }
       // Touching a conflict copy does not turn it into an ordinary file.
-      return stat.type() != FileStat.Type.FILE
+      return stat.type() == FileStat.Type.SYMLINK
           || local.copy() != null
           || local.snapshot().hasAttributesOf(stat);
     }

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.Content;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
 import no.flette.device.index.LocalFile;
@@ -222,15 +223,16 @@ final class UploadBatch {
           source.spooled() == null ? capture.stat() : source.spooled().snapshot().stat();
       item =
           switch (stat.type()) {
-            case FILE -> new Item.File(content, stat.modifiedNanos(), isExecutable(change, stat));
+            case FILE ->
+                new Item.File(content, stat.modifiedNanos(), derivePermissions(change, stat));
             case SYMLINK ->
                 new Item.Symlink(
                     new String(Objects.requireNonNull(capture.bytes()), StandardCharsets.UTF_8));
-            case DIRECTORY, OTHER -> new Item.Directory();
+            case DIRECTORY, OTHER -> new Item.Directory(derivePermissions(change, stat));
           };
       snapshot =
           item instanceof Item.Directory
-              ? Snapshot.ofDirectory()
+              ? Snapshot.ofDirectory(stat.permissions())
               : new Snapshot(
                   stat, Snapshot.getHash(item), capture.isRacy() || source.spooled() != null);
     }
@@ -239,16 +241,14 @@ final class UploadBatch {
     queue.getRenamePairs().submitChange(change);
   }
 
-  /** Keeps the version's bit unless the local one changed, since some file systems have none. */
-  private boolean isExecutable(Change change, FileStat stat) {
-    LocalFile local = context.index().getEntry(change.path).local();
-    if (local != null
-        && local.version() != null
-        && local.version().item() instanceof Item.File file
-        && local.snapshot().stat().isExecutable() == stat.isExecutable()) {
-      return file.isExecutable();
+  private Permissions derivePermissions(Change change, FileStat stat) {
+    if (change.renamedFrom != null) {
+      return change.renamedFrom.snapshot().derivePermissions(change.renamedFrom.version(), stat);
     }
-    return stat.isExecutable();
+    LocalFile local = context.index().getEntry(change.path).local();
+    return local == null
+        ? stat.permissions()
+        : local.snapshot().derivePermissions(local.version(), stat);
   }
 
   private @Nullable Version findPredecessor(Change change) {

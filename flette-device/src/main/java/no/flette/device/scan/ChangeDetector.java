@@ -191,7 +191,10 @@ public final class ChangeDetector {
     }
     if (isDirectory && local == null && !changes.containsPath(path)) {
       // Indexed at once, so that its children need not wait until it is published.
-      index.setLocal(path, LocalFile.ofUnpublished(Snapshot.ofDirectory(), child.diskName()));
+      index.setLocal(
+          path,
+          LocalFile.ofUnpublished(
+              Snapshot.ofDirectory(child.stat().permissions()), child.diskName()));
       Lane lane = getLane.get();
       classifier.addTree(path, context.getMonotonicNanos());
       changes.addChange(

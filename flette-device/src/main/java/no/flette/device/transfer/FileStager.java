@@ -252,7 +252,7 @@ public final class FileStager {
       slot.setStaged(stat);
     } else if (slot.getItem() instanceof Item.Directory) {
       fileSystem.createDirectory(slot.path);
-      slot.setStaged(Snapshot.ofDirectory().stat());
+      slot.setStaged(Snapshot.ofDirectory(slot.getItem().permissions()).stat());
     } else if (slot.request.getSize() == 0) {
       writeFile(slot, new byte[0]);
     } else if (copySource(slot)) {
@@ -292,7 +292,7 @@ public final class FileStager {
 
   private static void finishFile(Slot slot, FileHandle file) throws IOException {
     Item.File item = (Item.File) slot.getItem();
-    file.setAttributes(item.modifiedNanos(), item.isExecutable());
+    file.setAttributes(item.modifiedNanos(), item.permissions());
     slot.setStaged(file.getStat());
   }
 }

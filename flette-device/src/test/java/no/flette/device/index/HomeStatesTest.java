@@ -23,6 +23,7 @@ import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
+import no.flette.core.Permissions;
 import no.flette.core.RecordSealer;
 import no.flette.core.Segment;
 import no.flette.core.SegmentMerge;
@@ -180,7 +181,12 @@ class HomeStatesTest {
     index.setLocal(
         path,
         new LocalFile(
-            null, DotSet.of(version.dot()), version, Snapshot.ofDirectory(), null, false));
+            null,
+            DotSet.of(version.dot()),
+            version,
+            Snapshot.ofDirectory(Permissions.DEFAULT),
+            null,
+            false));
   }
 
   private void publishRecords(FolderIndex index, int replica, List<LogRecord> records) {

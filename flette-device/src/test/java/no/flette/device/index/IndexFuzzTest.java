@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import no.flette.core.DotSet;
 import no.flette.core.PathState;
+import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.device.Versions;
 import no.flette.platform.store.KeyValueStore;
@@ -45,7 +46,8 @@ class IndexFuzzTest {
               "f",
               PathState.EMPTY,
               3,
-              LocalFile.ofUnpublished(Snapshot.ofDirectory(), null),
+              LocalFile.ofUnpublished(
+                  Snapshot.ofDirectory(Permissions.of(Permissions.OWNER_ONLY)), null),
               List.of()));
 
   private KeyValueStore store;

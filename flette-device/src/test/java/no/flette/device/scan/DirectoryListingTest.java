@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
@@ -62,7 +63,8 @@ class DirectoryListingTest {
           order,
           _ ->
               LocalFile.ofUnpublished(
-                  Snapshot.ofDirectory(), isDecomposedIndexed ? DECOMPOSED : null));
+                  Snapshot.ofDirectory(Permissions.DEFAULT),
+                  isDecomposedIndexed ? DECOMPOSED : null));
 
       assertThat(listing.children())
           .isEqualTo(

@@ -10,6 +10,7 @@ import no.flette.core.Item;
 import no.flette.core.Lineage;
 import no.flette.core.PackRange;
 import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.grid.proto.FileItemProto;
 import no.flette.grid.proto.ItemProto;
@@ -54,7 +55,8 @@ public final class VersionCodec {
   }
 
   public static ItemProto toProto(Item item) {
-    ItemProto.Builder proto = ItemProto.newBuilder();
+    ItemProto.Builder proto =
+        ItemProto.newBuilder().setIsOwnerOnly(item.permissions().isOwnerOnly());
     switch (item) {
       case Item.File file -> proto.setFile(encodeFile(file));
       case Item.Directory _ -> proto.setDirectory(true);
@@ -103,8 +105,11 @@ public final class VersionCodec {
           new Item.File(
               decodeContent(proto.getFile()),
               proto.getFile().getModifiedNanos(),
-              proto.getFile().getIsExecutable());
-      case DIRECTORY -> new Item.Directory();
+              Permissions.of(
+                  proto.getFile().getIsExecutable(),
+                  proto.getIsOwnerOnly(),
+                  proto.getFile().getIsReadOnly()));
+      case DIRECTORY -> new Item.Directory(Permissions.of(false, proto.getIsOwnerOnly(), false));
       case SYMLINK_TARGET -> decodeSymlink(proto);
       case LOCATION -> decodeLocation(proto.getLocation());
       case MODIFIED_TIME ->
@@ -122,7 +127,8 @@ public final class VersionCodec {
     FileItemProto.Builder proto =
         FileItemProto.newBuilder()
             .setModifiedNanos(file.modifiedNanos())
-            .setIsExecutable(file.isExecutable());
+            .setIsExecutable(file.permissions().isExecutable())
+            .setIsReadOnly(file.permissions().isReadOnly());
     content.chunks().forEach(chunk -> proto.addChunks(WireTypes.toProto(chunk)));
     content.manifestRanges().forEach(range -> proto.addManifestRanges(WireTypes.toProto(range)));
     if (!canDeriveSizeAndHash(content.chunks(), content.manifestRanges())

@@ -102,13 +102,6 @@ record Descriptor(int number, String path) implements Closeable {
         && (structure.bytes().getInt(0) & FS_CASEFOLD_FL) != 0;
   }
 
-  /** Gives a regular file the permission bits {@code permissions}, if they differ. */
-  void setPermissions(Statx current, int permissions) throws IOException {
-    if (current.getPermissions() != permissions) {
-      checkResult(Syscall.FCHMOD.invoke(number, permissions));
-    }
-  }
-
   /** Starts writing dirty pages; a {@code length} of 0 means all. The next fsync reports errors. */
   void startWriteback(long position, long length) {
     Syscall.SYNC_FILE_RANGE.invoke(number, position, length, SYNC_FILE_RANGE_WRITE);

@@ -24,6 +24,9 @@ final class Errno {
   static final int ENOSYS = 38;
   static final int ENOTEMPTY = 39;
   static final int ELOOP = 40;
+  static final int ENODATA = 61;
+  static final int EOPNOTSUPP = 95;
+  static final int EDQUOT = 122;
 
   private Errno() {}
 
@@ -52,6 +55,7 @@ final class Errno {
       case EEXIST -> new FileAlreadyExistsException(path, otherPath, FileErrors.EXISTS);
       case EACCES, EPERM ->
           new AccessDeniedException(path, otherPath, Syscall.describeErrno(errno));
+      case ENOSPC, EDQUOT -> new NoSpaceException(path, otherPath, Syscall.describeErrno(errno));
       case ENOTEMPTY -> FileErrors.createNotEmpty(path);
       case ENOTDIR -> FileErrors.createNotDirectory(path);
       case ELOOP -> FileErrors.createSymlinkInPath(path);

@@ -3,6 +3,7 @@ package no.flette.platform.fs;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import no.flette.core.Permissions;
 
 /** An open regular file. Thread-safe. It never prevents another program from using the file. */
 public interface FileHandle extends Closeable {
@@ -17,7 +18,12 @@ public interface FileHandle extends Closeable {
 
   FileStat getStat() throws IOException;
 
-  void setAttributes(long modifiedNanos, boolean isExecutable) throws IOException;
+  /** Sets the modification time, and the permissions as {@link FileSystem#setPermissions} does. */
+  void setAttributes(long modifiedNanos, Permissions permissions) throws IOException;
+
+  default void setAttributes(long modifiedNanos, boolean isExecutable) throws IOException {
+    setAttributes(modifiedNanos, Permissions.of(isExecutable, false, false));
+  }
 
   /**
    * Starts to write a range to the disk, so that a later {@link #syncFile} waits less. Only a hint:

@@ -49,10 +49,12 @@ public final class FileOperations {
       file.writeBytes(0, ByteBuffer.wrap(content));
       file.syncFile();
     }
-    if (fileSystem.statPath(path) == null) {
+    FileStat existing = fileSystem.statPath(path);
+    if (existing == null) {
       fileSystem.renamePath(temporary, path);
     } else {
       deleteIfExists(fileSystem, displaced);
+      fileSystem.inheritAccess(temporary, path, existing.permissions());
       fileSystem.replaceFile(temporary, path, displaced);
     }
     fileSystem.syncPaths(List.of(PathKeys.getParent(path)));

@@ -1,5 +1,7 @@
 package no.flette.platform.fs;
 
+import no.flette.core.Permissions;
+
 /**
  * The metadata of a directory entry, without following a symbolic link.
  *
@@ -13,8 +15,26 @@ public record FileStat(
     long modifiedNanos,
     long changeNanos,
     long inode,
-    boolean isExecutable,
+    Permissions permissions,
     boolean isMountPoint) {
+  public FileStat(
+      Type type,
+      long size,
+      long modifiedNanos,
+      long changeNanos,
+      long inode,
+      boolean isExecutable,
+      boolean isMountPoint) {
+    this(
+        type,
+        size,
+        modifiedNanos,
+        changeNanos,
+        inode,
+        Permissions.of(isExecutable, false, false),
+        isMountPoint);
+  }
+
   /** The type of a directory entry. */
   public enum Type {
     FILE,

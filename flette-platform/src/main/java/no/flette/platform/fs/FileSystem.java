@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import no.flette.core.Permissions;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -53,12 +54,30 @@ public interface FileSystem {
 
   /**
    * Moves the non-directory {@code source} to {@code target}, and the entry that was at {@code
-   * target} to {@code displaced}. The new file inherits the read and write permissions of the old
-   * one. Atomic for observers of {@code target} where the platform allows it. After a crash or
-   * failure the old entry is at one of the three paths, and the new one at {@code source} or {@code
-   * target}.
+   * target} to {@code displaced}. Atomic for observers of {@code target} where the platform allows
+   * it. After a crash or failure the old entry is at one of the three paths, and the new one at
+   * {@code source} or {@code target}.
    */
   void replaceFile(String source, String target, String displaced) throws IOException;
+
+  /**
+   * Sets those permissions of a file or directory that the platform has. Lifting a restriction
+   * grants no more than the umask does.
+   */
+  void setPermissions(String path, Permissions permissions) throws IOException;
+
+  /**
+   * Gives the staged entry {@code source} the group, mode and access control list of the file at
+   * {@code target}, or else those that an entry created there would inherit, adjusted to {@code
+   * permissions}. A change of the entry's {@link FileStat#permissions} is durable on return.
+   */
+  void inheritAccess(String source, String target, Permissions permissions) throws IOException;
+
+  /**
+   * Closes a directory to other users, and stops it from passing access rights on to new entries,
+   * as far as the file system can.
+   */
+  void makePrivate(String directory) throws IOException;
 
   /** Deletes a file or a symbolic link. */
   void deleteFile(String path) throws IOException;

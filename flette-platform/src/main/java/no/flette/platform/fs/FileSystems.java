@@ -3,11 +3,10 @@ package no.flette.platform.fs;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import no.flette.platform.os.OperatingSystem;
 
 /** Opens directory trees on the host's file systems. */
 public final class FileSystems {
-  public static final boolean IS_WINDOWS = System.getProperty("os.name").startsWith("Windows");
-
   private FileSystems() {}
 
   /**
@@ -18,14 +17,14 @@ public final class FileSystems {
     Path canonicalRoot = canonicalizePath(root.toAbsolutePath());
     String system = System.getProperty("os.name");
     String architecture = System.getProperty("os.arch");
-    if (system.equals("Linux")
+    if (OperatingSystem.CURRENT == OperatingSystem.LINUX
         && (architecture.equals("amd64") || architecture.equals("aarch64"))) {
       return new LinuxFileSystem(canonicalRoot.toString());
     }
-    if (system.startsWith("Mac")) {
+    if (OperatingSystem.CURRENT == OperatingSystem.MACOS) {
       return new NioFileSystem(canonicalRoot, new MacHost());
     }
-    if (IS_WINDOWS) {
+    if (OperatingSystem.CURRENT == OperatingSystem.WINDOWS) {
       return new NioFileSystem(canonicalRoot, new WindowsHost());
     }
     throw new IOException("unsupported platform: " + system + " on " + architecture);

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
 import java.util.Objects;
 import java.util.concurrent.locks.StampedLock;
+import no.flette.core.Permissions;
 import no.flette.platform.fs.NativeBuffers.Region;
 
 /** An open regular file on Linux. */
@@ -95,13 +96,10 @@ final class LinuxFileHandle implements FileHandle {
   }
 
   @Override
-  public void setAttributes(long modifiedNanos, boolean isExecutable) throws IOException {
+  public void setAttributes(long modifiedNanos, Permissions permissions) throws IOException {
     long stamp = lockOpenFile();
     try {
-      Statx current = file.getStat();
-      if (PathRules.isExecutable(current.mode()) != isExecutable) {
-        file.setPermissions(current, PathRules.computePermissions(current.mode(), isExecutable));
-      }
+      LinuxAccess.setPermissions(file, permissions);
       Region times = NativeBuffers.getForThread().structure;
       times.bytes().putLong(0, 0).putLong(8, UTIME_OMIT);
       times.bytes().putLong(16, Math.floorDiv(modifiedNanos, NANOS_PER_SECOND));

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -134,6 +135,26 @@ final class LinuxFileSystem implements FileSystem {
   @Override
   public void replaceFile(String source, String target, String displaced) throws IOException {
     LinuxRenames.replaceEntry(root, source, target, displaced);
+  }
+
+  @Override
+  public void setPermissions(String path, Permissions permissions) throws IOException {
+    try (Descriptor entry = root.openPath(path, Descriptor.READ_FLAGS)) {
+      LinuxAccess.setPermissions(entry, permissions);
+    }
+  }
+
+  @Override
+  public void inheritAccess(String source, String target, Permissions permissions)
+      throws IOException {
+    LinuxAccess.inheritAccess(root, source, target, permissions);
+  }
+
+  @Override
+  public void makePrivate(String directory) throws IOException {
+    try (Descriptor entry = root.openPath(directory, Descriptor.LIST_FLAGS)) {
+      LinuxAccess.makePrivate(entry);
+    }
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import no.flette.platform.os.OperatingSystem;
 
 /** Operations on the current process that the JDK lacks. Linux only. */
 public final class LinuxProcess {
@@ -21,7 +22,7 @@ public final class LinuxProcess {
   private LinuxProcess() {}
 
   public static boolean isSupported() {
-    return System.getProperty("os.name").equals("Linux");
+    return OperatingSystem.CURRENT == OperatingSystem.LINUX;
   }
 
   /** Returns the text of {@code ENOSPC} in the process's locale, as exceptions contain it. */

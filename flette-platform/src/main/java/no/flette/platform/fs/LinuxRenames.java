@@ -78,14 +78,13 @@ final class LinuxRenames {
         var target = Location.openParent(root, targetPath);
         var displaced = Location.openParent(root, displacedPath)) {
       Statx newEntry = source.requireEntry();
-      Statx oldEntry = target.requireEntry();
+      target.requireEntry();
       if (newEntry.getType() == FileStat.Type.DIRECTORY) {
         throw FileErrors.createIsDirectory(source.getPath());
       }
       if (displaced.directory().statChild(displaced.name()) != null) {
         throw Errno.createException(-Errno.EEXIST, displaced.getPath(), null);
       }
-      inheritPermissions(source, newEntry, oldEntry);
       long result = callWithLocations(Syscall.RENAMEAT2, source, target, RENAME_EXCHANGE);
       if (result == -Errno.EINVAL) {
         // NFS, CIFS and exFAT have no exchange.
@@ -94,19 +93,6 @@ final class LinuxRenames {
       } else {
         checkResult(result, source, target);
         renameWithoutReplacing(source, displaced);
-      }
-    }
-  }
-
-  private static void inheritPermissions(Location source, Statx newEntry, Statx oldEntry)
-      throws IOException {
-    int permissions =
-        PathRules.computePermissions(oldEntry.mode(), PathRules.isExecutable(newEntry.mode()));
-    if (newEntry.getType() == FileStat.Type.FILE
-        && oldEntry.getType() == FileStat.Type.FILE
-        && newEntry.getPermissions() != permissions) {
-      try (Descriptor file = Descriptor.openPath(source.getPath(), Descriptor.READ_FLAGS)) {
-        file.setPermissions(newEntry, permissions);
       }
     }
   }

@@ -1,13 +1,11 @@
 package no.flette.platform.fs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.methvin.watcher.DirectoryWatcher;
 import io.methvin.watcher.hashing.FileHasher;
 import io.methvin.watchservice.MacOSXListeningWatchService;
 import java.io.IOException;
-import java.lang.foreign.Linker;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -21,13 +19,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import no.flette.platform.fs.NativeLibrary.Result;
+import no.flette.core.Permissions;
+import no.flette.platform.os.NativeLibrary;
+import no.flette.platform.os.NativeLibrary.Result;
 import org.jspecify.annotations.Nullable;
 
 /** The macOS operations of {@link NioFileSystem}. Tests subclass it to run it on Linux. */
 class MacHost implements NioHost {
-  static final NativeLibrary LIBC =
-      new NativeLibrary(Linker.nativeLinker().defaultLookup(), UTF_8, "errno");
+  static final NativeLibrary LIBC = NativeLibrary.loadLibc();
   static final int RENAME_SWAP = 0x2;
   static final int RENAME_EXCL = 0x4;
   static final int ENOTSUP = 45;
@@ -35,6 +34,8 @@ class MacHost implements NioHost {
   /** O_RDONLY, O_NONBLOCK and O_NOFOLLOW. */
   private static final int SYNC_OPEN_FLAGS = 0x4 | 0x100;
 
+  private static final int COPYFILE_ACL = 0x1;
+  private static final int UMASK = readUmask();
   private static final int MAX_NAME_UTF16_UNITS = 255;
   private static final double EVENT_LATENCY_SECONDS = 0.01;
 
@@ -43,21 +44,49 @@ class MacHost implements NioHost {
     Map<String, Object> attributes =
         Files.readAttributes(path, "unix:mode,size,lastModifiedTime,ctime,ino,dev", NOFOLLOW_LINKS);
     int mode = (int) getAttribute(attributes, "mode");
-    FileStat.Type type = PathRules.getType(mode);
+    FileStat.Type type = PosixModes.getType(mode);
     return new FileStat(
         type,
         (long) getAttribute(attributes, "size"),
         ((FileTime) getAttribute(attributes, "lastModifiedTime")).to(TimeUnit.NANOSECONDS),
         ((FileTime) getAttribute(attributes, "ctime")).to(TimeUnit.NANOSECONDS),
         (long) getAttribute(attributes, "ino"),
-        type == FileStat.Type.FILE && PathRules.isExecutable(mode),
+        PosixModes.getPermissions(mode),
         type == FileStat.Type.DIRECTORY
             && !Files.getAttribute(root, "unix:dev").equals(attributes.get("dev")));
   }
 
   @Override
-  public void setExecutable(Path file, boolean isExecutable) throws IOException {
-    writeMode(file, PathRules.computePermissions(readMode(file), isExecutable));
+  public void setPermissions(Path entry, Permissions permissions) throws IOException {
+    writeMode(entry, PosixModes.applyPermissions(readMode(entry), permissions, UMASK));
+  }
+
+  /** A new entry always has the group of its directory on macOS. */
+  @Override
+  public void inheritAccess(Path source, Path target, Permissions permissions) throws IOException {
+    int mode = readMode(source);
+    Path model = target.resolveSibling("");
+    if (Files.exists(target, NOFOLLOW_LINKS)
+        && PosixModes.inheritsFromFile(mode, readMode(target), permissions)) {
+      model = target;
+      mode = PosixModes.removeSpecialBits(readMode(target));
+      Result result = callCopyAcl(target, source);
+      if (!isUnsupported(result)) {
+        checkResult(result, target, source);
+      }
+    }
+    Object groupId = Files.getAttribute(model, "unix:gid", NOFOLLOW_LINKS);
+    if (!groupId.equals(Files.getAttribute(source, "unix:gid", NOFOLLOW_LINKS))
+        && LIBC.callFunction("lchown", source, -1, groupId).getIntValue() < 0) {
+      mode = PosixModes.restrictGroup(mode);
+    }
+    writeMode(source, PosixModes.applyPermissions(mode, permissions, 077));
+  }
+
+  /** Ignores a failure: SMB has no modes, and only its owner may change a directory. */
+  @Override
+  public void makePrivate(Path directory) {
+    LIBC.callFunction("chmod", directory, 0700);
   }
 
   @Override
@@ -73,12 +102,6 @@ class MacHost implements NioHost {
 
   @Override
   public void replaceEntry(Path source, Path target, Path displaced) throws IOException {
-    int newMode = readMode(source);
-    int oldMode = readMode(target);
-    if (PathRules.getType(newMode) == FileStat.Type.FILE
-        && PathRules.getType(oldMode) == FileStat.Type.FILE) {
-      writeMode(source, PathRules.computePermissions(oldMode, PathRules.isExecutable(newMode)));
-    }
     Result result = callRename(source, target, RENAME_SWAP);
     if (isUnsupported(result)) {
       renameEntry(target, displaced);
@@ -147,6 +170,17 @@ class MacHost implements NioHost {
     return LIBC.callFunction("renamex_np", source, target, flags);
   }
 
+  Result callCopyAcl(Path model, Path entry) {
+    return LIBC.callFunction("copyfile", model, entry, 0, COPYFILE_ACL);
+  }
+
+  /** The call also sets the umask, so it runs once, before this class creates any file. */
+  private static int readUmask() {
+    int umask = LIBC.callFunction("umask", 077).getIntValue() & 0777;
+    LIBC.callFunction("umask", umask);
+    return umask;
+  }
+
   private static boolean isUnsupported(Result result) {
     return result.getIntValue() < 0 && result.errorCode() == ENOTSUP;
   }
@@ -164,6 +198,7 @@ class MacHost implements NioHost {
       case Errno.ENOENT -> new NoSuchFileException(file, otherFile, reason);
       case Errno.EEXIST -> new FileAlreadyExistsException(file, otherFile, reason);
       case Errno.EACCES, Errno.EPERM -> new AccessDeniedException(file, otherFile, reason);
+      case Errno.ENOSPC -> new NoSpaceException(file);
       default -> new FileSystemException(file, otherFile, reason);
     };
   }
@@ -172,8 +207,10 @@ class MacHost implements NioHost {
     return (int) Files.getAttribute(path, "unix:mode", NOFOLLOW_LINKS);
   }
 
-  private static void writeMode(Path path, int permissions) throws IOException {
-    Files.setAttribute(path, "unix:mode", permissions, NOFOLLOW_LINKS);
+  private static void writeMode(Path path, int mode) throws IOException {
+    if (readMode(path) != mode) {
+      Files.setAttribute(path, "unix:mode", mode & 07777, NOFOLLOW_LINKS);
+    }
   }
 
   private static Object getAttribute(Map<String, Object> attributes, String name) {

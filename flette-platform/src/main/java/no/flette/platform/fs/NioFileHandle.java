@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.concurrent.TimeUnit;
+import no.flette.core.Permissions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,17 +95,17 @@ final class NioFileHandle implements FileHandle {
         stat.modifiedNanos(),
         stat.changeNanos(),
         stat.inode(),
-        stat.isExecutable(),
+        stat.permissions(),
         stat.isMountPoint());
   }
 
   @Override
-  public void setAttributes(long modifiedNanos, boolean isExecutable) throws IOException {
+  public void setAttributes(long modifiedNanos, Permissions permissions) throws IOException {
     if (!refreshStat()) {
       throw new NoSuchFileException(path.toString(), null, "the open file was moved or deleted");
     }
-    if (lastStat.isExecutable() != isExecutable) {
-      host.setExecutable(path, isExecutable);
+    if (!lastStat.permissions().equals(permissions)) {
+      host.setPermissions(path, permissions);
     }
     FileTime modifiedTime = FileTime.from(modifiedNanos, TimeUnit.NANOSECONDS);
     Files.setLastModifiedTime(path, modifiedTime);

@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import no.flette.core.Permissions;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +122,29 @@ final class NioFileSystem implements FileSystem {
       throw new FileAlreadyExistsException(displacedPath.toString(), null, FileErrors.EXISTS);
     }
     host.replaceEntry(sourcePath, targetPath, displacedPath);
+  }
+
+  @Override
+  public void setPermissions(String path, Permissions permissions) throws IOException {
+    host.setPermissions(resolveEntry(path), permissions);
+  }
+
+  @Override
+  public void inheritAccess(String source, String target, Permissions permissions)
+      throws IOException {
+    Path entry = resolveEntry(source);
+    FileStat staged = host.readStat(root, entry);
+    if (staged.type() != FileStat.Type.SYMLINK) {
+      host.inheritAccess(entry, resolveEntry(target), permissions);
+      if (!host.readStat(root, entry).permissions().equals(staged.permissions())) {
+        syncPaths(List.of(source));
+      }
+    }
+  }
+
+  @Override
+  public void makePrivate(String directory) throws IOException {
+    host.makePrivate(resolveDirectory(directory));
   }
 
   @Override

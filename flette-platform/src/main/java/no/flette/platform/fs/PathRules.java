@@ -9,12 +9,9 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The syntax of relative paths, names and permission bits on every platform. */
+/** The syntax of relative paths and names on every platform. */
 final class PathRules {
   private static final int MAX_POSIX_NAME_BYTES = 255;
-  private static final int READ_BITS = 0444;
-  private static final int READ_WRITE_BITS = 0666;
-  private static final int OWNER_EXECUTE_BIT = 0100;
 
   private PathRules() {}
 
@@ -68,25 +65,6 @@ final class PathRules {
   static @Nullable String decodeUtf8(byte[] bytes) {
     String text = new String(bytes, UTF_8);
     return Arrays.equals(text.getBytes(UTF_8), bytes) ? text : null;
-  }
-
-  static FileStat.Type getType(int mode) {
-    return switch (mode & 0170000) {
-      case 0100000 -> FileStat.Type.FILE;
-      case 0040000 -> FileStat.Type.DIRECTORY;
-      case 0120000 -> FileStat.Type.SYMLINK;
-      default -> FileStat.Type.OTHER;
-    };
-  }
-
-  static boolean isExecutable(int mode) {
-    return (mode & OWNER_EXECUTE_BIT) != 0;
-  }
-
-  /** Keeps the read and write bits of {@code mode}. Whoever may read an executable may run it. */
-  static int computePermissions(int mode, boolean isExecutable) {
-    int executeBits = isExecutable ? OWNER_EXECUTE_BIT | ((mode & READ_BITS) >> 2) : 0;
-    return (mode & READ_WRITE_BITS) | executeBits;
   }
 
   private static Optional<String> findEncodingProblem(String text) {

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 record Statx(
     int mode,
     int linkCount,
+    int userId,
+    int groupId,
     long inode,
     long size,
     long changeNanos,
@@ -54,17 +56,18 @@ record Statx(
   }
 
   FileStat.Type getType() {
-    return PathRules.getType(mode);
-  }
-
-  int getPermissions() {
-    return mode & 0777;
+    return PosixModes.getType(mode);
   }
 
   FileStat toFileStat(boolean isMountPoint) {
-    boolean isExecutable = getType() == FileStat.Type.FILE && PathRules.isExecutable(mode);
     return new FileStat(
-        getType(), size, modifiedNanos, changeNanos, inode, isExecutable, isMountPoint);
+        getType(),
+        size,
+        modifiedNanos,
+        changeNanos,
+        inode,
+        PosixModes.getPermissions(mode),
+        isMountPoint);
   }
 
   private static long callStatx(int directory, String name, int flags) throws IOException {
@@ -82,6 +85,8 @@ record Statx(
     return new Statx(
         /* mode= */ (char) (words[3] >>> 32),
         /* linkCount= */ (int) words[2],
+        /* userId= */ (int) (words[2] >>> 32),
+        /* groupId= */ (int) words[3],
         /* inode= */ words[4],
         /* size= */ words[5],
         /* changeNanos= */ decodeTime(words[12], (int) words[13]),

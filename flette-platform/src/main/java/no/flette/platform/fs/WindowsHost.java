@@ -1,12 +1,9 @@
 package no.flette.platform.fs;
 
-import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import io.methvin.watcher.DirectoryWatcher;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.SymbolLookup;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
@@ -17,7 +14,9 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import no.flette.platform.fs.NativeLibrary.Result;
+import no.flette.core.Permissions;
+import no.flette.platform.os.NativeLibrary;
+import no.flette.platform.os.NativeLibrary.Result;
 import org.jspecify.annotations.Nullable;
 
 /** The Windows operations of {@link NioFileSystem}. */
@@ -39,12 +38,7 @@ final class WindowsHost implements NioHost {
   private static final int ERROR_DISK_FULL = 112;
   private static final int ERROR_ALREADY_EXISTS = 183;
 
-  /** Loads the library on first use. */
-  private static final class Kernel32 {
-    static final NativeLibrary LIBRARY =
-        new NativeLibrary(
-            SymbolLookup.libraryLookup("kernel32", Arena.global()), UTF_16LE, "GetLastError");
-  }
+  private static final NativeLibrary KERNEL32 = NativeLibrary.loadLibrary("kernel32");
 
   /** NIO exposes no change time or file ID. A junction or volume mount point is of type OTHER. */
   @Override
@@ -55,8 +49,18 @@ final class WindowsHost implements NioHost {
   }
 
   @Override
-  public void setExecutable(Path file, boolean isExecutable) {
-    // Windows has no executable bit.
+  public void setPermissions(Path entry, Permissions permissions) {
+    // Windows has no mode bits.
+  }
+
+  @Override
+  public void inheritAccess(Path source, Path target, Permissions permissions) {
+    // ReplaceFileW carries the access control list over.
+  }
+
+  @Override
+  public void makePrivate(Path directory) throws IOException {
+    Files.setAttribute(directory, "dos:hidden", true);
   }
 
   /** Without flags, MoveFileExW neither replaces nor copies. */
@@ -136,7 +140,7 @@ final class WindowsHost implements NioHost {
       case ERROR_ACCESS_DENIED -> new AccessDeniedException(file, other, "Access is denied");
       case ERROR_SHARING_VIOLATION ->
           new FileSystemException(file, other, "Another process is using the file");
-      case ERROR_DISK_FULL -> new FileSystemException(file, other, "No space left on device");
+      case ERROR_DISK_FULL -> new NoSpaceException(file);
       default -> new FileSystemException(file, other, "Windows error " + errorCode);
     };
   }
@@ -169,6 +173,6 @@ final class WindowsHost implements NioHost {
   }
 
   static Result callKernel(String name, Object... arguments) {
-    return Kernel32.LIBRARY.callFunction(name, arguments);
+    return KERNEL32.callFunction(name, arguments);
   }
 }

@@ -105,7 +105,7 @@ public abstract class FileSystemContract {
     fileSystem.renamePath("source", "target");
     FileStat after = fileSystem.statPath("target");
     assertThat(after.modifiedNanos()).isEqualTo(modifiedNanos);
-    assertThat(after.isExecutable()).isEqualTo(hasPosixAttributes());
+    assertThat(after.permissions().isExecutable()).isEqualTo(hasPosixAttributes());
     assertThat(after.inode()).isEqualTo(before.inode());
     assertThat(after.isMountPoint()).isFalse();
     assertThat(fileSystem.statPath("source")).isNull();

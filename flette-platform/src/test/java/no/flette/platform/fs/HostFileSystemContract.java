@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import no.flette.core.Permissions;
 import no.flette.platform.EventLoop;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileSystem.OpenMode;
@@ -92,6 +93,7 @@ abstract class HostFileSystemContract extends FileSystemContract {
     try (FileHandle file = fileSystem.openFile("source", OpenMode.CREATE_NEW)) {
       file.setAttributes(0, true);
     }
+    fileSystem.inheritAccess("source", "target", Permissions.of(Permissions.EXECUTABLE));
     fileSystem.replaceFile("source", "target", "displaced");
     assertThat(Files.getPosixFilePermissions(root.resolve("target")))
         .isEqualTo(PosixFilePermissions.fromString("rwxrwx---"));

@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
 import no.flette.platform.fs.FileSystem.OpenMode;
-import no.flette.platform.fs.NativeLibrary.Result;
+import no.flette.platform.os.NativeLibrary.Result;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -31,6 +31,11 @@ class MacFileSystemOnLinuxTest extends HostFileSystemContract {
             return hasRenameFlags
                 ? LIBC.callFunction("renameat2", base, source, base, target, linuxFlags)
                 : new Result(-1, ENOTSUP);
+          }
+
+          @Override
+          Result callCopyAcl(Path model, Path entry) {
+            return new Result(-1, ENOTSUP);
           }
 
           @Override

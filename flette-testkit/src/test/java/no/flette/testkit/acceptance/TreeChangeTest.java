@@ -43,6 +43,22 @@ class TreeChangeTest extends SharedClusterTest {
   }
 
   @Test
+  void installKeepsLocalAccessRights() throws IOException {
+    createSharedFile("plan.txt");
+    Files.setAttribute(getPath(second, ""), "unix:mode", 02775);
+    Files.setAttribute(getPath(second, "plan.txt"), "unix:mode", 0660);
+    syncAll();
+
+    writeFile(first, "plan.txt", "edit");
+    Files.createDirectory(getPath(first, "new"));
+    syncAll();
+
+    assertThat(getPath(second, "plan.txt")).hasContent("edit");
+    assertThat(Files.getAttribute(getPath(second, "plan.txt"), "unix:mode")).isEqualTo(0100660);
+    assertThat((int) Files.getAttribute(getPath(second, "new"), "unix:mode") & 02000).isNotZero();
+  }
+
+  @Test
   void keepsAnEditThatIsConcurrentWithADelete() throws IOException {
     createSharedFile("plan.txt");
 

@@ -166,7 +166,7 @@ class DetectionScenarioTest extends BaseHistoryScenarioTest {
     assertEverywhere(Map.of("f", "script"));
     assertThat(beta.listEntries()).containsOnlyKeys("empty", "empty/nested", "f");
     assertThat(beta.getDisk().statPath("f"))
-        .extracting(FileStat::modifiedNanos, FileStat::isExecutable)
+        .extracting(FileStat::modifiedNanos, stat -> stat.permissions().isExecutable())
         .containsExactly(1_234_567_890_123L, true);
   }
 
