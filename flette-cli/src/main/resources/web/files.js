@@ -24,9 +24,11 @@ import { runRestore } from "./restore.js";
  * @typedef {object} HistoryEntry
  * @property {string} version
  * @property {string} path
+ * @property {string} current_path
+ * @property {string} [source_path]
  * @property {string} device
  * @property {number} time_millis
- * @property {"file" | "directory" | "symlink" | "delete"} kind
+ * @property {"file" | "directory" | "symlink" | "move" | "delete"} kind
  * @property {number} size
  * @property {boolean} is_live
  */
@@ -228,12 +230,15 @@ async function loadHistory(element, folder, path, signal) {
  * @returns {Child[]}
  */
 function createHistoryRow(folder, listedPath, entry, onRestored) {
-  const { path, version, kind } = entry;
-  const name = (listedPath === "" ? path : path.slice(listedPath.length + 1)) || getName(path);
+  const { current_path: path, version, kind } = entry;
+  const relativePath = path.startsWith(`${listedPath}/`) ? path.slice(listedPath.length + 1) : path;
+  const name = path === listedPath ? getName(path) : relativePath;
   /** @type {Child} */
   let state = false;
   if (kind === "delete") {
     state = createBadge("neutral", "Deleted");
+  } else if (kind === "move") {
+    state = createBadge("neutral", `Moved from ${entry.source_path}`);
   } else if (entry.is_live) {
     state = createBadge("ok", "Current");
   } else if (kind !== "directory") {

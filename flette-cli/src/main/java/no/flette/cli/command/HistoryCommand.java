@@ -63,6 +63,8 @@ final class HistoryCommand extends HomeCommand {
             entry.isLive() ? "live" : "",
             entry.kind().equals("file") ? entry.size() + " bytes" : entry.kind(),
             String.join(",", entry.servers().stream().map(String::valueOf).toList()),
-            entry.path().equals(root) ? "" : "  " + entry.path());
+            entry.sourcePath() != null
+                ? "  " + entry.sourcePath() + " -> " + entry.path()
+                : entry.path().equals(root) ? "" : "  " + entry.path());
   }
 }

@@ -18,11 +18,12 @@ import java.util.function.Supplier;
 import no.flette.core.Dot;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
+import no.flette.core.PathState;
 import no.flette.core.Version;
-import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.install.Restorations;
 import no.flette.device.work.FolderContext;
+import no.flette.grid.history.FileScope;
 import no.flette.grid.history.LogSearch;
 import no.flette.grid.history.PathChange;
 import no.flette.grid.history.PointInTime;
@@ -49,6 +50,7 @@ public final class FolderHistory implements HistoryApi {
   private final String folderName;
   private final Supplier<Optional<String>> findWriteProblem;
   private final LogSearch search;
+  private final MovedFiles movedFiles;
   private final Restorations restorations;
   private final MassDeletes massDeletes;
   private final Supplier<CompletableFuture<?>> awaitSynced;
@@ -67,6 +69,7 @@ public final class FolderHistory implements HistoryApi {
     this.folderName = folderName;
     this.findWriteProblem = findWriteProblem;
     this.search = search;
+    this.movedFiles = new MovedFiles(context.getScheduler(), context.index());
     this.restorations = restorations;
     this.massDeletes = massDeletes;
     this.awaitSynced = awaitSynced;
@@ -87,8 +90,9 @@ public final class FolderHistory implements HistoryApi {
         .getScheduler()
         .observeFuture(
             awaitSyncedWithin(FILE_SYNC_TIMEOUT)
+                .thenCompose(_ -> movedFiles.createScope(path))
                 .thenCompose(
-                    _ -> RecentChanges.readChanges(search, path, limit, result::isCancelled))
+                    scope -> RecentChanges.readChanges(search, scope, limit, result::isCancelled))
                 .whenComplete((_, _) -> runningQueryCount--),
             changes -> result.complete(describeHistory(path, changes)),
             result::completeExceptionally);
@@ -118,10 +122,12 @@ public final class FolderHistory implements HistoryApi {
       isReady = outputDestination.requireAbsent();
     }
     run.finishAfter(
-        isReady.thenCompose(_ ->
-            dot != null
-                ? restoreVersion(run, path, dot)
-                : restoreTime(run, path, (Time) source, path)));
+        isReady
+            .thenCompose(_ -> movedFiles.createScope(path))
+            .thenCompose(scope ->
+                dot != null
+                    ? restoreVersion(run, scope, dot)
+                    : restoreTime(run, scope, (Time) source, output == null, "")));
     if (output == null && source instanceof Time time) {
       context
           .getScheduler()
@@ -217,8 +223,9 @@ public final class FolderHistory implements HistoryApi {
     return isSynced;
   }
 
-  private CompletableFuture<Void> restoreVersion(RestoreRun run, String path, Dot dot) {
-    return RecentChanges.findChange(search, path, dot)
+  private CompletableFuture<Void> restoreVersion(RestoreRun run, FileScope scope, Dot dot) {
+    String path = scope.getRoot();
+    return RecentChanges.findChange(search, scope, dot)
         .thenCompose(changes -> {
           List<String> problems = changes.problems();
           if (changes.changes().isEmpty()) {
@@ -232,12 +239,15 @@ public final class FolderHistory implements HistoryApi {
           }
           PathChange change = changes.changes().getFirst();
           Version version = change.toVersion();
-          if (version == null || !change.path().equals(path)) {
+          boolean isAtPath =
+              change.getPath().equals(path) || scope.getRootFiles().contains(change.getFileId());
+          if (version == null || version.isAttribute() || !isAtPath) {
             return failedFuture(
                 new IOException(
-                    version == null
-                        ? "version %s is a delete; choose an earlier version".formatted(dot)
-                        : "version %s belongs to '%s'".formatted(dot, change.path())));
+                    version == null || version.isAttribute()
+                        ? "version %s is a %s; choose an earlier version"
+                            .formatted(dot, describeChange(change).kind())
+                        : "version %s belongs to '%s'".formatted(dot, change.getPath())));
           }
           if (version.item() instanceof Item.Directory) {
             run.addWarning("a directory's version has no files; restore to a time to get them");
@@ -247,11 +257,12 @@ public final class FolderHistory implements HistoryApi {
   }
 
   private CompletableFuture<Void> restoreTime(
-      RestoreRun run, String path, Time time, String firstPath) {
+      RestoreRun run, FileScope scope, Time time, boolean isInPlace, String firstPath) {
+    String path = scope.getRoot();
     PointInTime.DeleteBurst undoneBurst =
         time.isMissingOnly() ? massDeletes.findBurst(time.timeMillis()) : null;
     return PointInTime.readPage(
-            search, path, time.timeMillis(), undoneBurst, firstPath, MAX_PAGE_PATH_COUNT)
+            search, scope, time.timeMillis(), undoneBurst, firstPath, MAX_PAGE_PATH_COUNT)
         .thenCompose(page -> {
           if (!page.problems().isEmpty()) {
             if (!time.allowsPartialView()) {
@@ -260,10 +271,13 @@ public final class FolderHistory implements HistoryApi {
             run.addWarning(describePartialView(page.problems()));
           }
           String nextPath = page.nextPath();
-          return run.restorePaths(page.versionsByPath())
+          return run.restorePaths(
+                  isInPlace
+                      ? movedFiles.mapRestorePaths(page.versionsByPath(), path)
+                      : page.versionsByPath())
               .thenCompose(_ -> {
                 if (nextPath != null) {
-                  return restoreTime(run, path, time, nextPath);
+                  return restoreTime(run, scope, time, isInPlace, nextPath);
                 }
                 return run.getStatus().totalCount() > 0
                     ? completedFuture(null)
@@ -293,28 +307,29 @@ public final class FolderHistory implements HistoryApi {
     Item.File file = change.item() instanceof Item.File item ? item : null;
     return new HistoryEntry(
         change.dot().toString(),
-        change.path(),
+        change.getPath(),
+        change.item() instanceof Item.Location move ? move.sourcePath() : null,
+        movedFiles.findCurrentPath(change.getFileId(), change.getPath(), ""),
         change.author(),
         change.timeMillis(),
         switch (change.item()) {
           case Item.File _ -> "file";
           case Item.Directory _ -> "directory";
           case Item.Symlink _ -> "symlink";
-          case Item.Location _ -> "move";
-          case Item.ModifiedTime _ -> "touch";
+          case Item.Attribute _ -> "move";
           case null -> "delete";
         },
         file == null ? 0 : file.content().size(),
         file == null ? null : TimeUnit.NANOSECONDS.toMillis(file.modifiedNanos()),
-        change.item() != null && isLive(change),
+        change.item() != null && !(change.item() instanceof Item.Attribute) && isLive(change),
         change.holders().numbers());
   }
 
   /** A version that the device has not merged is live unless it is known to be replaced. */
   private boolean isLive(PathChange change) {
-    Entry entry = context.index().getEntry(change.path());
+    PathState state = context.index().getHomeState(change.homePath());
     return context.index().getKnowledge().containsDot(change.dot())
-        ? entry.getLive().stream().anyMatch(version -> version.dot().equals(change.dot()))
-        : !entry.state().pending().containsDot(change.dot());
+        ? state.live().stream().anyMatch(version -> version.dot().equals(change.dot()))
+        : !state.pending().containsDot(change.dot());
   }
 }

@@ -28,16 +28,21 @@ public interface HistoryApi {
       List<String> problems) {}
 
   /**
-   * A version or a delete.
+   * A version, a move or a delete.
    *
+   * @param path the path of the file on {@code device}, after this change
+   * @param sourcePath the path before a move
+   * @param currentPath where the file is now, or would be if it were not deleted
    * @param timeMillis when {@code device} published it
-   * @param kind {@code file}, {@code directory}, {@code symlink} or {@code delete}
+   * @param kind {@code file}, {@code directory}, {@code symlink}, {@code move} or {@code delete}
    * @param modifiedMillis a file's modification time
    * @param servers the numbers of the servers that hold it
    */
   record HistoryEntry(
       String version,
       String path,
+      @Nullable String sourcePath,
+      String currentPath,
       String device,
       long timeMillis,
       String kind,

@@ -68,11 +68,12 @@ public final class MassDeletes {
         .toList();
   }
 
-  /** Counts a segment's deletes beyond its other records, because a rename has one of each. */
+  /** Counts a segment's deletes beyond its new versions: a change of extension has one of each. */
   public void observeSegment(CommittedSegment committed) {
     List<LogRecord> records = committed.segment().records();
-    List<LogRecord> deletes = records.stream().filter(record -> record.item() == null).toList();
-    int deleteCount = 2 * deletes.size() - records.size();
+    List<LogRecord> deletes = records.stream().filter(LogRecord::isDelete).toList();
+    int deleteCount =
+        2 * deletes.size() - (int) records.stream().filter(LogRecord::usesContext).count();
     if (deleteCount <= 0) {
       return;
     }
@@ -84,14 +85,14 @@ public final class MassDeletes {
       previous =
           DeleteBurstProto.newBuilder()
               .setDevice(committed.author())
-              .setDirectory(deletes.getFirst().path())
+              .setDirectory(deletes.getFirst().getWrittenPath())
               .setFirstMillis(timeMillis)
               .setLastMillis(timeMillis)
               .build();
     }
     String directory = previous.getDirectory();
     for (LogRecord delete : deletes) {
-      while (!PathKeys.isWithin(delete.path(), directory)) {
+      while (!PathKeys.isWithin(delete.getWrittenPath(), directory)) {
         directory = PathKeys.getParent(directory);
       }
     }

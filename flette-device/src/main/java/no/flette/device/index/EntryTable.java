@@ -56,6 +56,26 @@ final class EntryTable {
         limit);
   }
 
+  /** The children and the deeper descendants of a directory are two separate ranges of keys. */
+  List<Entry> listDescendants(String directory, String afterPath, int limit) {
+    boolean isAtChildren = afterPath.isEmpty() || PathKeys.getParent(afterPath).equals(directory);
+    List<Entry> entries =
+        isAtChildren
+            ? listChildren(directory, PathKeys.getName(afterPath), limit)
+            : new ArrayList<>();
+    if (entries.size() < limit) {
+      entries.addAll(
+          scanEntries(
+              Table.ENTRIES.getKey(
+                  isAtChildren
+                      ? directory + '/'
+                      : PathKeys.getIndexKey(afterPath) + NAME_SEPARATOR),
+              Table.ENTRIES.getKey(directory + (char) ('/' + 1)),
+              limit - entries.size()));
+    }
+    return entries;
+  }
+
   /** Returns the entries that follow {@code path}. A directory precedes its children. */
   List<Entry> listAfter(String path, int limit) {
     byte[] key = getKey(path);

@@ -155,6 +155,11 @@ public final class FolderIndex implements FolderState, Closeable {
     return entries.listChildren(directory, PathKeys.getName(afterPath), limit);
   }
 
+  /** Pages through the entries below {@code directory}, which is not the root, parents first. */
+  public List<Entry> listDescendants(String directory, String afterPath, int limit) {
+    return entries.listDescendants(directory, afterPath, limit);
+  }
+
   /** Pages through the conflicts. The first page follows the empty path. */
   public List<String> listConflictPaths(String afterPath, int limit) {
     return Table.CONFLICTS.listPaths(store, afterPath, limit);

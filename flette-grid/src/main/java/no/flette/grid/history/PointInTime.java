@@ -2,12 +2,15 @@ package no.flette.grid.history;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +18,8 @@ import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.FileId;
+import no.flette.core.FileState;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.SegmentMerge;
@@ -29,12 +34,15 @@ import org.jspecify.annotations.Nullable;
  * the first pass keeps each record that no later arrival replaces. A path that keeps one record is
  * decided. For the other paths a second pass reads only the kept records again, which suffices
  * because replacement is transitive.
+ *
+ * <p>If nothing was at the path, and the entry that moved there later already existed, the result
+ * is that entry's tree under the later name.
  */
 public final class PointInTime implements LogSearch.Visitor {
   /**
-   * A range of paths, in string order, in which parents precede their children.
+   * The files of a range of home paths, by their paths at the selected time.
    *
-   * @param nextPath the first path of the next page; null in the last page
+   * @param nextPath the first home path of the next page; null in the last page
    * @param problems the reasons why the page may be incomplete
    */
   public record Page(
@@ -47,12 +55,17 @@ public final class PointInTime implements LogSearch.Visitor {
 
   private final RetainedHistory history;
   private final long baseTimeMillis;
-  private final String root;
+  private final FileScope scope;
+
+  /** The home paths of the files that may have been at the root. Every page needs them. */
+  private final Set<String> rootHomes = new HashSet<>();
+
   private final long timeMillis;
   private final @Nullable DeleteBurst undoneBurst;
   private final String firstPath;
   private final int maxPathCount;
-  private final NavigableMap<String, List<PathChange>> candidatesByPath = new TreeMap<>();
+  private final NavigableSet<String> pagePaths = new TreeSet<>();
+  private final Map<String, List<PathChange>> candidatesByPath = new HashMap<>();
   private final Map<String, DotSet> pendingByPath = new HashMap<>();
   private final Map<Dot, Integer> listingCountByDot = new HashMap<>();
   private @Nullable String nextPath;
@@ -62,7 +75,7 @@ public final class PointInTime implements LogSearch.Visitor {
 
   private PointInTime(
       RetainedHistory history,
-      String root,
+      FileScope scope,
       long timeMillis,
       @Nullable DeleteBurst undoneBurst,
       String firstPath,
@@ -74,29 +87,32 @@ public final class PointInTime implements LogSearch.Visitor {
             .mapToLong(base -> base.checkpoint().timeMillis())
             .max()
             .orElse(Long.MIN_VALUE);
-    this.root = root;
+    this.scope = scope;
+    rootHomes.add(scope.getRoot());
+    scope.getRootFiles().forEach(id -> rootHomes.add(id.homePath()));
     this.timeMillis = timeMillis;
     this.firstPath = firstPath;
     this.maxPathCount = maxPathCount;
   }
 
   /**
-   * Reads the page that starts at {@code firstPath}. The first page starts at {@code root}.
+   * Reads the page that starts at {@code firstPath}. The first page starts at the empty path.
    *
    * <p>With {@code undoneBurst}, also merges every later record except that burst's deletes. A file
    * that was saved during the burst, and then deleted by it, so has its last version.
    */
   public static CompletableFuture<Page> readPage(
       LogSearch search,
-      String root,
+      FileScope scope,
       long timeMillis,
       @Nullable DeleteBurst undoneBurst,
       String firstPath,
       int maxPathCount) {
     return RetainedHistory.runQuery(
         search,
+        scope,
         history ->
-            new PointInTime(history, root, timeMillis, undoneBurst, firstPath, maxPathCount)
+            new PointInTime(history, scope, timeMillis, undoneBurst, firstPath, maxPathCount)
                 .computePage());
   }
 
@@ -119,7 +135,7 @@ public final class PointInTime implements LogSearch.Visitor {
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
       LogRecord record = records.get(index);
-      if (!isMerged(committed.author(), record) || !isInPage(record.path())) {
+      if (!isMerged(committed.author(), record) || !isRead(record.path())) {
         continue;
       }
       List<PathChange> candidates = candidatesByPath.get(record.path());
@@ -128,6 +144,10 @@ public final class PointInTime implements LogSearch.Visitor {
       }
       if (undecidedDots.isEmpty()) {
         addCandidate(PathChange.ofRecord(committed, index));
+      }
+      if (!record.usesContext() && candidatesByPath.containsKey(record.path())) {
+        // Such a replacement is not transitive.
+        addPendingDots(record.path(), record.extraContext());
       }
     }
   }
@@ -140,36 +160,51 @@ public final class PointInTime implements LogSearch.Visitor {
                 && record.timeMillis() <= undoneBurst.lastMillis()));
   }
 
-  private boolean isInPage(String path) {
-    return PathKeys.isWithin(path, root)
-        && path.compareTo(firstPath) >= 0
-        && (nextPath == null || path.compareTo(nextPath) < 0);
+  private boolean isRead(String homePath) {
+    return isInPage(homePath) || rootHomes.contains(homePath);
+  }
+
+  private boolean isInPage(String homePath) {
+    return homePath.compareTo(firstPath) >= 0
+        && (nextPath == null || homePath.compareTo(nextPath) < 0);
+  }
+
+  private void addPendingDots(String homePath, DotSet dots) {
+    if (!dots.isEmpty()) {
+      pendingByPath.merge(homePath, dots, DotSet::computeUnion);
+    }
   }
 
   private void addCandidate(PathChange change) {
-    candidatesByPath.computeIfAbsent(change.path(), _ -> new ArrayList<>(1)).add(change);
-    if (candidatesByPath.size() > maxPathCount) {
-      nextPath = candidatesByPath.pollLastEntry().getKey();
+    if (!scope.containsPath(change.homePath()) && !scope.containsMovedFile(change.getFileId())) {
+      return;
+    }
+    candidatesByPath.computeIfAbsent(change.homePath(), _ -> new ArrayList<>(1)).add(change);
+    if (isInPage(change.homePath())
+        && pagePaths.add(change.homePath())
+        && pagePaths.size() > maxPathCount) {
+      nextPath = pagePaths.removeLast();
+      if (!rootHomes.contains(nextPath)) {
+        candidatesByPath.remove(nextPath);
+      }
     }
   }
 
   private CompletableFuture<Page> computePage() {
 
     return history
-        .readBaseEntries(root, this::addBaseEntry)
-        .thenCompose(_ -> history.searchSegments(root, this))
+        .readBaseEntries(this::addBaseEntry)
+        .thenCompose(_ -> history.searchSegments(this))
         .thenCompose(_ -> runSecondPass())
         .thenApply(_ -> createPage());
   }
 
   /** A version is live if every base that knows it lists it. */
   private void addBaseEntry(CheckpointEntry entry) {
-    if (!isInPage(entry.path())) {
+    if (!isRead(entry.path())) {
       return;
     }
-    if (!entry.state().pending().isEmpty()) {
-      pendingByPath.merge(entry.path(), entry.state().pending(), DotSet::computeUnion);
-    }
+    addPendingDots(entry.path(), entry.state().pending());
     for (Version version : entry.state().live()) {
       long expectedCount =
           history.getBases().stream()
@@ -192,27 +227,51 @@ public final class PointInTime implements LogSearch.Visitor {
     }
     return undecidedDots.isEmpty()
         ? CompletableFuture.completedFuture(null)
-        : history.searchSegments(root, this);
+        : history.searchSegments(this);
   }
 
   private Page createPage() {
     NavigableMap<String, List<Version>> versionsByPath = new TreeMap<>();
-    candidatesByPath.forEach((path, candidates) -> {
-      DotSet replaced = pendingByPath.getOrDefault(path, DotSet.EMPTY);
-      List<Version> versions =
-          candidates.stream()
-              .filter(candidate -> !replaced.containsDot(candidate.dot()))
-              .map(PathChange::toVersion)
-              .filter(Objects::nonNull)
-              .toList();
-      if (!versions.isEmpty()) {
-        versionsByPath.put(path, versions);
+    String formerRoot = findFormerRoot();
+    for (String homePath : pagePaths) {
+      for (FileState file : listFiles(homePath)) {
+        if (PathKeys.isWithin(file.getPath(), formerRoot)) {
+          String path = PathKeys.replacePrefix(file.getPath(), formerRoot, scope.getRoot());
+          List<Version> versions = versionsByPath.computeIfAbsent(path, _ -> new ArrayList<>(1));
+          file.listContentVersions()
+              .forEach(version -> versions.add(version.changePath(file.getPath(), path)));
+        }
       }
-    });
+    }
     List<String> problems = new ArrayList<>(history.listProblems());
     if (timeMillis < baseTimeMillis) {
       problems.addFirst("changes before " + Instant.ofEpochMilli(baseTimeMillis) + " have expired");
     }
     return new Page(versionsByPath, nextPath, problems);
+  }
+
+  private String findFormerRoot() {
+    Map<FileId, String> pathsById = new HashMap<>();
+    rootHomes.forEach(
+        home -> listFiles(home).forEach(file -> pathsById.put(file.id(), file.getPath())));
+    return pathsById.containsValue(scope.getRoot())
+        ? scope.getRoot()
+        : scope.getRootFiles().stream()
+            .map(pathsById::get)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(scope.getRoot());
+  }
+
+  private List<FileState> listFiles(String homePath) {
+    DotSet replaced = pendingByPath.getOrDefault(homePath, DotSet.EMPTY);
+    List<Version> live =
+        candidatesByPath.getOrDefault(homePath, List.of()).stream()
+            .filter(candidate -> !replaced.containsDot(candidate.dot()))
+            .map(PathChange::toVersion)
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparing(Version::dot))
+            .toList();
+    return FileState.listFiles(homePath, live).stream().filter(file -> !file.isOrphan()).toList();
   }
 }

@@ -11,10 +11,10 @@ import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.Item;
 import no.flette.core.LogRecord;
-import no.flette.core.PathKeys;
 
-/** Collects the newest changes at or below a path. */
+/** Collects the newest changes at or below a path, and those of the files that moved there. */
 public final class RecentChanges implements LogSearch.Visitor {
   /** The rank is the writer's time, raised above the versions that the writer knew. */
   private static final Comparator<PathChange> NEWEST_FIRST =
@@ -29,7 +29,7 @@ public final class RecentChanges implements LogSearch.Visitor {
   public record Result(List<PathChange> changes, long omittedCount, List<String> problems) {}
 
   private record Query(
-      String path, int limit, Predicate<DotSet> isSelected, BooleanSupplier isCancelled) {}
+      FileScope scope, int limit, Predicate<DotSet> isSelected, BooleanSupplier isCancelled) {}
 
   private final RetainedHistory history;
   private final Query query;
@@ -43,13 +43,13 @@ public final class RecentChanges implements LogSearch.Visitor {
 
   /** Reads the newest {@code limit} changes. Fails soon after {@code isCancelled} becomes true. */
   public static CompletableFuture<Result> readChanges(
-      LogSearch search, String path, int limit, BooleanSupplier isCancelled) {
-    return runQuery(search, new Query(path, limit, _ -> true, isCancelled));
+      LogSearch search, FileScope scope, int limit, BooleanSupplier isCancelled) {
+    return runQuery(search, new Query(scope, limit, _ -> true, isCancelled));
   }
 
-  /** Reads the one change {@code dot}, if it is at or below {@code path}. */
-  public static CompletableFuture<Result> findChange(LogSearch search, String path, Dot dot) {
-    return runQuery(search, new Query(path, 1, dots -> dots.containsDot(dot), () -> false));
+  /** Reads the one change {@code dot}, if it is in {@code scope}. */
+  public static CompletableFuture<Result> findChange(LogSearch search, FileScope scope, Dot dot) {
+    return runQuery(search, new Query(scope, 1, dots -> dots.containsDot(dot), () -> false));
   }
 
   @Override
@@ -66,7 +66,7 @@ public final class RecentChanges implements LogSearch.Visitor {
   public void onSegment(CommittedSegment committed) {
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
-      if (PathKeys.isWithin(records.get(index).path(), query.path())) {
+      if (!records.get(index).isCollection()) {
         addChange(PathChange.ofRecord(committed, index));
       }
     }
@@ -74,13 +74,13 @@ public final class RecentChanges implements LogSearch.Visitor {
 
   private static CompletableFuture<Result> runQuery(LogSearch search, Query query) {
     return RetainedHistory.runQuery(
-        search, history -> new RecentChanges(history, query).computeResult());
+        search, query.scope(), history -> new RecentChanges(history, query).computeResult());
   }
 
   private CompletableFuture<Result> computeResult() {
     return history
-        .readBaseEntries(query.path(), this::addBaseEntry)
-        .thenCompose(_ -> history.searchSegments(query.path(), this))
+        .readBaseEntries(this::addBaseEntry)
+        .thenCompose(_ -> history.searchSegments(this))
         .thenApply(_ -> new Result(List.copyOf(changes), omittedCount, history.listProblems()));
   }
 
@@ -89,11 +89,21 @@ public final class RecentChanges implements LogSearch.Visitor {
   }
 
   private void addChange(PathChange change) {
-    if (query.isSelected().test(DotSet.of(change.dot()))
+    if (isListed(change)
+        && query.isSelected().test(DotSet.of(change.dot()))
         && changes.add(change)
         && changes.size() > query.limit()) {
       changes.pollLast();
       omittedCount++;
     }
+  }
+
+  private boolean isListed(PathChange change) {
+    FileScope scope = query.scope();
+    return !(change.item() instanceof Item.ModifiedTime)
+        && (scope.containsPath(change.getPath())
+            || scope.containsMovedFile(change.getFileId())
+            || (change.item() instanceof Item.Location move
+                && scope.containsPath(move.sourcePath())));
   }
 }

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import no.flette.core.CheckpointEntry;
+import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.platform.Futures;
@@ -21,11 +22,13 @@ final class RetainedHistory {
   private record Attempt<T>(T result, boolean isPartial) {}
 
   private final LogSearch search;
+  private final FileScope scope;
   private final List<ParsedCheckpoint> bases;
   private final DotSet baseVector;
   private final List<String> problems = new ArrayList<>();
 
-  private RetainedHistory(LogSearch search, List<ParsedCheckpoint> listed) {
+  private RetainedHistory(LogSearch search, FileScope scope, List<ParsedCheckpoint> listed) {
+    this.scope = scope;
     this.search = search;
     this.bases = ParsedCheckpoint.removeSuperseded(listed);
     this.baseVector = ParsedCheckpoint.collectDots(bases);
@@ -33,15 +36,27 @@ final class RetainedHistory {
 
   /**
    * Runs {@code query}, and runs it again if servers have failed or truncated their logs meanwhile.
+   * It runs a second time if it has added files to {@code scope}.
    */
   static <T> CompletableFuture<T> runQuery(
-      LogSearch search, Function<RetainedHistory, CompletableFuture<T>> query) {
+      LogSearch search, FileScope scope, Function<RetainedHistory, CompletableFuture<T>> query) {
+    long revision = scope.getRevision();
+    return runWithRetries(search, scope, query)
+        .thenCompose(result ->
+            scope.getRevision() == revision
+                ? completedFuture(result)
+                : runWithRetries(search, scope, query));
+  }
+
+  private static <T> CompletableFuture<T> runWithRetries(
+      LogSearch search, FileScope scope, Function<RetainedHistory, CompletableFuture<T>> query) {
     return search
         .runWithRetries(
             () ->
                 search
                     .listBases()
-                    .thenCompose(bases -> new RetainedHistory(search, bases).runAttempt(query)),
+                    .thenCompose(
+                        bases -> new RetainedHistory(search, scope, bases).runAttempt(query)),
             Attempt::isPartial)
         .thenApply(Attempt::result);
   }
@@ -60,12 +75,13 @@ final class RetainedHistory {
     return problems.stream().distinct().toList();
   }
 
-  /** Reads the entries at and below {@code path}, of one base after the other. */
-  CompletableFuture<Void> readBaseEntries(String path, Consumer<CheckpointEntry> consumer) {
+  /** Reads the entries of the scope, of one base after the other. */
+  CompletableFuture<Void> readBaseEntries(Consumer<CheckpointEntry> consumer) {
     CompletableFuture<Void> done = completedFuture(null);
     for (ParsedCheckpoint base : bases) {
       done =
-          done.thenCompose(_ -> new SubtreeReader(search, base, path, consumer).readEntries())
+          done.thenCompose(_ ->
+                  new SubtreeReader(search, base, scope.listSearchRoots(), consumer).readEntries())
               .exceptionally(error -> {
                 IOException failure = Futures.requireIoException(error);
                 problems.add("a base checkpoint is unreadable: " + failure.getMessage());
@@ -76,8 +92,15 @@ final class RetainedHistory {
   }
 
   /** Reads the log. The visitor must skip the segments for which {@link #isInBase} holds. */
-  CompletableFuture<Void> searchSegments(String path, LogSearch.Visitor visitor) {
-    return search.searchSegments(path, visitor).thenAccept(problems::addAll);
+  CompletableFuture<Void> searchSegments(LogSearch.Visitor visitor) {
+    LogSearch.Visitor scopeVisitor = new ScopeVisitor(visitor);
+    CompletableFuture<Void> done = completedFuture(null);
+    for (String root : scope.listSearchRoots()) {
+      done =
+          done.thenCompose(_ -> search.searchSegments(root, scopeVisitor))
+              .thenAccept(problems::addAll);
+    }
+    return done;
   }
 
   private <T> CompletableFuture<Attempt<T>> runAttempt(
@@ -93,5 +116,35 @@ final class RetainedHistory {
                         : CompletableFuture.failedFuture(
                             new IOException(
                                 "a server truncated the log while it was being read"))));
+  }
+
+  /** Extends the scope, and passes on a segment only once, however many roots it matches. */
+  private final class ScopeVisitor implements LogSearch.Visitor {
+    private final LogSearch.Visitor visitor;
+    private final boolean hasSeveralRoots = scope.listSearchRoots().size() > 1;
+    private DotSet visitedDots = DotSet.EMPTY;
+
+    ScopeVisitor(LogSearch.Visitor visitor) {
+      this.visitor = visitor;
+    }
+
+    @Override
+    public boolean isCancelled() {
+      return visitor.isCancelled();
+    }
+
+    @Override
+    public boolean needsSegment(DotSet dots) {
+      return !visitedDots.containsAll(dots) && visitor.needsSegment(dots);
+    }
+
+    @Override
+    public void onSegment(CommittedSegment committed) {
+      if (hasSeveralRoots) {
+        visitedDots = visitedDots.computeUnion(committed.segment().getDots());
+      }
+      scope.addMovedFiles(committed.segment());
+      visitor.onSegment(committed);
+    }
   }
 }

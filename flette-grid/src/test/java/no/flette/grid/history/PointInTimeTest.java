@@ -79,7 +79,8 @@ class PointInTimeTest {
       Map<String, Set<Version>> actual = new TreeMap<>();
       for (String firstPath = ""; firstPath != null; ) {
         PointInTime.Page page =
-            PointInTime.readPage(search, "", time, null, firstPath, random.nextInt(1, 6))
+            PointInTime.readPage(
+                    search, new FileScope(""), time, null, firstPath, random.nextInt(1, 6))
                 .resultNow();
         page.versionsByPath().forEach((path, versions) -> actual.put(path, Set.copyOf(versions)));
         firstPath = page.nextPath();
@@ -107,13 +108,17 @@ class PointInTimeTest {
       FakeSearch search = new FakeSearch(List.of(), new SplittableRandom(seed));
       search.addBase(state, 5);
       for (String root : paths) {
-        PointInTime.Page page = PointInTime.readPage(search, root, 5, null, root, 100).resultNow();
+        PointInTime.Page page =
+            PointInTime.readPage(search, new FileScope(root), 5, null, "", 100).resultNow();
         assertThat(page.versionsByPath().keySet())
             .containsExactlyElementsOf(
                 paths.stream().filter(path -> PathKeys.isWithin(path, root)).toList());
         assertThat(page.problems()).isEmpty();
       }
-      assertThat(PointInTime.readPage(search, "", 4, null, "", 100).resultNow().problems())
+      assertThat(
+              PointInTime.readPage(search, new FileScope(""), 4, null, "", 100)
+                  .resultNow()
+                  .problems())
           .singleElement()
           .asString()
           .contains("expired");

@@ -18,6 +18,7 @@ import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.grid.FolderId;
 import no.flette.grid.client.GridClient;
+import no.flette.grid.history.FileScope;
 import no.flette.grid.history.RecentChanges;
 import no.flette.grid.log.FolderLog;
 import no.flette.grid.trust.Identity;
@@ -110,8 +111,9 @@ public final class HistoryBenchmark {
   private CompletableFuture<String> searchPath(String path) {
 
     return new LoopBridge(loop)
-        .startOperation(
-            () -> RecentChanges.readChanges(client.openSearch(folderId), path, 1000, () -> false))
+        .startOperation(() ->
+            RecentChanges.readChanges(
+                client.openSearch(folderId), new FileScope(path), 1000, () -> false))
         .thenApply(result ->
             result.changes().size() + result.omittedCount() + " changes " + result.problems());
   }

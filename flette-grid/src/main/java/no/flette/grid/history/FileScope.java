@@ -1,0 +1,112 @@
+package no.flette.grid.history;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.FileId;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.core.PathKeys;
+import no.flette.core.Segment;
+
+/**
+ * The files that a history query is about: those created at or below a root, and those that moved
+ * there. The history of the latter is under other paths, which the query must search as well.
+ */
+public final class FileScope {
+  /** Each search scans all commits on every server, so more roots are merged into an ancestor. */
+  private static final int MAX_SEARCH_ROOT_COUNT = 8;
+
+  private final String root;
+  private final Set<FileId> rootFiles = new LinkedHashSet<>();
+  private final List<String> searchRoots = new ArrayList<>();
+  private DotSet movedCreationDots = DotSet.EMPTY;
+  private final Set<Dot> unmergedCreationDots = new HashSet<>();
+  private long revision;
+
+  public FileScope(String root) {
+    this.root = root;
+    searchRoots.add(root);
+  }
+
+  public String getRoot() {
+    return root;
+  }
+
+  /** Returns the files that moved to exactly the root, in the order of their addition. */
+  public Set<FileId> getRootFiles() {
+    return Collections.unmodifiableSet(rootFiles);
+  }
+
+  /** Adds the moved file {@code id} if {@code path}, where it is or was, is within the root. */
+  public void addMovedFile(FileId id, String path) {
+    if (root.isEmpty() || !PathKeys.isWithin(path, root)) {
+      return;
+    }
+    if (path.equals(root) && rootFiles.add(id)) {
+      revision++;
+    }
+    if (containsMovedFile(id)) {
+      return;
+    }
+    revision++;
+    unmergedCreationDots.add(id.creationDot());
+    // A union copies the set, so its cost is amortized over as many additions.
+    if (unmergedCreationDots.size() > movedCreationDots.countIntervals()) {
+      movedCreationDots = movedCreationDots.computeUnion(DotSet.ofDots(unmergedCreationDots));
+      unmergedCreationDots.clear();
+    }
+    String suffix = path.substring(root.length());
+    String home = id.homePath();
+    addSearchRoot(
+        home.endsWith(suffix) ? home.substring(0, home.length() - suffix.length()) : home);
+  }
+
+  void addMovedFiles(Segment segment) {
+    for (int index = 0; index < segment.records().size(); index++) {
+      LogRecord record = segment.records().get(index);
+      if (record.lineage().writtenPath() != null || record.item() instanceof Item.Location) {
+        addMovedFile(
+            record.lineage().getFileId(record.path(), segment.getDot(index)),
+            record.getWrittenPath());
+      }
+    }
+  }
+
+  boolean containsMovedFile(FileId id) {
+    return movedCreationDots.containsDot(id.creationDot())
+        || unmergedCreationDots.contains(id.creationDot());
+  }
+
+  boolean containsPath(String path) {
+    return PathKeys.isWithin(path, root);
+  }
+
+  /** Returns disjoint subtrees that contain the root and the home path of every moved file. */
+  List<String> listSearchRoots() {
+    return List.copyOf(searchRoots);
+  }
+
+  /** Returns a number that increases whenever the scope grows. */
+  long getRevision() {
+    return revision;
+  }
+
+  private void addSearchRoot(String path) {
+    if (PathKeys.findAncestor(path, searchRoots::contains) == null) {
+      searchRoots.removeIf(other -> PathKeys.isWithin(other, path));
+      searchRoots.add(path);
+    }
+    if (searchRoots.size() > MAX_SEARCH_ROOT_COUNT) {
+      addSearchRoot(
+          PathKeys.getParent(
+              Collections.max(searchRoots, Comparator.comparingInt(PathKeys::countLevels))));
+    }
+  }
+}
