@@ -24,6 +24,8 @@ import no.flette.simulation.WatcherFaults;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Minimal forms of the interleavings in which the seeded simulator found bugs. */
 class RaceScenarioTest extends BaseScenarioTest {
@@ -200,12 +202,29 @@ class RaceScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void newFileWhoseDeleteEventIsLostDuringUploadIsDeleted() throws IOException {
+  void newFileWhoseDirectoryIsRenamedDuringUploadIsDeleted() throws IOException {
+    writeAndSync(alpha, "d/old.txt", "old");
     cluster
         .getWorld()
         .getNetwork()
         .setLatency(DelayRange.of(Duration.ofMillis(100), Duration.ofMillis(100)));
-    alpha.writeText("new.txt", "new");
+    alpha.writeText("d/new.txt", "new");
+    cluster.getWorld().runFor(Duration.ofMillis(50));
+    alpha.getDisk().renamePath("d", "e");
+    alpha.awaitAcknowledged();
+    alpha.setIsolated(true);
+    beta.awaitSynced();
+    assertThat(beta.readAllTexts()).containsOnlyKeys("e/new.txt", "e/old.txt");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new.txt", "d/new.txt"})
+  void newFileWhoseDeleteEventIsLostDuringUploadIsDeleted(String path) throws IOException {
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setLatency(DelayRange.of(Duration.ofMillis(100), Duration.ofMillis(100)));
+    alpha.writeText(path, "new");
     alpha.getNode().setPaused(true);
     runFor(1);
     alpha.getNode().setPaused(false);
@@ -213,7 +232,7 @@ class RaceScenarioTest extends BaseScenarioTest {
     alpha
         .getDisk()
         .setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 1, 0, Integer.MAX_VALUE));
-    alpha.getDisk().deleteFile("new.txt");
+    alpha.getDisk().deleteFile(path);
     cluster.getWorld().runFor(Duration.ofMillis(50));
     alpha.getDisk().setWatcherFaults(WatcherFaults.NONE);
     runFor(5);
