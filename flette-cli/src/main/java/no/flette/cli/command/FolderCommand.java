@@ -15,6 +15,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       FolderCommand.ListFolders.class,
       FolderCommand.Join.class,
+      SelectionCommand.class,
       FolderCommand.Leave.class
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.

@@ -145,7 +145,7 @@ public record DeviceSettings(
   }
 
   /** Paths are separated by '|', which is rare in names because Windows forbids it. */
-  private static List<String> parsePaths(String value) {
+  public static List<String> parsePaths(String value) {
     return Stream.of(value.split("\\|"))
         .map(text ->
             PathKeys.normalizePath(text.replace('\\', '/').replaceAll("^[\\h\"/]+|[\\h\"/]+$", "")))

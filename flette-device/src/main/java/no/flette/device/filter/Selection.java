@@ -1,8 +1,12 @@
 package no.flette.device.filter;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +48,47 @@ public final class Selection {
     return includedPaths.isEmpty() && excludedPaths.isEmpty();
   }
 
+  /**
+   * Returns this selection with more paths.
+   *
+   * @throws IllegalArgumentException if an added include is excluded
+   */
+  public Selection withPaths(List<String> addedIncludes, List<String> addedExcludes) {
+    Selection changed =
+        new Selection(
+            mergePaths(includedPaths, addedIncludes), mergePaths(excludedPaths, addedExcludes));
+    for (String path : addedIncludes) {
+      if (changed.excludesPath(path)) {
+        throw new IllegalArgumentException(
+            "'%s' is excluded by one of %s; remove that from the selection first"
+                .formatted(path, changed.excludedPaths));
+      }
+    }
+    return changed;
+  }
+
+  /**
+   * Returns this selection without the given includes and excludes.
+   *
+   * @throws IllegalArgumentException if a path is neither, or if no include would remain
+   */
+  public Selection withoutPaths(List<String> paths) {
+    for (String path : paths) {
+      if (!foldedIncludes.contains(foldPath(path)) && !foldedExcludes.contains(foldPath(path))) {
+        throw new IllegalArgumentException(
+            "'%s' is not in the selection (%s)".formatted(path, this));
+      }
+    }
+    List<String> foldedPaths = paths.stream().map(Selection::foldPath).toList();
+    Predicate<String> isRetained = path -> !foldedPaths.contains(foldPath(path));
+    List<String> includes = includedPaths.stream().filter(isRetained).toList();
+    if (includes.isEmpty() && !includedPaths.isEmpty()) {
+      throw new IllegalArgumentException(
+          "removing the last included path would download the whole folder; to do that, clear the selection");
+    }
+    return new Selection(includes, excludedPaths.stream().filter(isRetained).toList());
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Selection selection
@@ -78,6 +123,13 @@ public final class Selection {
         || foldedIncludes.stream()
             .anyMatch(included ->
                 PathKeys.isWithin(folded, included) || PathKeys.isWithin(included, folded));
+  }
+
+  private static List<String> mergePaths(List<String> paths, List<String> addedPaths) {
+    Map<String, String> spellings = new LinkedHashMap<>();
+    Stream.concat(paths.stream(), addedPaths.stream())
+        .forEach(path -> spellings.putIfAbsent(foldPath(path), path));
+    return List.copyOf(spellings.values());
   }
 
   static String foldPath(String path) {

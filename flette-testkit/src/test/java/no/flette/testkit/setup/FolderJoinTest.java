@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import no.flette.cli.api.DeviceClient;
 import no.flette.cli.home.NodeKind;
 import no.flette.device.DeviceApi;
@@ -50,6 +51,46 @@ class FolderJoinTest extends SharedGridTest {
 
     assertThat(listNames(ownerRoot)).containsExactlyInAnyOrder("plan.txt", "last.txt");
     assertThat(listNames(root)).containsExactlyInAnyOrder("plan.txt", "last.txt");
+  }
+
+  @Test
+  void listsExtendsAndClearsTheSelection() throws IOException {
+    for (String name : List.of("Site/Scans", "Archive", "Tower")) {
+      Files.writeString(Files.createDirectories(ownerRoot.resolve(name)).resolve("a.txt"), name);
+    }
+    grid.runAdmin("share", folder, GUEST);
+    Path root = grid.joinFolder(GUEST, folder);
+    grid.syncDevices(OWNER, GUEST);
+
+    grid.runCommand(
+        GUEST,
+        "folder",
+        "selection",
+        "add",
+        folder,
+        "--include",
+        "./Site/",
+        "--exclude",
+        "Site/Scans");
+    grid.runCommand(
+        GUEST, "folder", "selection", "add", folder, "--include", root.resolve("Tower").toString());
+    grid.syncDevices(GUEST);
+    assertThat(grid.runCommand(GUEST, "folder", "selection", "list", folder).lines())
+        .containsExactly("include Site", "include Tower", "exclude Site/Scans");
+    assertThat(listNames(root)).containsExactlyInAnyOrder("plan.txt", "Site", "Tower");
+    assertThat(root.resolve("Site")).isEmptyDirectory();
+
+    assertThat(
+            grid.runCommand(GUEST, "folder", "selection", "remove", folder, "site/scans", "--json"))
+        .isEqualToIgnoringWhitespace("{\"include\": [\"Site\", \"Tower\"], \"exclude\": []}");
+    assertThat(grid.tryRun(GUEST, "folder", "selection", "add", folder).exitCode()).isEqualTo(2);
+    assertThat(grid.tryRun(GUEST, "folder", "selection", "clear", "other").toString())
+        .contains("folder 'other' is not joined");
+
+    grid.runCommand(GUEST, "folder", "selection", "clear", folder);
+    grid.syncDevices(GUEST);
+    assertThat(root.resolve("Archive/a.txt")).hasContent("Archive");
+    assertThat(root.resolve("Site/Scans/a.txt")).hasContent("Site/Scans");
   }
 
   @Test
