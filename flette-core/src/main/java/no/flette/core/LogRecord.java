@@ -34,6 +34,20 @@ public record LogRecord(
     this(path, item, timeMillis, rank, survivors, extraContext, Lineage.NONE, survivors, false);
   }
 
+  /** Returns this record with {@code offsetMillis} added to its time. */
+  public LogRecord shiftTime(long offsetMillis) {
+    return new LogRecord(
+        path,
+        item,
+        timeMillis + offsetMillis,
+        rank,
+        survivors,
+        extraContext,
+        lineage,
+        colocated,
+        isCollection);
+  }
+
   /** Returns the file's path on the writer, after this record. */
   public String getWrittenPath() {
     return lineage.getWrittenPath(path);

@@ -142,7 +142,9 @@ final class FolderTable {
     MassDeletes massDeletes =
         new MassDeletes(
             access,
-            membership.getMembership().findFolder(access.id()).orElseThrow().retention(),
+            membership
+                .getMembership()
+                .getRetention(access.id(), shared.environment().clock().getWallMillis()),
             shared.environment().clock(),
             settings);
     Folder folder =

@@ -182,9 +182,13 @@ final class TestGrid {
 
   /** Like {@link #changeMembership}, without time for the servers to act on it. */
   void startMembershipChange(MembershipChange change) throws IOException {
-    MembershipEdit edit = administrator.startEdit(writer.membership.getMembership());
+    startMembershipChange(writer, change);
+  }
+
+  void startMembershipChange(Device recipient, MembershipChange change) throws IOException {
+    MembershipEdit edit = administrator.startEdit(recipient.membership.getMembership());
     change.apply(edit);
-    world.awaitResult(writer.membership.mergeStatements(edit.signStatements()));
+    world.awaitResult(recipient.membership.mergeStatements(edit.signStatements()));
   }
 
   TestSegment createSegment(int shareBytes, List<Integer> holders) {

@@ -40,15 +40,18 @@ final class AdminFolderCommands {
       name = "set-retention",
       description = {
         "Change how long a folder's replaced and deleted versions stay restorable.",
-        "A shorter retention lets the servers delete older versions permanently."
+        "A shorter retention takes effect after a day. Servers then delete older versions permanently."
       })
   static final class SetRetention extends FolderChange {
     @Parameters(index = "1", paramLabel = "DURATION", description = "In s, m, h or d.")
     Duration retention = ClusterSpec.DEFAULT_RETENTION;
 
+    @Option(names = "--force", description = "Apply a shorter retention at once.")
+    boolean isForced;
+
     @Override
     void editGrid(GridEditor editor, AdminSession session) throws IOException {
-      editor.setRetention(folderName, retention);
+      editor.setRetention(folderName, retention, isForced, System.currentTimeMillis());
     }
   }
 

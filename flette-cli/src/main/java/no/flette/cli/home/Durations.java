@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 /** The text form of durations in options and configuration files, such as {@code 30d}. */
 public final class Durations {
   private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,7}) ?([smhd])");
+  private static final Pattern AMBIGUOUS_UNIT = Pattern.compile("[0-9]\\s*M\\b");
   private static final Duration MAX_DURATION = Duration.ofDays(36_500);
   private static final String UNITS = "dhms";
   private static final long[] UNIT_SECONDS = {86_400, 3_600, 60, 1};
@@ -22,6 +23,7 @@ public final class Durations {
   public static Duration parseDuration(String text) {
     Matcher matcher = DURATION.matcher(text.toLowerCase(Locale.ROOT));
     if (matcher.matches()) {
+      checkUnit(text);
       long unitSeconds = UNIT_SECONDS[UNITS.indexOf(matcher.group(2))];
       Duration duration = Duration.ofSeconds(Long.parseLong(matcher.group(1)) * unitSeconds);
       if (duration.compareTo(MAX_DURATION) <= 0) {
@@ -31,6 +33,14 @@ public final class Durations {
     throw new IllegalArgumentException(
         "'%s' is not a duration from 1s to %s; use a whole number and s, m, h or d"
             .formatted(text, formatDuration(MAX_DURATION)));
+  }
+
+  /** Refuses the unit {@code M}, which other tools read as months. */
+  static void checkUnit(String text) {
+    if (AMBIGUOUS_UNIT.matcher(text).find()) {
+      throw new IllegalArgumentException(
+          "'%s' is ambiguous; use m for minutes, or days such as 30d for a month".formatted(text));
+    }
   }
 
   /** Formats whole seconds in the largest unit that divides them. */

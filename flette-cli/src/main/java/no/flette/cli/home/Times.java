@@ -55,6 +55,7 @@ public final class Times {
    * @throws IllegalArgumentException if {@code text} is malformed, ambiguous or in the future
    */
   public static Instant parseTime(String text, ZonedDateTime now) {
+    Durations.checkUnit(text);
     String normalized = text.strip().toLowerCase(Locale.ROOT).replaceAll("\\s+", " ");
     Instant time;
     try {

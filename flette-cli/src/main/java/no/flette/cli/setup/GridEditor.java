@@ -18,6 +18,7 @@ import no.flette.grid.trust.Administrator;
 import no.flette.grid.trust.DeviceInfo;
 import no.flette.grid.trust.EnrollmentRequest;
 import no.flette.grid.trust.FolderAccess;
+import no.flette.grid.trust.FolderInfo;
 import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.MembershipEdit;
 import no.flette.grid.trust.Names;
@@ -127,15 +128,26 @@ public final class GridEditor {
     applyEdit(edit);
   }
 
-  public void setRetention(String folderName, Duration retention) throws IOException {
+  /** A reduction takes effect a day after {@code wallMillis}, unless {@code isForced}. */
+  public void setRetention(String folderName, Duration retention, boolean isForced, long wallMillis)
+      throws IOException {
     MembershipEdit edit = administrator.startEdit(membership);
-    FolderAccess folder = getFolder(folderName);
-    if (!folder.retention().equals(retention)) {
+    FolderInfo folder = membership.findFolder(getFolder(folderName).id()).orElseThrow();
+    if (isForced
+        && (!folder.retention().equals(retention) || folder.isReductionPending(wallMillis))) {
       edit.setRetention(folder.id(), retention);
+    } else if (!folder.retention().equals(retention)) {
+      edit.scheduleRetention(folder.id(), retention, wallMillis);
     }
-    messages.add(
-        "folder '%s' has retention %s".formatted(folderName, Durations.formatDuration(retention)));
     applyEdit(edit);
+    FolderInfo edited = membership.findFolder(folder.id()).orElseThrow();
+    String current = Durations.formatDuration(edited.getRetention(wallMillis));
+    messages.add("folder '%s' has retention %s".formatted(folderName, current));
+    if (edited.isReductionPending(wallMillis)) {
+      messages.add(
+          "%s; set %s again to cancel that, or add --force to apply it now"
+              .formatted(new MembershipListing.Reduction(edited).formatText(), current));
+    }
   }
 
   public void rotateKey(String folderName) throws IOException {

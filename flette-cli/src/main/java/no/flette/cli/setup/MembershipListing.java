@@ -1,13 +1,17 @@
 package no.flette.cli.setup;
 
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import no.flette.cli.home.Durations;
+import no.flette.cli.home.Times;
 import no.flette.grid.trust.DeviceInfo;
 import no.flette.grid.trust.FolderAccess;
+import no.flette.grid.trust.FolderInfo;
 import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.ServerInfo;
+import org.jspecify.annotations.Nullable;
 
 /** The membership as the administrator sees it, with the folders' names. */
 public record MembershipListing(
@@ -17,11 +21,26 @@ public record MembershipListing(
 
   public record Device(String name, boolean isRevoked) {}
 
+  /** A shorter retention that takes effect at {@code timeMillis}. */
+  public record Reduction(long retentionSeconds, long timeMillis) {
+    Reduction(FolderInfo folder) {
+      this(folder.retention().toSeconds(), folder.reductionTimeMillis());
+    }
+
+    String formatText() {
+      return "the retention becomes %s at %s"
+          .formatted(
+              Durations.formatDuration(Duration.ofSeconds(retentionSeconds)),
+              Times.formatTime(timeMillis, ZoneId.systemDefault()));
+    }
+  }
+
   /** A folder with the names of its read-write and its read-only devices. */
   public record Folder(
       String name,
       String id,
       long retentionSeconds,
+      @Nullable Reduction pendingReduction,
       int keyEpoch,
       List<String> readWrite,
       List<String> readOnly) {}
@@ -69,6 +88,9 @@ public record MembershipListing(
                   folder.id(),
                   Durations.formatDuration(Duration.ofSeconds(folder.retentionSeconds())),
                   folder.keyEpoch()));
+      if (folder.pendingReduction() != null) {
+        lines.add("  " + folder.pendingReduction().formatText());
+      }
       lines.add("  read-write: " + String.join(", ", folder.readWrite()));
       lines.add("  read-only: " + String.join(", ", folder.readOnly()));
     }
@@ -81,10 +103,13 @@ public record MembershipListing(
             .map(DeviceInfo::name)
             .filter(name -> membership.canRead(name, folder.id()))
             .toList();
+    FolderInfo info = membership.findFolder(folder.id()).orElseThrow();
+    long wallMillis = System.currentTimeMillis();
     return new Folder(
         folder.name(),
         folder.id().toString(),
-        folder.retention().toSeconds(),
+        info.getRetention(wallMillis).toSeconds(),
+        info.isReductionPending(wallMillis) ? new Reduction(info) : null,
         folder.keys().getCurrentEpoch(),
         readers.stream().filter(name -> membership.canWrite(name, folder.id())).toList(),
         readers.stream().filter(name -> !membership.canWrite(name, folder.id())).toList());

@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -72,11 +73,39 @@ class AdminCommandTest {
     assertThat(runAdmin("publish")).isEqualTo(1);
   }
 
+  @Test
+  void reducesTheRetentionAfterADayUnlessForced() throws IOException {
+    assertThat(runAdmin("set-retention a 1M --offline")).isEqualTo(2);
+    assertThat(output.toString()).contains("'1M' is ambiguous");
+
+    assertThat(runAdmin("set-retention a 1m --offline")).isZero();
+    assertThat(output.toString()).contains("has retention 30d", "becomes 1m at", "--force");
+    assertThat(runAdmin("set-retention a 2m --offline")).isZero();
+    assertThat(getRetentionAfterHours(23)).hasDays(30);
+    assertThat(getRetentionAfterHours(25)).hasMinutes(2);
+
+    assertThat(runAdmin("set-retention a 30d --offline")).isZero();
+    assertThat(getRetentionAfterHours(25)).hasDays(30);
+
+    assertThat(runAdmin("set-retention a 1m --offline")).isZero();
+    assertThat(runAdmin("set-retention a 1m --force --offline")).isZero();
+    assertThat(getRetentionAfterHours(0)).hasMinutes(1);
+  }
+
+  private Duration getRetentionAfterHours(int hourCount) throws IOException {
+    return loadMembership("admin")
+        .listFolders()
+        .getFirst()
+        .getRetention(System.currentTimeMillis() + Duration.ofHours(hourCount).toMillis());
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
         "create-folder b Ærø --retention 7d",
         "set-retention a 90d",
+        "set-retention a 1d",
+        "set-retention a 1d --force",
         "share a d000 d001 --read-only",
         "unshare a d000 d001",
         "revoke d000 d000",

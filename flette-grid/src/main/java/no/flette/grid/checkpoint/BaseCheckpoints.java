@@ -1,6 +1,6 @@
 package no.flette.grid.checkpoint;
 
-import java.io.UncheckedIOException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -9,9 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import no.flette.core.Hash;
-import no.flette.grid.FolderId;
 import no.flette.grid.checkpoint.CheckpointCatalog.Sender;
-import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.SignedCheckpoint;
@@ -19,33 +17,33 @@ import no.flette.grid.pool.GridServer;
 import no.flette.grid.pool.ServerPool;
 import no.flette.grid.proto.CheckpointStatus;
 import no.flette.grid.trust.Checkpoints;
+import no.flette.grid.trust.FolderPermissions;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 
-/** Finds the checkpoints at which the servers' retained logs of one folder start. */
+/** Lists one folder's checkpoints by what all reachable servers report about them. */
 public final class BaseCheckpoints {
-  private record Report(SignedCheckpoint checkpoint, CheckpointStatus status, Sender server) {
-    boolean isTrusted() {
-      return checkpoint.isVerified() || status.getIsBase();
-    }
-  }
+  /** A checkpoint and the servers that have it. */
+  private record Report(
+      SignedCheckpoint checkpoint, CheckpointEvidence evidence, List<Sender> servers) {}
 
   private final ServerPool pool;
-  private final FolderId folderId;
+  private final FolderPermissions permissions;
   private final CheckpointCatalog catalog;
 
-  public BaseCheckpoints(ServerPool pool, FolderId folderId, CheckpointCatalog catalog) {
+  public BaseCheckpoints(
+      ServerPool pool, FolderPermissions permissions, CheckpointCatalog catalog) {
     this.pool = pool;
-    this.folderId = folderId;
+    this.permissions = permissions;
     this.catalog = catalog;
   }
 
   /**
-   * Returns the distinct bases of the servers that answer, oldest first. Fails if none answers, or
-   * if no server that reported a base returns its header.
+   * Returns the checkpoints at which the servers' retained logs start, oldest first. Fails if no
+   * server answers, or if no server returns the header of a base.
    */
   public CompletableFuture<List<ParsedCheckpoint>> listBases() {
-    return collectReports().thenCompose(this::fetchBases);
+    return listCheckpoints(this::isBase);
   }
 
   /**
@@ -55,99 +53,130 @@ public final class BaseCheckpoints {
   public CompletableFuture<List<ParsedCheckpoint>> listFallbacks(ParsedCheckpoint checkpoint) {
     return collectReports()
         .thenCompose(reports ->
-            isReadable(checkpoint.getId(), reports)
+            getEvidence(reports, checkpoint).isReadable()
                 ? CompletableFuture.completedFuture(List.of())
-                : fetchBases(
-                    reports.stream()
-                        .filter(report -> isReadable(report.checkpoint().id(), reports))
-                        .toList()));
+                : fetchHeaders(
+                    reports, report -> isBase(report) && report.evidence().isReadable()));
   }
 
   /** Returns the bases and the verified checkpoints whose pages 3 servers have. */
   public CompletableFuture<List<ParsedCheckpoint>> listTrusted() {
-    return collectReports()
-        .thenCompose(reports ->
-            fetchHeaders(
-                reports,
-                report -> report.isTrusted() && isReadable(report.checkpoint().id(), reports)));
+    return listCheckpoints(report -> isTrusted(report) && report.evidence().isReadable());
   }
 
   /** Returns the checkpoints that are neither verified nor a base. */
   public CompletableFuture<List<ParsedCheckpoint>> listUnverified() {
+    return listCheckpoints(report -> !isTrusted(report));
+  }
+
+  /** Fails if {@code checkpoint} may have been written after its device lost write access. */
+  public CompletableFuture<Void> checkWriter(ParsedCheckpoint checkpoint) {
+    String device = checkpoint.checkpoint().device();
+    if (permissions.getMembership().canWrite(device, permissions.getFolderId())) {
+      return CompletableFuture.completedFuture(null);
+    }
     return collectReports()
-        .thenCompose(reports -> fetchHeaders(reports, report -> !report.isTrusted()));
+        .thenCompose(reports ->
+            getEvidence(reports, checkpoint).isReplicated()
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(
+                    new IOException(
+                        "fewer than 3 servers have checkpoint %s of the former writer '%s'"
+                            .formatted(checkpoint.getId(), device))));
   }
 
-  private static boolean isReadable(Hash checkpointId, List<Report> reports) {
-    return reports.stream()
-            .filter(report ->
-                report.status().getHasPages() && report.checkpoint().id().equals(checkpointId))
-            .count()
-        >= ReedSolomon.FRAGMENT_COUNT;
+  private CompletableFuture<List<ParsedCheckpoint>> listCheckpoints(Predicate<Report> isSelected) {
+    return collectReports().thenCompose(reports -> fetchHeaders(reports, isSelected));
   }
 
-  private CompletableFuture<List<Report>> collectReports() {
-    List<List<Report>> responses = new ArrayList<>();
-    List<CompletableFuture<Void>> queries =
-        pool.listReachableServers().stream()
-            .map(server ->
-                Futures.ignoreIoFailure(requestReports(server).thenAccept(responses::add)))
-            .toList();
+  private boolean isBase(Report report) {
+    long wallMillis = pool.getEnvironment().clock().getWallMillis();
+    return report
+        .evidence()
+        .isConfirmedBase(
+            permissions
+                .getMembership()
+                .getRetention(permissions.getFolderId(), wallMillis)
+                .toMillis());
+  }
+
+  private boolean isTrusted(Report report) {
+    return report.checkpoint().isVerified() || isBase(report);
+  }
+
+  private static CheckpointEvidence getEvidence(
+      Map<Hash, Report> reports, ParsedCheckpoint checkpoint) {
+    Report report = reports.get(checkpoint.getId());
+    return report == null ? new CheckpointEvidence(List.of()) : report.evidence();
+  }
+
+  private CompletableFuture<Map<Hash, Report>> collectReports() {
+    Map<Sender, List<CheckpointStatus>> listings = new LinkedHashMap<>();
+    List<CompletableFuture<Void>> queries = new ArrayList<>();
+    for (GridServer server : pool.listReachableServers()) {
+      Sender sender =
+          request ->
+              server.sendRequest(
+                  Lane.INTERACTIVE, request.setFolderId(permissions.getFolderId().value()).build());
+      queries.add(
+          Futures.ignoreIoFailure(
+              CheckpointCatalog.listCheckpoints(sender)
+                  .thenAccept(listing -> listings.put(sender, listing))));
+    }
     return Futures.awaitAll(queries)
         .thenCompose(_ ->
-            responses.isEmpty()
+            listings.isEmpty()
                 ? CompletableFuture.failedFuture(pool.createNoAnswerError())
-                : CompletableFuture.completedFuture(
-                    responses.stream().flatMap(List::stream).toList()));
+                : CompletableFuture.completedFuture(groupByCheckpoint(listings)));
   }
 
-  private CompletableFuture<List<Report>> requestReports(GridServer server) {
-    Sender sender =
-        request ->
-            server.sendRequest(Lane.INTERACTIVE, request.setFolderId(folderId.value()).build());
-    return CheckpointCatalog.listCheckpoints(sender)
-        .thenApply(
-            statuses -> statuses.stream().map(status -> parseReport(status, sender)).toList());
+  private static Map<Hash, Report> groupByCheckpoint(Map<Sender, List<CheckpointStatus>> listings) {
+    Map<Hash, Report> reports = new LinkedHashMap<>();
+    listings.forEach((server, listing) -> {
+      for (CheckpointStatus status : listing) {
+        try {
+          SignedCheckpoint checkpoint = Checkpoints.parseCheckpoint(status.getCheckpoint());
+          reports
+              .computeIfAbsent(
+                  checkpoint.id(),
+                  _ ->
+                      new Report(
+                          checkpoint,
+                          CheckpointEvidence.collectEvidence(checkpoint, listings.values()),
+                          new ArrayList<>()))
+              .servers()
+              .add(server);
+        } catch (FormatException _) {
+          // One server's malformed entry must not hide the reports of the others.
+        }
+      }
+    });
+    return reports;
   }
 
-  private static Report parseReport(CheckpointStatus status, Sender server) {
-    try {
-      return new Report(Checkpoints.parseCheckpoint(status.getCheckpoint()), status, server);
-    } catch (FormatException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private CompletableFuture<List<ParsedCheckpoint>> fetchBases(List<Report> reports) {
-    return fetchHeaders(reports, report -> report.status().getIsBase());
-  }
-
-  /**
-   * Returns the distinct checkpoints of the selected reports, oldest first. Requests each header
-   * from one of the servers that reported it after the other.
-   */
+  /** Returns the checkpoints of the selected reports, oldest first. */
   private CompletableFuture<List<ParsedCheckpoint>> fetchHeaders(
-      List<Report> reports, Predicate<Report> isSelected) {
-    Map<Hash, CompletableFuture<ParsedCheckpoint>> headers = new LinkedHashMap<>();
-    for (Report report : reports.stream().filter(isSelected).toList()) {
-      headers.compute(
-          report.checkpoint().id(),
-          (_, previous) ->
-              previous == null
-                  ? fetchHeader(report)
-                  : previous.exceptionallyCompose(error -> {
-                    var _ = Futures.requireIoException(error);
-                    return fetchHeader(report);
-                  }));
-    }
-    return Futures.collectResults(headers.values())
+      Map<Hash, Report> reports, Predicate<Report> isSelected) {
+    return Futures.collectResults(
+            reports.values().stream()
+                .filter(isSelected)
+                .map(report -> fetchHeader(report, 0))
+                .toList())
         .thenApply(parsed ->
             parsed.stream()
                 .sorted(Comparator.comparingLong(checkpoint -> checkpoint.vector().countDots()))
                 .toList());
   }
 
-  private CompletableFuture<ParsedCheckpoint> fetchHeader(Report report) {
-    return catalog.fetchHeader(report.checkpoint(), report.server());
+  /** Tries the servers of {@code report} from {@code serverIndex} on. */
+  private CompletableFuture<ParsedCheckpoint> fetchHeader(Report report, int serverIndex) {
+    return catalog
+        .fetchHeader(report.checkpoint(), report.servers().get(serverIndex))
+        .exceptionallyCompose(error -> {
+          IOException failure = Futures.requireIoException(error);
+          return serverIndex + 1 < report.servers().size()
+              ? fetchHeader(report, serverIndex + 1)
+              : CompletableFuture.failedFuture(failure);
+        });
   }
 }

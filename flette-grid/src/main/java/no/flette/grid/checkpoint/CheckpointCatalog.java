@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.grid.FolderId;
@@ -51,6 +52,7 @@ public final class CheckpointCatalog {
   private final Environment environment;
   private final Scheduler scheduler;
   private final FolderPermissions permissions;
+  private final Function<ParsedCheckpoint, CompletableFuture<Void>> writerCheck;
   private final Runnable onAdded;
   private final Map<Hash, Known> newest = new LinkedHashMap<>();
   private final SequencedSet<Hash> supersededIds = new LinkedHashSet<>();
@@ -59,10 +61,14 @@ public final class CheckpointCatalog {
   private final Map<Hash, CompletableFuture<Void>> fetches = new LinkedHashMap<>();
 
   public CheckpointCatalog(
-      Environment environment, FolderPermissions permissions, Runnable onAdded) {
+      Environment environment,
+      FolderPermissions permissions,
+      Function<ParsedCheckpoint, CompletableFuture<Void>> writerCheck,
+      Runnable onAdded) {
     this.environment = environment;
     this.scheduler = environment.scheduler();
     this.permissions = permissions;
+    this.writerCheck = writerCheck;
     this.onAdded = onAdded;
   }
 
@@ -117,7 +123,8 @@ public final class CheckpointCatalog {
     scheduler.scheduleTask(HEDGE_DELAY, endFetch);
     CompletableFuture<Optional<ParsedCheckpoint>> result = new CompletableFuture<>();
     scheduler.observeFuture(
-        fetchHeader(signed, server),
+        fetchHeader(signed, server)
+            .thenCompose(parsed -> writerCheck.apply(parsed).thenApply(_ -> parsed)),
         checkpoint -> {
           addCheckpoint(
               checkpoint, Duration.ofMillis(Math.clamp(status.getAgeMillis(), 0, MAX_AGE_MILLIS)));

@@ -17,6 +17,8 @@ import no.flette.grid.format.ChunkSalts;
 import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.grid.pool.GridClock;
+import no.flette.grid.pool.ServerPool;
 import no.flette.grid.transfer.ShareTransfer;
 import no.flette.grid.trust.Checkpoints;
 import no.flette.grid.trust.FolderPermissions;
@@ -43,6 +45,7 @@ public final class CheckpointUpload {
 
   private final Environment environment;
   private final Scheduler scheduler;
+  private final GridClock gridClock;
   private final Identity identity;
   private final FolderPermissions permissions;
   private final ShareTransfer transfer;
@@ -61,14 +64,15 @@ public final class CheckpointUpload {
   private ServerSet holders;
 
   public CheckpointUpload(
-      Environment environment,
+      ServerPool pool,
       Identity identity,
       FolderPermissions permissions,
       ShareTransfer transfer,
       StateVerifier verifier,
       CheckpointSource source)
       throws IOException {
-    this.environment = environment;
+    this.environment = pool.getEnvironment();
+    this.gridClock = pool.getGridClock();
     this.scheduler = environment.scheduler();
     this.startNanos = environment.clock().getMonotonicNanos();
     this.identity = identity;
@@ -159,9 +163,10 @@ public final class CheckpointUpload {
   private CompletableFuture<ParsedCheckpoint> publishCheckpoint() {
     ByteString header =
         ParsedCheckpoint.encodeHeader(view.getKnowledge(), referencePages, entryPages);
-    return signCheckpoint(header, /* isVerified= */ false)
+    return signCheckpoint(header, 0, /* isVerified= */ false)
         .thenCompose(verifier::verifyCheckpoint)
-        .thenCompose(_ -> signCheckpoint(header, /* isVerified= */ true))
+        .thenCompose(_ -> gridClock.getOffsetMillis())
+        .thenCompose(offset -> signCheckpoint(header, offset, /* isVerified= */ true))
         .thenCompose(checkpoint ->
             transfer
                 .writeQuorum(
@@ -175,12 +180,12 @@ public final class CheckpointUpload {
   }
 
   private CompletableFuture<ParsedCheckpoint> signCheckpoint(
-      ByteString header, boolean isVerified) {
+      ByteString header, long clockOffsetMillis, boolean isVerified) {
     Checkpoints.Draft draft =
         new Checkpoints.Draft(
             permissions.getFolderId(),
             deviceName,
-            environment.clock().getWallMillis(),
+            environment.clock().getWallMillis() + clockOffsetMillis,
             Hash.computeHash(header.toByteArray()),
             entryCount,
             holders,

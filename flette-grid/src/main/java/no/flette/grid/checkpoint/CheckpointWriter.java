@@ -2,6 +2,7 @@ package no.flette.grid.checkpoint;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,9 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointWriter.class);
   private static final int MAX_BACKOFF_SLOT_COUNT = 32;
+
+  /** A pending reduction of the retention takes effect without an event. */
+  private static final Duration MAX_PLAN_AGE = Duration.ofHours(1);
 
   /** Starts the upload of the current state. */
   public interface Uploader {
@@ -116,7 +120,9 @@ public final class CheckpointWriter {
       isBusy = false;
     } else if (plan.timeUntilDue().isPositive()) {
       isBusy = false;
-      ageTimer = scheduler.scheduleTask(plan.timeUntilDue(), this::notifyChange);
+      ageTimer =
+          scheduler.scheduleTask(
+              Collections.min(List.of(plan.timeUntilDue(), MAX_PLAN_AGE)), this::notifyChange);
     } else {
       // The barrier reveals a checkpoint of an earlier slot, and makes this one cover every base.
       turnTimer =
@@ -221,13 +227,10 @@ public final class CheckpointWriter {
     return lostDots.isEmpty() ? getRegularPolicy() : CheckpointPolicy.IMMEDIATE;
   }
 
-  /** The folder exists, because this device had write access and statements are never removed. */
   private CheckpointPolicy getRegularPolicy() {
     return new CheckpointPolicy(
         permissions
             .getMembership()
-            .findFolder(permissions.getFolderId())
-            .orElseThrow()
-            .retention());
+            .getRetention(permissions.getFolderId(), environment.clock().getWallMillis()));
   }
 }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
 import no.flette.grid.coding.FolderKeys;
-import no.flette.grid.format.SignedCommit;
 import no.flette.grid.history.CommitFilter;
 import no.flette.grid.proto.Commit;
 
@@ -13,9 +12,10 @@ import no.flette.grid.proto.Commit;
  * Segments that provably existed and that the servers no longer have. That takes the failure of
  * several nodes, and only then does a device's index decide the state of a path.
  *
- * @param commits the known commits of {@code dots}; the other dots are from a lost checkpoint
+ * @param commits the known commits or summaries of {@code dots}; the other dots are from a lost
+ *     checkpoint
  */
-public record LostSegments(DotSet dots, List<SignedCommit> commits) {
+public record LostSegments(DotSet dots, List<Commit> commits) {
   static final LostSegments NONE = new LostSegments(DotSet.EMPTY, List.of());
 
   /** Explains dots whose segments a {@link SegmentSource} did not deliver. */
@@ -29,15 +29,10 @@ public record LostSegments(DotSet dots, List<SignedCommit> commits) {
 
   /** Returns whether a lost segment may have had a record for {@code path}. */
   boolean mayChangePath(String path, FolderKeys keys) throws IOException {
-    if (commits.stream().mapToLong(SignedCommit::recordCount).sum() < dots.countDots()) {
+    if (commits.stream().mapToLong(Commit::getRecordCount).sum() < dots.countDots()) {
       return true;
     }
     CommitFilter filter = new CommitFilter(CommitFilter.createTokens(path, keys));
-    for (SignedCommit commit : commits) {
-      if (filter.matchesCommit(Commit.parseFrom(commit.signed().getPayload()))) {
-        return true;
-      }
-    }
-    return false;
+    return commits.stream().anyMatch(filter::matchesCommit);
   }
 }

@@ -19,6 +19,7 @@ import no.flette.grid.checkpoint.CheckpointUpload;
 import no.flette.grid.checkpoint.CheckpointWriter;
 import no.flette.grid.checkpoint.StateVerifier;
 import no.flette.grid.content.Upload;
+import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.SignedCommit;
 import no.flette.grid.log.FolderLog;
 import no.flette.grid.pool.GridServer;
@@ -75,8 +76,9 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
     }
     this.identity = identity;
     this.catalog =
-        new CheckpointCatalog(pool.getEnvironment(), permissions, this::reportNewCheckpoint);
-    this.baseCheckpoints = new BaseCheckpoints(pool, permissions.getFolderId(), catalog);
+        new CheckpointCatalog(
+            pool.getEnvironment(), permissions, this::checkWriter, this::reportNewCheckpoint);
+    this.baseCheckpoints = new BaseCheckpoints(pool, permissions, catalog);
     this.publisher = new CommitPublisher(pool, transfer, this::saveOwnCommit);
   }
 
@@ -141,7 +143,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             this::awaitBarrier,
             () -> verifier.verifyIndex(source),
             () ->
-                new CheckpointUpload(environment, identity, permissions, transfer, verifier, source)
+                new CheckpointUpload(pool, identity, permissions, transfer, verifier, source)
                     .startUpload());
     checkpointWriter.notifyChange();
     Supplier<CompletableFuture<Void>> commitBarrier =
@@ -190,7 +192,11 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   @Override
   public CompletableFuture<PreparedSegment> prepareSegment(
       Lane lane, DotSet context, List<LogRecord> records, List<Upload> uploads) {
-    return Objects.requireNonNull(writers.get(lane)).prepareSegment(context, records, uploads);
+    SegmentWriter writer = Objects.requireNonNull(writers.get(lane));
+    return pool.getGridClock()
+        .getOffsetMillis()
+        .thenApply(offset -> records.stream().map(record -> record.shiftTime(offset)).toList())
+        .thenCompose(shifted -> writer.prepareSegment(context, shifted, uploads));
   }
 
   @Override
@@ -253,12 +259,13 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             getReader().listener().getCommitStore()));
   }
 
+  private CompletableFuture<Void> checkWriter(ParsedCheckpoint checkpoint) {
+    return baseCheckpoints.checkWriter(checkpoint);
+  }
+
   private void saveOwnCommit(SignedCommit commit) {
     if (reader != null) {
-      reader
-          .listener()
-          .getCommitStore()
-          .saveCommit(commit.firstDot(), commit.signed().toByteString());
+      reader.listener().getCommitStore().saveCommit(commit.firstDot(), commit.encodeSummary());
     }
   }
 

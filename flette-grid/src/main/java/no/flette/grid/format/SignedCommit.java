@@ -1,5 +1,7 @@
 package no.flette.grid.format;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import no.flette.core.ChunkRef;
 import no.flette.core.Dot;
@@ -7,6 +9,8 @@ import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
+import no.flette.grid.proto.ChunkProto;
+import no.flette.grid.proto.Commit;
 import no.flette.grid.proto.Signed;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +34,25 @@ public record SignedCommit(
   public static DotSet collectDots(List<SignedCommit> commits) {
     return DotSet.ofIntervals(
         commits.stream().map(commit -> commit.getDots().getInterval(0)).toList());
+  }
+
+  /**
+   * Returns a {@link Signed} without a signature, whose commit has only the dots, the path filter
+   * and the filter's key epoch.
+   */
+  public ByteString encodeSummary() {
+    try {
+      Commit.Builder summary =
+          Commit.newBuilder()
+              .setReplicaId(firstDot.replicaId())
+              .setFirstCounter(firstDot.counter())
+              .setRecordCount(recordCount)
+              .setPathFilter(Commit.parseFrom(signed.getPayload()).getPathFilter())
+              .addBody(ChunkProto.newBuilder().setKeyEpoch(body.getFirst().keyEpoch()));
+      return Signed.newBuilder().setPayload(summary.build().toByteString()).build().toByteString();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("commit " + firstDot + " was parsed before", e);
+    }
   }
 
   public DotSet getDots() {

@@ -5,9 +5,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.grid.FolderId;
+import no.flette.grid.checkpoint.CheckpointEvidence;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.SignedCheckpoint;
@@ -18,10 +20,11 @@ import no.flette.grid.proto.ListCheckpoints;
 import no.flette.grid.proto.Request;
 import no.flette.grid.trust.Checkpoints;
 
-/** Finds one folder's newest base checkpoints among all servers. */
+/** Finds one folder's newest bases, and the checkpoints beyond them, among all servers. */
 final class BaseListing {
   private final InspectionLinks links;
   private final FolderId folderId;
+  private final Map<Hash, ParsedCheckpoint> checkpoints = new LinkedHashMap<>();
   private final Map<Hash, ParsedCheckpoint> bases = new LinkedHashMap<>();
 
   BaseListing(InspectionLinks links, FolderId folderId) {
@@ -36,17 +39,18 @@ final class BaseListing {
         .sendToEach(
             servers, _ -> createRequest().setListCheckpoints(ListCheckpoints.getDefaultInstance()))
         .thenCompose(answers -> {
+          List<List<CheckpointStatus>> listings =
+              answers.stream()
+                  .map(answer -> answer.response().getCheckpoints().getEntriesList())
+                  .toList();
           CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
           for (int index = 0; index < servers.size(); index++) {
             int server = servers.get(index);
-            for (CheckpointStatus status :
-                answers.get(index).response().getCheckpoints().getEntriesList()) {
-              if (status.getIsBase()) {
-                result = result.thenCompose(_ -> readBase(server, status));
-              }
+            for (CheckpointStatus status : listings.get(index)) {
+              result = result.thenCompose(_ -> readHeader(server, status));
             }
           }
-          return result;
+          return result.thenRun(() -> selectBases(listings));
         });
   }
 
@@ -63,14 +67,47 @@ final class BaseListing {
     return bases.values().stream().anyMatch(base -> base.vector().containsAll(dots));
   }
 
-  private CompletableFuture<Void> readBase(int server, CheckpointStatus status) {
+  /**
+   * Returns the newest verified and unverified checkpoints for which {@link #isAboveBases} holds.
+   */
+  List<ParsedCheckpoint> listNewerCheckpoints() {
+    return checkpoints.values().stream()
+        .filter(this::isAboveBases)
+        .collect(Collectors.partitioningBy(parsed -> parsed.checkpoint().isVerified()))
+        .values()
+        .stream()
+        .flatMap(group -> ParsedCheckpoint.removeSuperseded(group).stream())
+        .toList();
+  }
+
+  /**
+   * Returns whether servers must have all content of {@code checkpoint}, although it is no base.
+   */
+  boolean isAboveBases(ParsedCheckpoint checkpoint) {
+    return !bases.containsKey(checkpoint.getId())
+        && checkpoint.vector().containsAll(ParsedCheckpoint.collectDots(listCurrentBases()));
+  }
+
+  private void selectBases(List<List<CheckpointStatus>> listings) {
+    for (ParsedCheckpoint parsed : checkpoints.values()) {
+      CheckpointEvidence evidence =
+          CheckpointEvidence.collectEvidence(parsed.checkpoint(), listings);
+      // The last server that remembers an unreadable base reveals a loss.
+      if (evidence.isBaseOfTwoServers()
+          || (!evidence.isReadable() && evidence.countServers(CheckpointStatus::getIsBase) > 0)) {
+        bases.put(parsed.getId(), parsed);
+      }
+    }
+  }
+
+  private CompletableFuture<Void> readHeader(int server, CheckpointStatus status) {
     SignedCheckpoint checkpoint;
     try {
       checkpoint = Checkpoints.parseCheckpoint(status.getCheckpoint());
     } catch (FormatException failure) {
       return CompletableFuture.failedFuture(failure);
     }
-    if (bases.containsKey(checkpoint.id())) {
+    if (checkpoints.containsKey(checkpoint.id())) {
       return CompletableFuture.completedFuture(null);
     }
     GetCheckpointHeader.Builder request =
@@ -80,7 +117,7 @@ final class BaseListing {
         .thenAccept(answers -> {
           try {
             if (!answers.getFirst().isFailure()) {
-              bases.put(
+              checkpoints.put(
                   checkpoint.id(),
                   ParsedCheckpoint.parseCheckpoint(
                       checkpoint, answers.getFirst().response().getCheckpointHeader()));

@@ -11,8 +11,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import no.flette.core.Dot;
+import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
+import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.SignedCheckpoint;
@@ -71,7 +73,10 @@ final class Verification {
           bases
               .refreshBases()
               .thenCompose(
-                  _ -> runInSequence(bases.listCurrentBases(), base -> verifyBase(bases, base))),
+                  _ -> runInSequence(bases.listCurrentBases(), base -> verifyBase(bases, base)))
+              .thenCompose(_ ->
+                  runInSequence(
+                      bases.listNewerCheckpoints(), newer -> checkContentExists(bases, newer))),
           _ ->
               verifyNextSegments(
                   bases, new SegmentListing(links, folderId, new Dot(0, 0), unreachableServers)),
@@ -94,15 +99,7 @@ final class Verification {
   /** The base has the versions whose segments are dropped. Any server may hold their content. */
   private CompletableFuture<Void> verifyBase(BaseListing bases, ParsedCheckpoint base) {
     checkpointCount++;
-    ReferenceReader reader =
-        new ReferenceReader(
-            scheduler,
-            base.checkpoint().folder(),
-            links.listNumbers(),
-            (server, request) ->
-                links
-                    .sendToEach(List.of(server), _ -> request)
-                    .thenApply(answers -> answers.getFirst().response()));
+    ReferenceReader reader = createReader(base);
     return verifyGroup(
             bases,
             base,
@@ -111,6 +108,52 @@ final class Verification {
         .thenCompose(_ ->
             runInSequence(
                 base.referencePages(), page -> verifyPage(bases, base, reader.readPage(page))));
+  }
+
+  /**
+   * Finds content that a newer checkpoint lists, and that neither the base nor the log has kept.
+   * Unreadable pages are no problem, because no version depends on them.
+   */
+  private CompletableFuture<Void> checkContentExists(BaseListing bases, ParsedCheckpoint newer) {
+    SignedCheckpoint checkpoint = newer.checkpoint();
+    ReferenceReader reader = createReader(newer);
+    Function<List<PackRange>, CompletableFuture<Void>> reportLoss =
+        lost ->
+            lost.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : addResult(
+                    bases,
+                    () -> !bases.isAboveBases(newer),
+                    createProblem(
+                        checkpoint.folder(),
+                        checkpoint.device(),
+                        "Lost content %s in checkpoint %s"
+                            .formatted(lost.getFirst(), checkpoint.id()),
+                        new TreeSet<>(),
+                        new Findings()));
+    return runInSequence(
+        newer.referencePages(),
+        page ->
+            Futures.ignoreIoFailure(
+                reader
+                    .readPage(page)
+                    .thenApply(groups ->
+                        groups.stream().flatMap(group -> group.ranges().stream()).toList())
+                    .thenCompose(ranges ->
+                        ContentPresence.findLostRanges(
+                            links, checkpoint.folder(), PackRanges.coalesceRanges(ranges)))
+                    .thenCompose(reportLoss)));
+  }
+
+  private ReferenceReader createReader(ParsedCheckpoint parsed) {
+    return new ReferenceReader(
+        scheduler,
+        parsed.checkpoint().folder(),
+        links.listNumbers(),
+        (server, request) ->
+            links
+                .sendToEach(List.of(server), _ -> request)
+                .thenApply(answers -> answers.getFirst().response()));
   }
 
   private CompletableFuture<Void> verifyPage(

@@ -6,9 +6,9 @@ import no.flette.core.Dot;
 import no.flette.core.DotSet;
 
 /**
- * The signed commits that no checkpoint covers yet, by first dot. If the servers lose one, the
- * device sends it again, or uses it as the proof that its dots were assigned. A commit is durable
- * no later than a merge that follows its {@link #saveCommit}.
+ * The commits that no checkpoint covers yet, by first dot. Each proves that its dots were assigned.
+ * It is stored whole if this device may have to send it again, and otherwise as a summary. A commit
+ * is durable no later than a merge that follows its {@link #saveCommit}.
  */
 public interface CommitStore {
   void saveCommit(Dot firstDot, ByteString signedCommit);

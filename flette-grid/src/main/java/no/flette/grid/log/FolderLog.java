@@ -91,7 +91,8 @@ public interface FolderLog {
    * Assigns dots to {@code records} and prepares them as one segment on 10 servers. Nothing is
    * visible yet. Each lane appends to its own replica, and has at most one call in progress. A
    * result must not become durable before an earlier one whose dots are in its context. A failure
-   * discards the segment and its dots are never assigned again.
+   * discards the segment and its dots are never assigned again. The result has the records' times
+   * on the servers' clock.
    *
    * @param uploads the source of all content in {@code records}; an upload may span several
    *     segments

@@ -52,6 +52,7 @@ public final class ServerPool {
   private final Fingerprint self;
   private final MembershipStore store;
   private final CongestionWindow congestionWindow;
+  private final GridClock gridClock;
   private final Runnable membershipListener = this::applyMembership;
   private final NavigableMap<Integer, GridServer> servers = new TreeMap<>();
   private final List<Listener> listeners = new ArrayList<>();
@@ -67,11 +68,16 @@ public final class ServerPool {
     this.network = network;
     this.self = self;
     this.store = store;
+    this.gridClock = new GridClock(this, environment.clock());
     this.congestionWindow = new CongestionWindow(environment);
   }
 
   public CongestionWindow getCongestionWindow() {
     return congestionWindow;
+  }
+
+  public GridClock getGridClock() {
+    return gridClock;
   }
 
   public Environment getEnvironment() {
@@ -219,6 +225,7 @@ public final class ServerPool {
           .scheduler()
           .execute(() -> {
             isChangePending = false;
+            gridClock.refreshOffset();
             List.copyOf(listeners).forEach(Listener::onChange);
           });
     }

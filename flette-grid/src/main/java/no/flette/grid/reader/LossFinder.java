@@ -21,11 +21,11 @@ import no.flette.grid.format.WireTypes;
 import no.flette.grid.log.CommitStore;
 import no.flette.grid.pool.ServerPool;
 import no.flette.grid.proto.CheckRanges;
+import no.flette.grid.proto.Commit;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
 import no.flette.grid.proto.Signed;
 import no.flette.grid.transfer.ShareTransfer;
-import no.flette.grid.trust.Commits;
 import no.flette.grid.trust.FolderPermissions;
 import no.flette.platform.AsyncLoop;
 import no.flette.platform.Futures;
@@ -107,18 +107,26 @@ public record LossFinder(
   /** Release 0.1.0 merged unverified checkpoints, and recorded no proof of their dots. */
   private CompletableFuture<LostSegments> collectProofs(
       DotSet dots, List<SignedCommit> unreadableCommits, List<ParsedCheckpoint> unverified) {
-    List<SignedCommit> commits = new ArrayList<>(unreadableCommits);
-    DotSet absent = dots.computeDifference(SignedCommit.collectDots(commits));
+    List<Commit> commits = new ArrayList<>();
     try {
-      for (ByteString bytes : store.listCommits(absent)) {
-        commits.add(Commits.parseCommit(Signed.parseFrom(bytes)));
+      for (SignedCommit commit : unreadableCommits) {
+        commits.add(Commit.parseFrom(commit.signed().getPayload()));
+      }
+      for (ByteString bytes :
+          store.listCommits(dots.computeDifference(SignedCommit.collectDots(unreadableCommits)))) {
+        commits.add(Commit.parseFrom(Signed.parseFrom(bytes).getPayload()));
       }
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
-    commits.removeIf(commit -> !dots.containsAll(commit.getDots()));
+    commits.removeIf(commit -> !dots.containsAll(AnnouncedSegment.getDots(commit)));
+    DotSet committed =
+        DotSet.ofIntervals(
+            commits.stream()
+                .map(commit -> AnnouncedSegment.getDots(commit).getInterval(0))
+                .toList());
     DotSet unproven =
-        dots.computeDifference(SignedCommit.collectDots(commits))
+        dots.computeDifference(committed)
             .computeDifference(store.getCheckpointDots())
             .computeDifference(ParsedCheckpoint.collectDots(unverified));
     return unproven.isEmpty()

@@ -151,7 +151,11 @@ public final class LostCommitRepair {
   private CompletableFuture<Void> resendCommit(ByteString bytes) {
     SignedCommit commit;
     try {
-      commit = Commits.parseCommit(Signed.parseFrom(bytes));
+      Signed signed = Signed.parseFrom(bytes);
+      if (signed.getSignature().isEmpty()) {
+        return CompletableFuture.completedFuture(null); // A summary cannot be sent.
+      }
+      commit = Commits.parseCommit(signed);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -217,7 +217,11 @@ public final class SegmentInbox implements SegmentLoader.Listener {
     Runnable merge =
         () -> {
           if (!getKnowledge().containsAll(dots)) {
-            saveCommit(commit);
+            if (permissions.findWriteProblem().isPresent()) {
+              saveCommit(commit);
+            } else {
+              listener.getCommitStore().saveCommit(commit.firstDot(), commit.encodeSummary());
+            }
             listener.onSegment(
                 new CommittedSegment(segment.toSegment(), commit.device(), commit.holders()),
                 announced.isLive());
@@ -257,7 +261,7 @@ public final class SegmentInbox implements SegmentLoader.Listener {
     settleEntry(announced);
   }
 
-  /** Keeps a commit for {@link LostCommitRepair} and {@link LossFinder}. */
+  /** Keeps a commit that this device cannot put in a checkpoint, for {@link LostCommitRepair}. */
   private void saveCommit(SignedCommit commit) {
     listener.getCommitStore().saveCommit(commit.firstDot(), commit.signed().toByteString());
   }

@@ -38,7 +38,6 @@ public final class RpcServer implements Closeable {
 
   private static final int MAX_UNKNOWN_PEER_FRAME_BYTES = Membership.MAX_STATEMENT_BYTES;
   private static final int MAX_UNADMITTED_HELLO_COUNT = 2;
-  private static final Response SUCCESS = Response.getDefaultInstance();
 
   /** Creates the state of one connection. */
   @FunctionalInterface
@@ -164,7 +163,9 @@ public final class RpcServer implements Closeable {
       }
       return switch (request.getBodyCase()) {
         case HELLO -> answerHello(request.getHello());
-        case PING -> CompletableFuture.completedFuture(SUCCESS);
+        case PING ->
+            CompletableFuture.completedFuture(
+                Response.newBuilder().setWallMillis(environment.clock().getWallMillis()).build());
         case BODY_NOT_SET ->
             RpcChannel.refuseRequest(Failure.Code.MALFORMED, "request has no body of a known type");
         default -> Objects.requireNonNull(handler).onRequest(request);

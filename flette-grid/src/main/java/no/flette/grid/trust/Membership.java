@@ -238,8 +238,16 @@ public final class Membership {
     if (facts == null || facts.folder == null) {
       return Optional.empty();
     }
-    return Optional.of(
-        new FolderInfo(id, Duration.ofMillis(facts.folder.getRetentionMillis()), facts.getEpoch()));
+    return Optional.of(FolderInfo.fromFact(facts.folder, facts.getEpoch()));
+  }
+
+  /**
+   * Returns the retention at {@code wallMillis}; unlimited if the folder's fact has not arrived.
+   */
+  public Duration getRetention(FolderId id, long wallMillis) {
+    return findFolder(id)
+        .map(folder -> folder.getRetention(wallMillis))
+        .orElse(Duration.ofMillis(Long.MAX_VALUE / 2));
   }
 
   public boolean canRead(String device, FolderId folder) {
@@ -322,6 +330,6 @@ public final class Membership {
             name,
             canWrite,
             new KeyChain(id, keys),
-            Duration.ofMillis(folder.getRetentionMillis())));
+            FolderInfo.fromFact(folder, facts.getEpoch()).retention()));
   }
 }

@@ -37,6 +37,7 @@ public final class MembershipEdit {
   private static final int MAX_HOST_LENGTH = 253;
   private static final int MAX_PORT = 65_535;
   private static final Duration MAX_RETENTION = Duration.ofDays(36_500);
+  private static final Duration REDUCTION_DELAY = Duration.ofDays(1);
   private static final int MAX_FACT_BYTES = Membership.MAX_STATEMENT_BYTES / 2;
 
   private final Administrator administrator;
@@ -159,8 +160,27 @@ public final class MembershipEdit {
     return new FolderId(folderId);
   }
 
+  /** Sets the retention at once, and cancels a pending reduction. */
   public void setRetention(FolderId folder, Duration retention) throws IOException {
-    addFolderFact(getFolderFact(folder).toBuilder(), retention);
+    addFolderFact(
+        getFolderFact(folder).toBuilder().clearReducedRetentionMillis().clearReductionTimeMillis(),
+        retention);
+  }
+
+  /** Like {@link #setRetention}, but a reduction waits a day, in which a mistake can be undone. */
+  public void scheduleRetention(FolderId folder, Duration retention, long wallMillis)
+      throws IOException {
+    FolderFact fact = getFolderFact(folder);
+    Duration current = FolderInfo.fromFact(fact, 0).getRetention(wallMillis);
+    if (retention.isNegative() || retention.compareTo(current) >= 0) {
+      setRetention(folder, retention);
+    } else {
+      addFolderFact(
+          fact.toBuilder()
+              .setReducedRetentionMillis(retention.toMillis())
+              .setReductionTimeMillis(wallMillis + REDUCTION_DELAY.toMillis()),
+          current);
+    }
   }
 
   /** Sets a device's access to a folder and gives it the keys of all epochs so far. */

@@ -41,7 +41,7 @@ public final class CheckpointLog {
 
   /** Completes when the verified {@code checkpoint} is durable and announced. */
   public CompletableFuture<Void> admitCheckpoint(
-      SignedCheckpoint checkpoint, ByteString header, long ageMillis, boolean isBase) {
+      SignedCheckpoint checkpoint, ByteString header, boolean isBase) {
     StoredCheckpoint stored = checkpoints.findCheckpoint(checkpoint.folder(), checkpoint.id());
     if (stored != null) {
       return isBase ? adoptBase(stored) : CompletableFuture.completedFuture(null);
@@ -50,7 +50,7 @@ public final class CheckpointLog {
         CheckpointRecord.newBuilder()
             .setCheckpoint(checkpoint.signed())
             .setHeader(header)
-            .setArrivalMillis(clock.getWallMillis() - ageMillis)
+            .setArrivalMillis(clock.getWallMillis())
             .setIsBase(isBase)
             .build();
     return store
@@ -73,7 +73,12 @@ public final class CheckpointLog {
     return store
         .putCheckpoint(
             stored.getFolderId(), checkpoints.getRecord(stored).toBuilder().setIsBase(true).build())
-        .thenRun(() -> listeners.forEach(listener -> listener.accept(stored.getFolderId())));
+        .thenRun(() -> {
+          if (!stored.isTrusted()) {
+            announceCheckpoint(stored.parsed().checkpoint());
+          }
+          listeners.forEach(listener -> listener.accept(stored.getFolderId()));
+        });
   }
 
   /**

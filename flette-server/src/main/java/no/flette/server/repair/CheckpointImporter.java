@@ -1,13 +1,12 @@
 package no.flette.server.repair;
 
-import static no.flette.grid.format.FormatException.checkRange;
-
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import no.flette.core.Hash;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
@@ -25,21 +24,23 @@ import no.flette.server.store.StoredCheckpoint;
 
 /**
  * Copies checkpoints from peers; their pages follow through the repair queue. A peer's base becomes
- * a base here too, since the peer has the evidence and may have dropped the commits.
+ * a base here only if other servers confirm it, and a copy's age starts at 0.
  */
 final class CheckpointImporter {
-  private static final long MAX_AGE_MILLIS = Duration.ofDays(100_000).toMillis();
-
   private final Peers peers;
+  private final CheckpointPolls polls;
+  private final Recovery recovery;
   private final CheckpointIndex checkpoints;
   private final CheckpointLog checkpointLog;
   // All peers report a new checkpoint at about the same time, and one transfer is enough.
   private final Map<Hash, CompletableFuture<Void>> transfers = new LinkedHashMap<>();
 
-  CheckpointImporter(Peers peers, CheckpointIndex checkpoints, CheckpointLog checkpointLog) {
-    this.peers = peers;
+  CheckpointImporter(CheckpointPolls polls, CheckpointIndex checkpoints, Recovery recovery) {
+    this.peers = polls.peers();
+    this.polls = polls;
+    this.recovery = recovery;
     this.checkpoints = checkpoints;
-    this.checkpointLog = checkpointLog;
+    this.checkpointLog = polls.checkpointLog();
   }
 
   /** Completes when each checkpoint of {@code peer}, or one that supersedes it, is durable here. */
@@ -51,11 +52,20 @@ final class CheckpointImporter {
                 .setListCheckpoints(ListCheckpoints.newBuilder().setIsForAllFolders(true)))
         .thenCompose(response -> {
           CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
-          for (CheckpointStatus status : response.getCheckpoints().getEntriesList()) {
+          for (CheckpointStatus status :
+              orderForImport(response.getCheckpoints().getEntriesList())) {
             result = result.thenCompose(_ -> importCheckpoint(peer, status));
           }
           return result;
         });
+  }
+
+  /** The newest base is first, because the other servers may have dropped the older ones. */
+  private static List<CheckpointStatus> orderForImport(List<CheckpointStatus> oldestFirst) {
+    return Stream.concat(
+            oldestFirst.reversed().stream().filter(CheckpointStatus::getIsBase),
+            oldestFirst.stream().filter(status -> !status.getIsBase()))
+        .toList();
   }
 
   private CompletableFuture<Void> importCheckpoint(int peer, CheckpointStatus status) {
@@ -78,7 +88,7 @@ final class CheckpointImporter {
     transfers.put(checkpoint.id(), transferEnd);
     return (stored == null
             ? fetchCheckpoint(peer, checkpoint, status)
-            : checkpointLog.adoptBase(stored))
+            : admitCheckpoint(stored.parsed(), checkpoints.getRecord(stored).getHeader(), status))
         .whenComplete((_, _) -> {
           transfers.remove(checkpoint.id());
           transferEnd.complete(null);
@@ -99,23 +109,45 @@ final class CheckpointImporter {
           ByteString header = response.getCheckpointHeader();
           try {
             Checkpoints.verifyCheckpoint(checkpoint, peers.getMembership());
-            long ageMillis =
-                checkRange(
-                    "checkpoint age in milliseconds", status.getAgeMillis(), 0, MAX_AGE_MILLIS);
-            return isNeeded(
-                    ParsedCheckpoint.parseCheckpoint(checkpoint, header), status.getIsBase())
-                ? checkpointLog.admitCheckpoint(checkpoint, header, ageMillis, status.getIsBase())
-                : CompletableFuture.completedFuture(null);
+            return admitCheckpoint(
+                ParsedCheckpoint.parseCheckpoint(checkpoint, header), header, status);
           } catch (IOException failure) {
             return CompletableFuture.failedFuture(failure);
           }
         });
   }
 
+  private CompletableFuture<Void> admitCheckpoint(
+      ParsedCheckpoint parsed, ByteString header, CheckpointStatus status) {
+    SignedCheckpoint checkpoint = parsed.checkpoint();
+    CompletableFuture<Boolean> isConfirmedBase =
+        status.getIsBase() && !checkpoints.isBelowBase(parsed)
+            ? confirmBase(checkpoint)
+            : CompletableFuture.completedFuture(false);
+    return isConfirmedBase.thenCompose(isBase ->
+        polls
+            .pollWriter(checkpoint)
+            .thenCompose(result ->
+                (isBase || result == CheckpointPolls.Result.CONFIRMED) && isNeeded(parsed, isBase)
+                    ? checkpointLog.admitCheckpoint(checkpoint, header, isBase)
+                    : CompletableFuture.completedFuture(null)));
+  }
+
+  /** A recovering server needs a definite result, because the peer's log may be truncated. */
+  private CompletableFuture<Boolean> confirmBase(SignedCheckpoint checkpoint) {
+    return polls
+        .pollBase(checkpoint)
+        .thenCompose(result ->
+            result == CheckpointPolls.Result.INCOMPLETE && recovery.isRecovering()
+                ? CompletableFuture.failedFuture(
+                    new IOException("no other server has confirmed the base " + checkpoint.id()))
+                : CompletableFuture.completedFuture(result == CheckpointPolls.Result.CONFIRMED));
+  }
+
   /** A checkpoint that this server would drop is not copied, or it could circulate for ever. */
   private boolean isNeeded(ParsedCheckpoint parsed, boolean isBase) {
     FolderId folderId = parsed.checkpoint().folder();
-    RetentionPolicy policy = RetentionPolicy.of(peers.getMembership(), folderId);
+    RetentionPolicy policy = polls.getPolicy(folderId);
     return !checkpoints.isBelowBase(parsed)
         && (isBase
             || checkpoints.listCheckpoints(folderId).stream()

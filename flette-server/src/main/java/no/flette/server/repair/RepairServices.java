@@ -66,7 +66,11 @@ public final class RepairServices {
     recovery = new Recovery(scheduler, peers, store);
     notifier = new LogNotifier(scheduler);
     importer = new CommitImporter(scheduler, peers, store, commitLog);
-    checkpointImporter = new CheckpointImporter(peers, store.getCheckpoints(), checkpointLog);
+    checkpointImporter =
+        new CheckpointImporter(
+            new CheckpointPolls(scheduler, clock, peers, checkpointLog),
+            store.getCheckpoints(),
+            recovery);
     rebuilder = new Rebuilder(scheduler, peers, store);
     RateLimiter repairLimiter =
         new RateLimiter(scheduler, clock, config.backgroundBytesPerSecond());

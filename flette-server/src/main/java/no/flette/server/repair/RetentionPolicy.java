@@ -4,6 +4,7 @@ import java.time.Duration;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.trust.Membership;
+import no.flette.platform.Clock;
 
 /** The intervals that follow from a folder's retention period, in milliseconds. */
 public record RetentionPolicy(long retentionMillis) {
@@ -12,13 +13,8 @@ public record RetentionPolicy(long retentionMillis) {
   private static final long MIN_ORPHAN_GRACE_MILLIS = Duration.ofMinutes(1).toMillis();
   private static final long MAX_ORPHAN_GRACE_MILLIS = Duration.ofDays(7).toMillis();
 
-  /** A folder whose definition has not arrived yet retains everything. */
-  public static RetentionPolicy of(Membership membership, FolderId folderId) {
-    return new RetentionPolicy(
-        membership
-            .findFolder(folderId)
-            .map(folder -> folder.retention().toMillis())
-            .orElse(Long.MAX_VALUE / 2));
+  public static RetentionPolicy of(Membership membership, FolderId folderId, Clock clock) {
+    return new RetentionPolicy(membership.getRetention(folderId, clock.getWallMillis()).toMillis());
   }
 
   /**

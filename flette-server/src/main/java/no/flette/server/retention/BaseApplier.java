@@ -4,9 +4,10 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import no.flette.grid.FolderId;
+import no.flette.grid.checkpoint.CheckpointEvidence;
 import no.flette.platform.Scheduler;
-import no.flette.server.feed.CheckpointLog;
 import no.flette.server.proto.BasePinsRow;
+import no.flette.server.repair.CheckpointPolls;
 import no.flette.server.repair.Peers;
 import no.flette.server.store.CheckpointIndex;
 import no.flette.server.store.ShareStore;
@@ -22,24 +23,18 @@ final class BaseApplier implements BackgroundJob.Step {
   private final FolderId folderId;
   private final Peers peers;
   private final ShareStore store;
-  private final CheckpointLog checkpointLog;
+  private final CheckpointPolls polls;
   private final Runnable pinListener;
   private @Nullable GroupPinner pinner;
   private @Nullable LogTruncation truncation;
   private int indexGeneration;
 
-  BaseApplier(
-      Scheduler scheduler,
-      FolderId folderId,
-      Peers peers,
-      ShareStore store,
-      CheckpointLog checkpointLog,
-      Runnable pinListener) {
-    this.scheduler = scheduler;
+  BaseApplier(FolderId folderId, ShareStore store, CheckpointPolls polls, Runnable pinListener) {
+    this.scheduler = polls.scheduler();
     this.folderId = folderId;
-    this.peers = peers;
+    this.peers = polls.peers();
     this.store = store;
-    this.checkpointLog = checkpointLog;
+    this.polls = polls;
     this.pinListener = pinListener;
   }
 
@@ -58,7 +53,10 @@ final class BaseApplier implements BackgroundJob.Step {
       }
       BasePinsRow progress = Objects.requireNonNull(store.getGroups().findProgress(base));
       if (!progress.getIsTruncated()) {
-        truncateLog(base, progress);
+        if (truncation == null || !truncation.isFor(base)) {
+          return startTruncation(base);
+        }
+        truncateLog(truncation, base, progress);
         return BackgroundJob.continueAfter(BackgroundJob.BATCH_PAUSE_MILLIS);
       }
     }
@@ -90,15 +88,26 @@ final class BaseApplier implements BackgroundJob.Step {
         });
   }
 
-  private void truncateLog(StoredCheckpoint base, BasePinsRow progress) throws IOException {
-    if (truncation == null || !truncation.isFor(base)) {
-      if (!checkpointLog.hasPages(base)) {
-        throw new IOException(
-            "the pages of base checkpoint " + base.getId() + " are not rebuilt yet");
-      }
-      truncation = new LogTruncation(store.getCommits(), base);
+  /** This server's own flag is no evidence, because its store or its clock may be wrong. */
+  private CompletableFuture<Long> startTruncation(StoredCheckpoint base) throws IOException {
+    if (!polls.checkpointLog().hasPages(base)) {
+      throw new IOException(
+          "the pages of base checkpoint " + base.getId() + " are not rebuilt yet");
     }
-    if (truncation.runStep()) {
+    return polls
+        .pollServers(base.parsed().checkpoint(), CheckpointEvidence::isBaseOfTwoServers)
+        .thenCompose(result -> {
+          if (result != CheckpointPolls.Result.CONFIRMED) {
+            return CompletableFuture.failedFuture(
+                new IOException("no other server confirms base checkpoint " + base.getId()));
+          }
+          truncation = new LogTruncation(store.getCommits(), base);
+          return BackgroundJob.continueAfter(0);
+        });
+  }
+
+  private void truncateLog(LogTruncation pass, StoredCheckpoint base, BasePinsRow progress) {
+    if (pass.runStep()) {
       truncation = null;
       store.getGroups().saveProgress(base, progress.toBuilder().setIsTruncated(true).build());
       pinListener.run();

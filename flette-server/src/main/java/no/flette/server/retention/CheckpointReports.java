@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
+import no.flette.grid.checkpoint.CheckpointEvidence;
 import no.flette.grid.placement.Placement;
 import no.flette.grid.proto.CheckpointStatus;
 import no.flette.grid.proto.ListCheckpoints;
@@ -65,11 +66,13 @@ record CheckpointReports(
   /** Requires a majority, so that one server's clock cannot shorten the retention period. */
   boolean isOlderThan(StoredCheckpoint stored, long ageMillis) {
     long agreeingCount =
-        statusesByServer.values().stream()
-            .filter(statuses ->
-                findStatus(statuses, stored).anyMatch(status -> status.getAgeMillis() >= ageMillis))
-            .count();
+        getEvidence(stored).countServers(status -> status.getAgeMillis() >= ageMillis);
     return 2 * agreeingCount > statusesByServer.size();
+  }
+
+  CheckpointEvidence getEvidence(StoredCheckpoint stored) {
+    return CheckpointEvidence.collectEvidence(
+        stored.parsed().checkpoint(), statusesByServer.values());
   }
 
   private static Stream<CheckpointStatus> findStatus(

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import no.flette.grid.FolderId;
 import no.flette.server.feed.CheckpointLog;
+import no.flette.server.repair.CheckpointPolls;
 import no.flette.server.repair.Peers;
 import no.flette.server.repair.RetentionPolicy;
 import no.flette.server.store.CheckpointIndex;
@@ -24,20 +25,21 @@ final class CheckpointSelector implements BackgroundJob.Step {
 
   private final FolderId folderId;
   private final Peers peers;
+  private final CheckpointPolls polls;
   private final CheckpointIndex checkpoints;
   private final CheckpointLog checkpointLog;
 
-  CheckpointSelector(
-      FolderId folderId, Peers peers, CheckpointIndex checkpoints, CheckpointLog checkpointLog) {
+  CheckpointSelector(FolderId folderId, CheckpointIndex checkpoints, CheckpointPolls polls) {
     this.folderId = folderId;
-    this.peers = peers;
+    this.peers = polls.peers();
+    this.polls = polls;
     this.checkpoints = checkpoints;
-    this.checkpointLog = checkpointLog;
+    this.checkpointLog = polls.checkpointLog();
   }
 
   @Override
   public CompletableFuture<Long> runStep() {
-    RetentionPolicy policy = RetentionPolicy.of(peers.getMembership(), folderId);
+    RetentionPolicy policy = polls.getPolicy(folderId);
     long delayMillis =
         LongStream.concat(
                 listCandidates().stream()
@@ -53,12 +55,13 @@ final class CheckpointSelector implements BackgroundJob.Step {
   }
 
   private CompletableFuture<Long> applyCensus(CheckpointReports reports) {
-    RetentionPolicy policy = RetentionPolicy.of(peers.getMembership(), folderId);
+    RetentionPolicy policy = polls.getPolicy(folderId);
     Set<Integer> unconfirmedServers = new TreeSet<>();
     for (StoredCheckpoint candidate : listCandidates().reversed()) {
       if (getAdoptionDelay(policy, candidate) <= 0) {
         List<Integer> unconfirmed = reports.listUnconfirmedServers(candidate);
-        if (unconfirmed.isEmpty() && reports.isOlderThan(candidate, policy.retentionMillis())) {
+        if ((unconfirmed.isEmpty() && reports.isOlderThan(candidate, policy.retentionMillis()))
+            || reports.getEvidence(candidate).isConfirmedBase(policy.retentionMillis())) {
           return checkpointLog.adoptBase(candidate).thenApply(_ -> 0L);
         }
         unconfirmedServers.addAll(unconfirmed);

@@ -8,9 +8,11 @@ import no.flette.platform.Clock;
 import no.flette.platform.Scheduler;
 import no.flette.server.config.ServerConfig;
 import no.flette.server.feed.CheckpointLog;
+import no.flette.server.repair.CheckpointPolls;
 import no.flette.server.repair.Peers;
 import no.flette.server.repair.RateLimiter;
 import no.flette.server.repair.RepairServices;
+import no.flette.server.store.CheckpointIndex;
 import no.flette.server.store.Index;
 import no.flette.server.store.ShareStore;
 import no.flette.server.store.VolumeCompactor;
@@ -77,6 +79,7 @@ public final class GarbageCollector {
     private final RangeCollector rangeCollector;
     private final BackgroundJob collection;
     private final BackgroundJob preparedCollection;
+    private final BackgroundJob writerCheck;
     private final BackgroundJob selection;
     private final BackgroundJob application;
 
@@ -87,20 +90,19 @@ public final class GarbageCollector {
       collection = new BackgroundJob(scheduler, index, rangeCollector);
       preparedCollection =
           new BackgroundJob(scheduler, index, new PreparedCollector(clock, folderId, peers, store));
+      CheckpointPolls polls = new CheckpointPolls(scheduler, clock, peers, checkpointLog);
+      CheckpointIndex checkpoints = store.getCheckpoints();
+      writerCheck =
+          new BackgroundJob(scheduler, index, new FormerWriterCheck(folderId, checkpoints, polls));
       selection =
-          new BackgroundJob(
-              scheduler,
-              index,
-              new CheckpointSelector(folderId, peers, store.getCheckpoints(), checkpointLog));
+          new BackgroundJob(scheduler, index, new CheckpointSelector(folderId, checkpoints, polls));
       application =
           new BackgroundJob(
-              scheduler,
-              index,
-              new BaseApplier(
-                  scheduler, folderId, peers, store, checkpointLog, this::handlePinChange));
+              scheduler, index, new BaseApplier(folderId, store, polls, this::handlePinChange));
     }
 
     void wakeCheckpointJobs() {
+      writerCheck.requestRun();
       selection.requestRun();
       application.requestRun();
     }

@@ -66,7 +66,7 @@ final class PreparedCollector implements BackgroundJob.Step {
             .filter(DeviceInfo::isRevoked)
             .map(device -> device.fingerprint().hex())
             .collect(Collectors.toCollection(TreeSet::new));
-    RetentionPolicy policy = RetentionPolicy.of(membership, folderId);
+    RetentionPolicy policy = RetentionPolicy.of(membership, folderId, clock);
     for (PreparedIndex.Segment segment : segments) {
       byte[] followingKey = Index.getSuccessor(segment.encodeKey());
       if (revokedOwners.contains(segment.record().getOwner())) {

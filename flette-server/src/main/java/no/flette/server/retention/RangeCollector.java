@@ -59,7 +59,7 @@ final class RangeCollector implements BackgroundJob.Step {
     long nowMillis = clock.getWallMillis();
     lastUploadMillis = Math.min(lastUploadMillis, nowMillis);
     long delayMillis =
-        RetentionPolicy.of(peers.getMembership(), folderId)
+        RetentionPolicy.of(peers.getMembership(), folderId, clock)
                 .getOrphanDeadline(orphan.timeMillis(), lastUploadMillis)
             - nowMillis;
     if (delayMillis > 0

@@ -60,7 +60,7 @@ final class CheckpointService {
     // The pages are orphans until the record is indexed, so they are checked again.
     return context
         .checkpointLog()
-        .admitCheckpoint(checkpoint, request.getHeader(), 0, false)
+        .admitCheckpoint(checkpoint, request.getHeader(), /* isBase= */ false)
         .thenApply(_ ->
             ShareService.createMissingResponse(
                 extents.findMissingRanges(folderId, parsed.listPageRanges())));

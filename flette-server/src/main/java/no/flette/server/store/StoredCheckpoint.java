@@ -7,7 +7,7 @@ import no.flette.grid.format.ParsedCheckpoint;
 /**
  * A durable checkpoint.
  *
- * @param arrivalMillis when it reached the grid, on this server's wall clock
+ * @param arrivalMillis when it reached this server, on its wall clock
  * @param isBase whether this server may drop the segments that it covers
  */
 public record StoredCheckpoint(ParsedCheckpoint parsed, long arrivalMillis, boolean isBase) {

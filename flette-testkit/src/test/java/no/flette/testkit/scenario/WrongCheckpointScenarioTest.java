@@ -19,14 +19,18 @@ import no.flette.device.Device;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.SignedCheckpoint;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.pool.ServerPool;
 import no.flette.grid.proto.Frame;
 import no.flette.grid.proto.PutCheckpoint;
+import no.flette.grid.proto.Request;
 import no.flette.grid.trust.Checkpoints;
+import no.flette.platform.Lane;
 import no.flette.platform.store.KeyValueStore;
 import no.flette.platform.store.RowChecksums;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
+import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,7 +46,7 @@ class WrongCheckpointScenarioTest extends BaseScenarioTest {
     void editRows(KeyValueStore store) throws IOException;
   }
 
-  private int unverifiedCount;
+  private int signedCount;
 
   @BeforeEach
   void writeFiles() throws IOException {
@@ -108,19 +112,71 @@ class WrongCheckpointScenarioTest extends BaseScenarioTest {
   /** Release 0.1.0 signed every checkpoint in this way. */
   @Test
   void unverifiedCheckpointWithoutEntriesRemovesAndFreesNothing() throws IOException {
-    rewriteCheckpoints(beta, this::signWithoutEntries);
+    rewriteCheckpoints(beta, original -> signWithoutEntries(original, /* isVerified= */ false));
 
     saveOnBetaAlone();
 
-    assertThat(unverifiedCount).isPositive();
+    assertThat(signedCount).isPositive();
     assertOnOldAndNewDevice(FILES);
   }
 
-  private PutCheckpoint signWithoutEntries(PutCheckpoint original) {
-    unverifiedCount++;
+  @Test
+  void checkpointOfAFormerWriterOnOneServerRemovesNothing() throws IOException {
+    SimulatedServer staleServer = cluster.getServer(9);
+    cluster
+        .getServers()
+        .forEach(server ->
+            cluster
+                .getWorld()
+                .getNetwork()
+                .partitionNodes(staleServer.getNode(), server.getNode()));
+    List<PutCheckpoint> withheld = new ArrayList<>();
+    rewriteCheckpoints(
+        beta,
+        original -> {
+          withheld.add(signWithoutEntries(original, /* isVerified= */ true));
+          return PutCheckpoint.getDefaultInstance();
+        });
+    saveOnBetaAlone();
+    beta.getNode().crashNode();
+    rewriteCheckpoints(beta, UnaryOperator.identity());
+    ServerPool pool =
+        new ServerPool(
+            beta.getEnvironment(),
+            beta.getNetwork(),
+            beta.getIdentity().getFingerprint(),
+            beta.getMembershipStore());
+    pool.startLinks();
+    pool.setOnline(true);
+    cluster
+        .getServers()
+        .subList(0, 9)
+        .forEach(server ->
+            cluster.getWorld().getNetwork().partitionNodes(beta.getNode(), server.getNode()));
+    changeMembership(edit -> edit.revokeDevice(beta.getDeviceName()));
+    Request request =
+        Request.newBuilder()
+            .setFolderId(getFolderId().value())
+            .setPutCheckpoint(withheld.getLast())
+            .build();
+    beta.awaitResult(() -> pool.getServer(9).sendRequest(Lane.BULK, request));
+
+    assertOnOldAndNewDevice(FILES);
+    runFor(COLLECTION_SECONDS);
+    cluster.getWorld().getNetwork().healPartitions();
+    runFor(COLLECTION_SECONDS);
+    assertOnOldAndNewDevice(FILES);
+  }
+
+  /** The result also claims a dot that no log has, so every device needs it. */
+  private PutCheckpoint signWithoutEntries(PutCheckpoint original, boolean isVerified) {
+    signedCount++;
     try {
       SignedCheckpoint signed = Checkpoints.parseCheckpoint(original.getCheckpoint());
-      DotSet vector = ParsedCheckpoint.parseCheckpoint(signed, original.getHeader()).vector();
+      DotSet vector =
+          ParsedCheckpoint.parseCheckpoint(signed, original.getHeader())
+              .vector()
+              .computeUnion(DotSet.ofRange(1, 1, 1));
       ByteString header = ParsedCheckpoint.encodeHeader(vector, List.of(), List.of());
       Checkpoints.Draft draft =
           new Checkpoints.Draft(
@@ -130,7 +186,7 @@ class WrongCheckpointScenarioTest extends BaseScenarioTest {
               Hash.computeHash(header.toByteArray()),
               0,
               signed.holders(),
-              /* isVerified= */ false);
+              isVerified);
       return PutCheckpoint.newBuilder()
           .setCheckpoint(Checkpoints.signCheckpoint(beta.getIdentity(), draft).signed())
           .setHeader(header)
