@@ -5,6 +5,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import no.flette.core.Content;
+import no.flette.core.Hash;
 
 /** Creates contents that are unique within a run, and recognizes them byte for byte. */
 final class ContentRegistry {
@@ -45,13 +48,34 @@ final class ContentRegistry {
     return registerContent(Arrays.copyOf(base, Math.max(MIN_BYTES, base.length)));
   }
 
+  /** Creates a content that starts with all bytes of {@code baseId}, and so with its ID. */
+  int extendContent(int baseId) {
+    byte[] base = contents.get(baseId);
+    contents.add(
+        ByteBuffer.allocate(base.length + MIN_BYTES).put(base).putInt(contents.size()).array());
+    return contents.size() - 1;
+  }
+
   byte[] getBytes(int contentId) {
     return contents.get(contentId);
   }
 
   int identifyBytes(byte[] bytes) {
-    int id = bytes.length < MIN_BYTES ? UNKNOWN : ByteBuffer.wrap(bytes).getInt();
-    return id > 0 && id < contents.size() && Arrays.equals(bytes, contents.get(id)) ? id : UNKNOWN;
+    return IntStream.range(0, contents.size())
+        .filter(id -> bytes.length > 0 && Arrays.equals(bytes, contents.get(id)))
+        .findFirst()
+        .orElse(UNKNOWN);
+  }
+
+  /** The hash of several chunks is no digest of the bytes, so those match by size alone. */
+  List<Integer> listMatchingIds(Content published) {
+    return IntStream.range(0, contents.size())
+        .filter(id -> published.size() > 0 && contents.get(id).length == published.size())
+        .filter(id ->
+            published.size() > Content.MAX_CHUNK_BYTES
+                || Hash.computeHash(contents.get(id)).equals(published.hash()))
+        .boxed()
+        .toList();
   }
 
   static int parseId(String text, String prefix) {

@@ -34,6 +34,7 @@ final class DeviceChecks {
       long callSequence = context.history.advanceSequence();
       String label = workstation.name + (isSynced ? " awaitSynced@" : " awaitAcknowledged@");
       context.world.traceMessage(label + callSequence + " starts");
+      boolean hasWriteAccess = context.access.hasWriteAccess(workstation);
       DeviceApi api = workstation.device.getProgram();
       CompletableFuture<Void> wait = isSynced ? api.awaitSynced() : api.awaitAcknowledged();
       Consumer<List<BlockedPath>> complete =
@@ -50,6 +51,9 @@ final class DeviceChecks {
               wait,
               _ -> {
                 complete.accept(List.of());
+                if (isSynced && hasWriteAccess && workstation.restrictedSequence < callSequence) {
+                  workstation.restrictedSequence = 0;
+                }
                 onCompletion.run();
               },
               error -> {
@@ -85,8 +89,7 @@ final class DeviceChecks {
     }
   }
 
-  /** Checks a device that has nothing left to do, and returns what all devices must agree on. */
-  Set<String> checkConverged() throws IOException {
+  void checkIdle() {
     if (!workstation.device.isRunning()) {
       throw new Violation(Invariant.P5_VISIBLE, workstation.name + " is not running");
     }
@@ -94,9 +97,17 @@ final class DeviceChecks {
     if (status.queuedCount() + status.downloadCount() + status.blockedCount() > 0) {
       throw new Violation(Invariant.P5_VISIBLE, workstation.name + " is not idle: " + status);
     }
+  }
+
+  /** Checks a device that has nothing left to do, and returns what all devices must agree on. */
+  Set<String> checkConverged() throws IOException {
+    checkIdle();
     List<ShownVersion> shown = new ArrayList<>(listIdleVersions());
-    context.oracle.checkConverged(workstation.name, WorkingCopyReader.collectKeys(shown));
-    checkOrphans(status, WorkingCopyReader.collectKeys(shown));
+    Set<VersionKey> keys = WorkingCopyReader.collectKeys(shown);
+    context.oracle.checkConverged(workstation.name, keys, workstation::isSelected);
+    if (!workstation.isSelective()) {
+      checkOrphans(workstation.device.getFolderStatus(), keys);
+    }
     Set<String> summary = new TreeSet<>();
     shown.replaceAll(file -> isRepublishedCopy(file) ? file.toOrdinaryFile() : file);
     checkConflictFlags(shown);
@@ -136,6 +147,7 @@ final class DeviceChecks {
             write ->
                 write.completedSequence < callSequence
                     && !workstation.wasOpenSince(write.path, callSequence)
+                    && !context.ignoreActions.mayBeIgnored(write.path)
                     && unreadable.stream()
                         .noneMatch(
                             b -> b.path().isEmpty() || Oracle.areRelated(b.path(), write.path)));
@@ -149,7 +161,10 @@ final class DeviceChecks {
           workstation.name,
           WorkingCopyReader.collectKeys(listIdleVersions()),
           callSequence,
-          path -> workstation.wasBusySince(path, callSequence));
+          path ->
+              workstation.wasBusySince(path, callSequence)
+                  || !workstation.isSelected(path)
+                  || context.ignoreActions.mayBeIgnored(path));
       workstation.isIndexLost = false;
     }
   }

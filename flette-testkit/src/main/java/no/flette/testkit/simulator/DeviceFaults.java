@@ -16,8 +16,9 @@ import no.flette.testkit.simulator.WorkingCopyReader.ShownVersion;
 
 /** The faults of devices, and the exemptions that each adds to the history. */
 final class DeviceFaults {
+  static final long FREE_DISK_BYTES = 1L << 40;
+
   private static final int MAX_WORKSTATION_COUNT = 6;
-  private static final long FREE_DISK_BYTES = 1L << 40;
   private static final Duration ADOPTION_POLL_INTERVAL = Duration.ofMillis(100);
 
   private interface WorkstationAction {
@@ -36,7 +37,7 @@ final class DeviceFaults {
     faults.put("device power loss", () -> chooseStation().losePower());
     faults.put("device crash at a step", () -> runAtStep(s -> s.device.getNode().crashNode()));
     faults.put("device power loss at a step", () -> runAtStep(Workstation::losePower));
-    faults.put("device disk full", () -> fillDisk(chooseStation().disk));
+    faults.put("device disk full", () -> fillDisk(chooseStation().disk, 0));
     faults.put("watcher faults", () -> disturbWatcher(chooseStation().disk));
     faults.put("device pause command", () -> pauseTraffic(chooseStation()));
     faults.put("unreadable entry", () -> applyToIdleStation(this::makeEntryUnreadable));
@@ -54,14 +55,19 @@ final class DeviceFaults {
             }));
     faults.put("device rollback", () -> applyToIdleStation(this::scheduleRollback));
     faults.put("device clone", () -> applyToIdleStation(this::cloneDevice));
+    faults.put("restored backup", () -> applyToIdleStation(this::scheduleRestore));
+    faults.put("removed root", () -> applyToIdleStation(this::removeRoot));
+    faults.put("lost write access", () -> restrictAccess(chooseStation()));
   }
 
   SimulatedNode chooseNode() {
     return chooseStation().device.getNode();
   }
 
-  void fillDisk(SimulatedDisk disk) {
-    disk.setUsableBytes(context.drawChance(0.5) ? 0 : context.random.nextInt(5000));
+  /** Leaves at most a few kilobytes more than {@code reservedBytes}. */
+  void fillDisk(SimulatedDisk disk, long reservedBytes) {
+    disk.setUsableBytes(
+        reservedBytes + (context.drawChance(0.5) ? 0 : context.random.nextInt(5000)));
     injector.recoverLater(() -> disk.setUsableBytes(FREE_DISK_BYTES));
   }
 
@@ -112,6 +118,18 @@ final class DeviceFaults {
         });
   }
 
+  /** The user removes everything while the daemon runs, and later joins the folder anew. */
+  private void removeRoot(Workstation workstation) throws IOException {
+    context.history.listUnacknowledged(workstation.name).forEach(write -> write.isOptional = true);
+    workstation.runStep(workstation::deleteAllEntries);
+    denyAccess(workstation, () -> wipeDevice(workstation));
+  }
+
+  private void restrictAccess(Workstation workstation) throws IOException {
+    context.access.restrictAccess(workstation);
+    injector.recoverLater(() -> context.access.restoreAccess(workstation));
+  }
+
   private void denyAccess(Workstation workstation, Action restoreAccess) {
     context.world.traceMessage(workstation.name + " loses access to its working copy");
     workstation.inaccessibleSequence = Long.MAX_VALUE;
@@ -143,8 +161,13 @@ final class DeviceFaults {
     });
   }
 
-  /** A save that an install has displaced must then be published, or be a reported orphan. */
   private void loseIndex(Workstation workstation) throws IOException {
+    recordIndexLoss(workstation);
+    workstation.device.getNode().wipeStores();
+  }
+
+  /** A save that an install has displaced must then be published, or be a reported orphan. */
+  private void recordIndexLoss(Workstation workstation) throws IOException {
     List<ShownVersion> files = workstation.reader.listVersions(_ -> true);
     Set<VersionKey> shown = WorkingCopyReader.collectKeys(files);
     for (Write write : context.history.listUnacknowledged(workstation.name)) {
@@ -163,7 +186,6 @@ final class DeviceFaults {
     context.history.listUnacknowledged(workstation.name).forEach(context.history::forgetBase);
     workstation.inheritedWrites.forEach(write -> write.certainParents.clear());
     recordIndexReset(workstation, true);
-    workstation.device.getNode().wipeStores();
   }
 
   /**
@@ -207,8 +229,12 @@ final class DeviceFaults {
     SimulatedNode.Snapshot snapshot = workstation.device.getNode().takeSnapshot();
     long snapshotSequence = context.history.advanceSequence();
     List<Write> queued = context.history.listUnacknowledged(workstation.name);
+    boolean wasRestricted = workstation.restrictedSequence > 0;
     injector.recoverLater(() -> {
       if (workstation.isAccessible()) {
+        if (wasRestricted) {
+          workstation.restrictedSequence = context.history.advanceSequence();
+        }
         workstation.finishApplications();
         inheritWrites(workstation, queued);
         for (Write write : context.history.listUnacknowledged(workstation.name)) {
@@ -220,11 +246,69 @@ final class DeviceFaults {
     });
   }
 
+  /** Restores the state, the working copy or both, in a way that leaves them inconsistent. */
+  private void scheduleRestore(Workstation workstation) throws IOException {
+    if (workstation.isIndexLost || !workstation.hasEstablishedIndex) {
+      return;
+    }
+    context.world.traceMessage(workstation.name + " is backed up in parts");
+    SimulatedNode node = workstation.device.getNode();
+    SimulatedNode.Snapshot state = context.drawChance(0.5) ? node.takeSnapshot() : null;
+    Action restoreWorkingCopy =
+        state == null || context.drawChance(0.5) ? backUpWorkingCopy(workstation) : () -> {};
+    injector.recoverLater(() -> {
+      if (workstation.isAccessible()) {
+        workstation.finishApplications();
+        node.crashNode();
+        restoreWorkingCopy.run();
+        recordIndexLoss(workstation);
+        if (state != null) {
+          context.world.traceMessage(workstation.name + " restores its state");
+          node.restoreStores(state);
+        }
+      }
+    });
+  }
+
+  /** Returns the action that restores the backup. */
+  private Action backUpWorkingCopy(Workstation workstation) throws IOException {
+    SimulatedDisk.Snapshot image = workstation.disk.takeSnapshot();
+    FileBackup files = new FileBackup(workstation.disk);
+    List<Write> queued = context.history.listUnacknowledged(workstation.name);
+    boolean isImage = context.drawChance(0.2);
+    boolean isWhole = context.drawChance(0.5);
+    boolean keepsTimestamps = context.drawChance(0.5);
+    return () -> {
+      context.world.traceMessage(
+          "%s restores its working copy; image %s, whole %s, timestamps %s"
+              .formatted(workstation.name, isImage, isWhole, keepsTimestamps));
+      workstation.runStep(() -> {
+        if (isImage) {
+          workstation.disk.restoreSnapshot(image);
+          return;
+        }
+        if (isWhole) {
+          workstation.deleteAllEntries();
+        }
+        files.restoreFiles(keepsTimestamps);
+        context.ignoreActions.deleteUncoveredSecrets(workstation);
+      });
+      inheritWrites(workstation, queued);
+      Set<VersionKey> shown =
+          WorkingCopyReader.collectKeys(workstation.reader.listVersions(_ -> true));
+      for (Write write : context.history.listUnacknowledged(workstation.name)) {
+        write.isOptional |= !shown.contains(write.getKey());
+      }
+    };
+  }
+
   private void cloneDevice(Workstation workstation) {
     if (!workstation.isIndexLost && context.workstations.size() < MAX_WORKSTATION_COUNT) {
       Workstation clone = new Workstation(context, context.cluster.cloneDevice(workstation.device));
       inheritWrites(clone, context.history.listUnacknowledged(workstation.name));
       inheritWrites(clone, workstation.inheritedWrites);
+      clone.removedDirectories.addAll(workstation.removedDirectories);
+      clone.restrictedSequence = workstation.restrictedSequence;
       clone.supervisor.setHeld(false);
     }
   }

@@ -26,6 +26,21 @@ import no.flette.simulation.SimulatedNode;
 final class FaultInjector {
   static final int MAX_DAMAGED_SERVER_COUNT = 7;
 
+  /** The faults that change no outcome, and do not end a device's isolation. */
+  private static final List<String> DELAYING_FAULT_NAMES =
+      List.of(
+          "crash",
+          "pause",
+          "slow workers",
+          "connection resets",
+          "partial view",
+          "high latency",
+          "server outage",
+          "device power loss",
+          "device crash at a step",
+          "device power loss at a step",
+          "watcher faults");
+
   private static final class Recovery {
     final Action action;
 
@@ -59,11 +74,21 @@ final class FaultInjector {
 
   void injectFault() throws IOException {
     if (!enabledNames.isEmpty()) {
-      String name = context.chooseElement(enabledNames);
-      context.world.traceMessage("fault: " + name);
-      context.faultCount++;
-      Objects.requireNonNull(faults.get(name)).run();
+      injectFault(context.chooseElement(enabledNames));
     }
+  }
+
+  private void injectFault(String name) throws IOException {
+    if (PendingChecks.isPending(name)) {
+      return;
+    }
+    context.world.traceMessage("fault: " + name);
+    context.faultCount++;
+    Objects.requireNonNull(faults.get(name)).run();
+  }
+
+  void injectDelayingFault() throws IOException {
+    injectFault(context.chooseElement(DELAYING_FAULT_NAMES));
   }
 
   /** Ends every temporary fault. Stalled connections, clock offsets and damage remain. */
@@ -173,8 +198,15 @@ final class FaultInjector {
         "server disk full",
         () -> {
           SimulatedServer server = context.chooseElement(context.cluster.getServers());
-          deviceFaults.fillDisk(server.getDisk());
+          deviceFaults.fillDisk(server.getDisk(), 0);
         });
+    faults.put(
+        "grid full",
+        () ->
+            context
+                .cluster
+                .getServers()
+                .forEach(s -> deviceFaults.fillDisk(s.getDisk(), Simulation.RESERVED_BYTES)));
     faults.put("server drain", this::toggleDraining);
     faults.put("server wipe", () -> chooseServerToDamage().getNode().wipeDisks());
     faults.put("server index loss", () -> chooseServerToDamage().getNode().wipeStores());

@@ -120,11 +120,10 @@ final class History {
    */
   void forgetBase(Write write) {
     write.certainParents.clear();
-    write.isOptional |= write.isDelete() || findVersions(write.getKey()).size() > 1;
-    write.isRepeatable = true;
-    if (write.isOptional) {
-      markOverwrittenOptional(write);
+    if (write.isOptional || write.isDelete() || findVersions(write.getKey()).size() > 1) {
+      markOptional(write);
     }
+    write.isRepeatable = true;
   }
 
   /** Returns whether a write may have replaced {@code version} at least {@code retention} ago. */
@@ -134,13 +133,13 @@ final class History {
   }
 
   /** The saves that {@code write} overwrote before any acknowledgement can vanish with it. */
-  private void markOverwrittenOptional(Write write) {
+  void markOptional(Write write) {
+    write.isOptional = true;
     for (Write earlier : writes) {
       if (earlier.machine.equals(write.machine)
           && !earlier.isAcknowledged()
           && earlier.possibleChildren.contains(write)) {
-        earlier.isOptional = true;
-        markOverwrittenOptional(earlier);
+        markOptional(earlier);
       }
     }
   }

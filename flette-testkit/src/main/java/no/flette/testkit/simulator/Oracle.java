@@ -15,8 +15,8 @@ final class Oracle {
   }
 
   /** Checks a working copy after all devices have published everything. */
-  void checkConverged(String machine, Set<VersionKey> shown) {
-    checkPaths(machine, shown, _ -> true);
+  void checkConverged(String machine, Set<VersionKey> shown, Predicate<String> isSelected) {
+    checkPaths(machine, shown, isSelected);
   }
 
   /**
@@ -24,7 +24,7 @@ final class Oracle {
    * Paths with later or unacknowledged writes may be in transition and are skipped.
    */
   void checkSynced(
-      String machine, Set<VersionKey> shown, long callSequence, Predicate<String> isOpen) {
+      String machine, Set<VersionKey> shown, long callSequence, Predicate<String> isExempt) {
     List<String> unsettled =
         history.getWrites().stream()
             .filter(write -> write.acknowledgedSequence > callSequence || write.isRepeatable)
@@ -37,7 +37,7 @@ final class Oracle {
         start ->
             history.renames.listConnectedPaths(start).stream()
                 .noneMatch(path ->
-                    isOpen.test(path) || unsettled.stream().anyMatch(p -> areRelated(p, path))));
+                    isExempt.test(path) || unsettled.stream().anyMatch(p -> areRelated(p, path))));
   }
 
   /** Checks that each acknowledged version, or something that replaced it, is shown. */

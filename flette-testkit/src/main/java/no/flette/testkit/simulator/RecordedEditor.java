@@ -1,12 +1,15 @@
 package no.flette.testkit.simulator;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import no.flette.core.PathKeys;
+import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.WorkingCopyReader.Role;
 import no.flette.testkit.simulator.WorkingCopyReader.ShownVersion;
@@ -64,6 +67,25 @@ final class RecordedEditor {
     recordSave(path, contentId, seen);
   }
 
+  void appendToFile(ShownVersion file) throws IOException {
+    int size = context.contents.getBytes(file.key().contentId()).length;
+    int contentId = context.contents.extendContent(file.key().contentId());
+    try (FileHandle handle = workstation.disk.openFile(file.diskPath(), OpenMode.READ_WRITE)) {
+      handle.writeBytes(size, ByteBuffer.wrap(context.contents.getBytes(contentId)).position(size));
+    }
+    recordSave(file.diskPath(), contentId, file);
+  }
+
+  /** Changes only the modification time, which is no write. */
+  void touchFile(String path) throws IOException {
+    context.world.traceMessage(workstation.name + " touches " + path);
+    try (FileHandle handle = workstation.disk.openFile(path, OpenMode.READ_WRITE)) {
+      FileStat stat = handle.getStat();
+      handle.setAttributes(
+          stat.modifiedNanos() + context.sampleDuration(0.01, 1e5).toNanos(), stat.permissions());
+    }
+  }
+
   void writeSymlink(String path) throws IOException {
     ShownVersion seen = workstation.reader.findVersion(path);
     if (seen != null) {
@@ -86,6 +108,7 @@ final class RecordedEditor {
     if (workstation.disk.statPath(path) != null) {
       List<ShownVersion> deleted = listTree(path);
       context.world.traceMessage(workstation.name + " deletes " + path);
+      workstation.removedDirectories.addAll(listDirectories(path));
       workstation.disk.deleteRecursively(path);
       for (ShownVersion version : deleted) {
         recordDelete(version);
@@ -137,8 +160,12 @@ final class RecordedEditor {
   void renameDirectory(String source, String target) throws IOException {
     List<ShownVersion> moved = listTree(source);
     context.world.traceMessage(workstation.name + " renames " + source + " to " + target);
+    workstation.removedDirectories.addAll(listDirectories(source));
+    workstation.disk.createDirectories(PathKeys.getParent(target));
     workstation.disk.renamePath(source, target);
-    syncDirectories(target);
+    // A device that crashed inside an install leaves a visible but volatile entry. The move of that
+    // entry is recorded as durable, so the user must make it so.
+    workstation.disk.syncPaths(listDirectories(target));
     Map<Write, Write> savesByDelete = new LinkedHashMap<>();
     for (ShownVersion version : moved) {
       if (version.role() == Role.CONFLICT_COPY) {
@@ -195,15 +222,14 @@ final class RecordedEditor {
     if (workstation.isIndexLost) {
       context.history.forgetBase(write);
     }
+    if (write.isDelete()) {
+      workstation.excuseHiddenDeletes();
+    }
     context.world.traceMessage(write + " replaces " + seen);
     return write;
   }
 
-  /**
-   * A device that crashed inside an install leaves a visible but volatile entry. The move of that
-   * entry is recorded as durable, so the user must make it so.
-   */
-  private void syncDirectories(String root) throws IOException {
+  private List<String> listDirectories(String root) {
     List<String> directories = new ArrayList<>();
     workstation
         .device
@@ -213,7 +239,7 @@ final class RecordedEditor {
             directories.add(path);
           }
         });
-    workstation.disk.syncPaths(directories);
+    return directories;
   }
 
   private List<ShownVersion> listTree(String path) throws IOException {

@@ -6,12 +6,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import no.flette.core.PathKeys;
 
 /**
  * The users' renames, and the paths to which they can carry a version.
  *
  * <p>Whether a rename is published as a move, or as a delete and a create, depends on what the
- * device had scanned and merged. No user sees that, so the graph allows both. {@link RenameRaces}
+ * device had scanned and merged. No user sees that, so the graph allows both. {@link RaceRunner}
  * checks the exact outcomes from known states.
  */
 final class RenameGraph {
@@ -36,7 +37,7 @@ final class RenameGraph {
 
   private final List<Rename> renames = new ArrayList<>();
 
-  /** A directory's {@code target} must be a new top-level name, which keeps the graph finite. */
+  /** A directory's {@code target} must be new and below no source, which keeps the graph finite. */
   Rename addRename(String source, String target, boolean isDirectory) {
     renames.add(new Rename(source, target, isDirectory));
     return renames.getLast();
@@ -53,6 +54,11 @@ final class RenameGraph {
       return true;
     }
     if (renames.isEmpty() || !hasSameExtension(version.path, path)) {
+      return false;
+    }
+    // No user renames a file to the name of a copy.
+    if (!WorkingCopyReader.removeCopyMarkers(path).equals(path)
+        && !PathKeys.getName(path).equals(PathKeys.getName(version.path))) {
       return false;
     }
     // A rename that is known to have carried the version has a write of its own for its target.

@@ -11,9 +11,14 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import no.flette.simulation.SimulatedDisk.Action;
 import no.flette.simulation.SimulatedWorld;
+import no.flette.testkit.simulator.Violation.Invariant;
 
 /** What the users, the fault injectors and the checks of one run share. */
 final class RunContext {
+  static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
   final Scenario scenario;
   final SimulatedCluster cluster;
   final SimulatedWorld world;
@@ -22,6 +27,9 @@ final class RunContext {
   final Oracle oracle;
   final WireMonitor wire;
   final ContentRegistry contents;
+  final AccessChanges access;
+  final PublicationMonitor publications = new PublicationMonitor(this);
+  final IgnoreActions ignoreActions = new IgnoreActions(this);
   final List<Workstation> workstations = new ArrayList<>();
 
   /** The lock and temporary files of the run. They can keep a deleted directory on one device. */
@@ -38,7 +46,6 @@ final class RunContext {
 
   RunContext(long seed) {
     scenario = Scenario.generateScenario(new SplittableRandom(~seed));
-    // The extra device stays stopped until the durability audit.
     cluster =
         new SimulatedCluster(
             seed, scenario.serverCount(), scenario.profiles().size() + 1, scenario.retention());
@@ -49,6 +56,60 @@ final class RunContext {
     random = world.forkRandom();
     contents = new ContentRegistry(world.forkRandom());
     world.getNetwork().addFrameObserver(wire);
+    world.getNetwork().addFrameObserver(publications);
+    access = new AccessChanges(this, cluster.getInitialMembership().listFolders().getFirst().id());
+  }
+
+  /** Returns the device that has no user during the phase with faults. */
+  SimulatedDevice getSpareDevice() {
+    return cluster.getDevice(scenario.profiles().size());
+  }
+
+  /** Retries {@code check} for 60 s. {@code safetyCheck} must pass every time. */
+  void waitUntilPasses(Action check, Action safetyCheck) throws IOException {
+    waitUntilPasses(VISIBILITY_TIMEOUT, check, safetyCheck);
+  }
+
+  void waitUntilPasses(Duration timeout, Action check, Action safetyCheck) throws IOException {
+    long deadlineNanos = world.getNanos() + timeout.toNanos();
+    while (true) {
+      runChecked(CHECK_INTERVAL, safetyCheck);
+      try {
+        check.run();
+        return;
+      } catch (Violation violation) {
+        if (world.getNanos() >= deadlineNanos) {
+          throw violation;
+        }
+      }
+    }
+  }
+
+  /** Runs the world for at least {@code duration}, and {@code safetyCheck} at intervals. */
+  void runChecked(Duration duration, Action safetyCheck) throws IOException {
+    for (long endNanos = world.getNanos() + duration.toNanos(); world.getNanos() < endNanos; ) {
+      access.publishChanges();
+      world.runFor(CHECK_INTERVAL);
+      safetyCheck.run();
+    }
+  }
+
+  /** Completes a wait for acknowledgement on every device, and then a sync wait. */
+  void awaitSynced() {
+    var _ =
+        world.runUntil(
+            () -> workstations.stream().allMatch(workstation -> workstation.device.isRunning()),
+            VISIBILITY_TIMEOUT);
+    for (boolean isSynced : List.of(false, true)) {
+      List<Workstation> waiting = new ArrayList<>(workstations);
+      for (Workstation workstation : workstations) {
+        workstation.checks.startWait(isSynced, () -> waiting.remove(workstation));
+      }
+      if (!world.runUntil(waiting::isEmpty, VISIBILITY_TIMEOUT)) {
+        throw new Violation(
+            Invariant.P5_VISIBLE, "a wait on " + waiting.getFirst().name + " does not complete");
+      }
+    }
   }
 
   <T> T chooseElement(List<T> elements) {

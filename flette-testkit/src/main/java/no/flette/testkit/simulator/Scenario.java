@@ -25,7 +25,8 @@ record Scenario(
     boolean hasLargeFiles,
     boolean hasFastRepair,
     boolean hasAudit,
-    Duration retention) {
+    Duration retention,
+    Script script) {
   private static final List<String> ALL_PATHS =
       List.of("a.dwg", "b.txt", "p", "p/x.txt", "d/a.dwg", "d/e/c.txt", "d/e", "Mål 1/plan ø.dwg");
   private static final int[] SERVER_COUNTS = {10, 10, 11, 11, 11, 12, 12, 12, 13, 13, 14, 17, 20};
@@ -64,6 +65,7 @@ record Scenario(
         random.nextInt(5) < 2,
         random.nextBoolean()
             ? SimulatedCluster.DEFAULT_RETENTION
-            : Duration.ofSeconds(1L << random.nextInt(1, 9)));
+            : Duration.ofSeconds(1L << random.nextInt(1, 9)),
+        Script.drawScript(random));
   }
 }

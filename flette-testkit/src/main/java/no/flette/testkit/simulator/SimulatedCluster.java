@@ -109,10 +109,19 @@ public final class SimulatedCluster {
   /** Signs {@code change} and gives it to the running {@code host}, from which it spreads. */
   public CompletableFuture<?> changeMembership(SimulatedHost<?> host, MembershipChange change)
       throws IOException {
+    signChange(change);
+    return host.getMembershipStore().mergeStatements(latestMembership.listStatements());
+  }
+
+  /** Adds {@code change} to the administrator's membership only. */
+  void signChange(MembershipChange change) throws IOException {
     MembershipEdit edit = getAdministrator().startEdit(latestMembership);
     change.apply(edit);
     latestMembership = edit.toMembership();
-    return host.getMembershipStore().mergeStatements(latestMembership.listStatements());
+  }
+
+  Membership getLatestMembership() {
+    return latestMembership;
   }
 
   /** Adds a stopped server that is in the membership once {@code host} has spread the change. */

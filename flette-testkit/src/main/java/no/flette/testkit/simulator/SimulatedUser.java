@@ -17,6 +17,17 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedUser {
   private static final int LARGE_FILE_BYTES = 3 << 20;
 
+  /** Takes renamed directories, and is never renamed itself. */
+  private static final String ARCHIVE_DIRECTORY = "Archive";
+
+  private static final List<SelectedPaths> SELECTIONS =
+      List.of(
+          SelectedPaths.ALL,
+          new SelectedPaths(ARCHIVE_DIRECTORY, false),
+          new SelectedPaths("d", false),
+          new SelectedPaths("d/e", false),
+          new SelectedPaths("d", true));
+
   /** What a user can do. */
   enum ActionKind {
     SAVE_IN_PLACE,
@@ -33,7 +44,17 @@ final class SimulatedUser {
     RENAME_DIRECTORY,
     CHANGE_CONFLICT_COPY,
     RESOLVE_CONFLICT,
-    RACE_WITH_DEVICE
+    RACE_WITH_DEVICE,
+    APPEND_TO_FILE,
+    TOUCH_FILE,
+    CHANGE_SELECTION,
+    CREATE_IGNORED_FILE,
+    CHANGE_IGNORE_RULES;
+
+    /** Filters exempt paths from some checks, so most runs go without them. */
+    boolean isFilter() {
+      return compareTo(CHANGE_SELECTION) >= 0;
+    }
   }
 
   private interface VersionAction {
@@ -92,7 +113,7 @@ final class SimulatedUser {
           saveFile(kind, path);
       case SAVE_EXISTING_FILE, SAVE_WITHOUT_SYNC ->
           applyToFile(Role.MAIN, file -> saveFile(ActionKind.SAVE_IN_PLACE, file.diskPath()));
-      case OPEN_DOCUMENT -> applyToFile(Role.MAIN, this::openDocument);
+      case OPEN_DOCUMENT -> applyToRegularFile(workstation.saves::openDocument);
       case DELETE_FILE ->
           applyToFile(Role.MAIN, file -> workstation.editor.deleteEntry(file.diskPath()));
       case RENAME_FILE -> applyToFile(Role.MAIN, file -> renameFile(file, path));
@@ -108,6 +129,11 @@ final class SimulatedUser {
       case RESOLVE_CONFLICT -> workstation.runOnDevice(this::resolveConflict);
       case RACE_WITH_DEVICE ->
           workstation.supervisor.runAtStep(context.random.nextInt(1, 80), this::changeAccessedPath);
+      case APPEND_TO_FILE -> applyToRegularFile(workstation.editor::appendToFile);
+      case TOUCH_FILE -> applyToRegularFile(file -> workstation.editor.touchFile(file.diskPath()));
+      case CHANGE_SELECTION -> workstation.changeSelection(context.chooseElement(SELECTIONS));
+      case CREATE_IGNORED_FILE -> context.ignoreActions.createSecret(workstation);
+      case CHANGE_IGNORE_RULES -> context.ignoreActions.toggleRule(workstation);
     }
   }
 
@@ -128,10 +154,14 @@ final class SimulatedUser {
     }
   }
 
-  private void openDocument(ShownVersion file) throws IOException {
-    if (file.type() == FileStat.Type.FILE) {
-      workstation.saves.openDocument(file);
-    }
+  private void applyToRegularFile(VersionAction action) throws IOException {
+    applyToFile(
+        Role.MAIN,
+        file -> {
+          if (file.type() == FileStat.Type.FILE) {
+            action.run(file);
+          }
+        });
   }
 
   private void renameFile(ShownVersion file, String target) throws IOException {
@@ -152,8 +182,9 @@ final class SimulatedUser {
     }
     if (isDelete) {
       workstation.editor.deleteEntry(directory);
-    } else {
-      workstation.editor.renameDirectory(directory, "r" + context.contents.allocateId());
+    } else if (!directory.equals(ARCHIVE_DIRECTORY)) {
+      String parent = context.drawChance(0.3) ? ARCHIVE_DIRECTORY + "/" : "";
+      workstation.editor.renameDirectory(directory, parent + "r" + context.contents.allocateId());
     }
   }
 
@@ -169,7 +200,7 @@ final class SimulatedUser {
   /** Runs between two storage operations of the device, on the path that it is working on. */
   void changeAccessedPath() throws IOException {
     String path = accessedPath;
-    if (!canAct() || WorkingCopyReader.isApplicationFile(path) || workstation.isBusy(path)) {
+    if (!canAct() || !WorkingCopyReader.isRecorded(path) || workstation.isBusy(path)) {
       return;
     }
     ShownVersion current = path.isEmpty() ? null : workstation.reader.findVersion(path);

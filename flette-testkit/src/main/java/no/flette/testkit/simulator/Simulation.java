@@ -3,6 +3,7 @@ package no.flette.testkit.simulator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,13 +16,15 @@ import no.flette.testkit.simulator.SimulatedUser.ActionKind;
 import no.flette.testkit.simulator.Violation.Invariant;
 import org.jspecify.annotations.Nullable;
 
-/** One seeded run: a phase with faults, an optional durability audit, and a healed phase. */
+/**
+ * One seeded run: a phase with faults, an optional durability audit, a healed phase, and an
+ * optional script.
+ */
 public final class Simulation {
-  private static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+  static final long RESERVED_BYTES = 256 << 10;
+
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration COLLECTION_TIME = Duration.ofSeconds(10);
-  private static final long RESERVED_BYTES = 256 << 10;
 
   /**
    * The outcome of a run.
@@ -92,6 +95,36 @@ public final class Simulation {
     if (scenario.hasShortRetention()) {
       auditCollection();
     }
+    if (scenario.script() != Script.NONE) {
+      if (PendingChecks.isPending(scenario.script().name())) {
+        return;
+      }
+      runScript();
+    }
+  }
+
+  private void runScript() throws IOException {
+    world.traceMessage("script " + scenario.script());
+    if (context.workstations.size() < ScriptedPhase.ACTOR_COUNT) {
+      new Workstation(context, context.getSpareDevice()).supervisor.setHeld(false);
+      context.awaitSynced();
+    }
+    ScriptedPhase phase = new ScriptedPhase(context);
+    DeleteScripts deletes = new DeleteScripts(context, phase);
+    TransferScripts transfers = new TransferScripts(context, phase);
+    switch (scenario.script()) {
+      case NONE -> {}
+      case RACES -> new RaceRunner(context, phase, faults).runRaces();
+      case REMOVE_ROOT -> deletes.removeRoot();
+      case DELETE_WITHOUT_WRITE_ACCESS -> deletes.deleteWithoutWriteAccess();
+      case RENAME_WITH_INVALID_RULES -> deletes.renameWhileIgnoreFileIsInvalid();
+      case EXCLUDE_QUEUED_CHANGES -> deletes.excludeQueuedChanges();
+      case DELETE_WITH_IGNORED_FILE -> deletes.deleteDirectoryWithIgnoredFile();
+      case DELETE_ON_FULL_GRID -> deletes.deleteOnFullGrid();
+      case APPEND_CONTINUOUSLY -> transfers.appendContinuously();
+      case INTERRUPT_UPLOAD -> transfers.interruptUpload();
+      case INTERRUPT_DOWNLOAD -> transfers.interruptDownload();
+    }
   }
 
   /** Once the log has expired, every version that is left must be intact on 10 servers. */
@@ -138,8 +171,8 @@ public final class Simulation {
   private void runFaultPhase() throws IOException {
     List<ActionKind> kinds = new ArrayList<>(List.of(ActionKind.SAVE_IN_PLACE));
     for (ActionKind kind : ActionKind.values()) {
-      for (int weight = context.random.nextInt(3); weight > 0; weight--) {
-        kinds.add(kind);
+      if (!kind.isFilter() || context.drawChance(0.3)) {
+        kinds.addAll(Collections.nCopies(context.random.nextInt(3), kind));
       }
     }
     scheduleRandomly(scenario.actionCount(), () -> performAction(context.chooseElement(kinds)));
@@ -161,6 +194,9 @@ public final class Simulation {
   }
 
   private void performAction(ActionKind kind) throws IOException {
+    if (PendingChecks.isPending(kind.name())) {
+      return;
+    }
     Workstation workstation = chooseStation();
     workstation.user.performAction(kind);
     if (context.drawChance(0.4)) {
@@ -209,8 +245,7 @@ public final class Simulation {
       }
       supervisor.setHeld(isLost);
     }
-    Workstation reader =
-        new Workstation(context, context.cluster.getDevice(scenario.profiles().size()));
+    Workstation reader = new Workstation(context, context.getSpareDevice());
     reader.supervisor.setHeld(false);
     waitUntilPasses(() ->
         context.oracle.checkAcknowledgedReadable(
@@ -237,18 +272,25 @@ public final class Simulation {
     long startNanos = world.getNanos();
     waitUntilPasses(this::checkConverged);
     convergenceTime = Duration.ofNanos(world.getNanos() - startNanos);
-    awaitAllDevices(false);
-    awaitAllDevices(true);
+    context.ignoreActions.forgetRules();
+    if (context.workstations.stream().anyMatch(Workstation::isSelective)) {
+      context.workstations.forEach(workstation -> workstation.changeSelection(SelectedPaths.ALL));
+      waitUntilPasses(this::checkConverged);
+    }
+    context.awaitSynced();
     waitUntilPasses(this::checkConverged);
   }
 
   private void checkConverged() throws IOException {
     context.workstations.forEach(workstation -> workstation.setTrafficPaused(false));
+    if (context.ignoreActions.deleteOwnFiles()) {
+      throw new Violation(Invariant.P2_REPLACED, "a deleted ignore file keeps returning");
+    }
     Workstation first = context.workstations.getFirst();
     Set<String> expected = first.checks.checkConverged();
     for (Workstation workstation : context.workstations.subList(1, context.workstations.size())) {
       Set<String> actual = workstation.checks.checkConverged();
-      if (!actual.equals(expected)) {
+      if (!first.isSelective() && !workstation.isSelective() && !actual.equals(expected)) {
         throw new Violation(
             Invariant.P5_VISIBLE,
             first.name + " shows " + expected + " but " + workstation.name + " shows " + actual);
@@ -256,34 +298,14 @@ public final class Simulation {
     }
   }
 
-  private void awaitAllDevices(boolean isSynced) {
-    List<Workstation> waiting = new ArrayList<>(context.workstations);
-    for (Workstation workstation : context.workstations) {
-      workstation.checks.startWait(isSynced, () -> waiting.remove(workstation));
-    }
-    if (!world.runUntil(waiting::isEmpty, VISIBILITY_TIMEOUT)) {
-      throw new Violation(
-          Invariant.P5_VISIBLE, "a wait on " + waiting.getFirst().name + " does not complete");
-    }
-  }
-
-  /** Retries {@code check} for 60 s. The checks that hold at every instant get no retry. */
   private void waitUntilPasses(Action check) throws IOException {
-    long deadlineNanos = world.getNanos() + VISIBILITY_TIMEOUT.toNanos();
-    while (true) {
-      world.runFor(CHECK_INTERVAL);
-      for (Workstation workstation : context.workstations) {
-        workstation.checks.checkSafety();
-      }
-      try {
-        check.run();
-        return;
-      } catch (Violation violation) {
-        if (world.getNanos() >= deadlineNanos) {
-          throw violation;
-        }
-      }
-    }
+    context.waitUntilPasses(
+        check,
+        () -> {
+          for (Workstation workstation : context.workstations) {
+            workstation.checks.checkSafety();
+          }
+        });
   }
 
   private Workstation chooseStation() {

@@ -21,7 +21,15 @@ final class Violation extends AssertionError {
     /** No commit is sent before 10 servers have prepared its segment. */
     I3_PREPARED_FIRST,
     /** Local bytes that cannot be on the grid stay on the device's disk. */
-    I8_LOCAL_BYTES_KEPT
+    I8_LOCAL_BYTES_KEPT,
+    /** Every published edit and delete is a user's action. */
+    I10_USER_ACTION,
+    /** Every change arrives, and stores a bounded number of bytes per published byte. */
+    I12_PROGRESS,
+    /** No ignored file is published. */
+    NO_LEAK,
+    /** Concurrent changes of a known tree have the documented outcome. */
+    RACE_OUTCOME
   }
 
   private final Invariant invariant;

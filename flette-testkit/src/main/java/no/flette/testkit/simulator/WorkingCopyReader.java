@@ -69,11 +69,22 @@ final class WorkingCopyReader {
     return path.endsWith(TEMPORARY_SUFFIX) || path.endsWith(LOCK_SUFFIX);
   }
 
+  /** Returns whether the {@link History} records the versions of {@code path}. */
+  static boolean isRecorded(String path) {
+    return !isApplicationFile(path)
+        && !IgnoreActions.isOwnFile(path)
+        && !path.contains(ScriptedPhase.DIRECTORY);
+  }
+
+  static String removeCopyMarkers(String path) {
+    return COPY_NAME.matcher(path).replaceAll("");
+  }
+
   /** Returns the versions at the disk paths that {@code isIncluded} accepts. */
   List<ShownVersion> listVersions(Predicate<String> isIncluded) throws IOException {
     List<ShownVersion> versions = new ArrayList<>();
     for (Map.Entry<String, FileStat> entry : device.listEntries().entrySet()) {
-      if (isIncluded.test(entry.getKey()) && !isApplicationFile(entry.getKey())) {
+      if (isIncluded.test(entry.getKey()) && isRecorded(entry.getKey())) {
         ShownVersion version = identifyEntry(entry.getKey(), entry.getValue().type());
         if (version != null) {
           versions.add(version);

@@ -3,8 +3,10 @@ package no.flette.testkit.simulator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import no.flette.simulation.SimulatedDisk;
 
 /** One device's machine during a run, and the state that its user and its faults share. */
@@ -32,6 +34,12 @@ final class Workstation {
   /** The saves that were not in the working copy when the index was lost. */
   final List<Write> displacedWrites = new ArrayList<>();
 
+  /** The directories that a user has deleted or renamed on this disk. */
+  final Set<String> removedDirectories = new HashSet<>();
+
+  /** When the device lost write access; 0 once it has synced after learning of the next grant. */
+  long restrictedSequence;
+
   /** When the user last changed anything. */
   long lastActionSequence;
 
@@ -51,6 +59,7 @@ final class Workstation {
   long acknowledgedSequence;
 
   boolean isResolving;
+  private SelectedPaths selection = SelectedPaths.ALL;
   private long lastUnsyncedSequence;
 
   private final RunContext context;
@@ -87,6 +96,43 @@ final class Workstation {
 
   boolean isAccessible() {
     return inaccessibleSequence != Long.MAX_VALUE;
+  }
+
+  boolean isSelective() {
+    return !selection.equals(SelectedPaths.ALL);
+  }
+
+  /** Returns whether the device keeps {@code path} under each name that it may have. */
+  boolean isSelected(String path) {
+    return !isSelective()
+        || context.history.renames.listConnectedPaths(path).stream()
+            .allMatch(selection::containsPath);
+  }
+
+  /** Restarts the daemon with {@code newSelection}, as the command does. */
+  void changeSelection(SelectedPaths newSelection) {
+    if (!newSelection.equals(selection)) {
+      context.world.traceMessage(name + " selects " + newSelection);
+      selection = newSelection;
+      excuseHiddenDeletes();
+      device.setConfig(selection.toConfig());
+      device.getNode().crashNode();
+    }
+  }
+
+  /**
+   * Removing a file is no delete while it is excluded, ignored or read-only. A device that has not
+   * scanned in between cannot know whether a file went before or after that began.
+   */
+  void excuseHiddenDeletes() {
+    for (Write write : context.history.listUnacknowledged(name)) {
+      if (write.isDelete()
+          && (restrictedSequence > 0
+              || !isSelected(write.path)
+              || context.ignoreActions.mayBeIgnored(write.path))) {
+        context.history.markOptional(write);
+      }
+    }
   }
 
   boolean isBusy(String path) {
@@ -160,6 +206,13 @@ final class Workstation {
             .observeFuture(device.getProgram().setPaused(isPaused), _ -> {});
       }
     });
+  }
+
+  /** Empties the root, including the private directory. */
+  void deleteAllEntries() throws IOException {
+    for (var entry : disk.listDirectory("")) {
+      disk.deleteRecursively(entry.name());
+    }
   }
 
   void printState() {

@@ -129,13 +129,13 @@ class OracleTest {
   }
 
   private void assertAccepted(int... shownContentIds) {
-    assertThatCode(() -> oracle.checkConverged("x", Set.copyOf(toKeys(shownContentIds))))
+    assertThatCode(() -> oracle.checkConverged("x", Set.copyOf(toKeys(shownContentIds)), _ -> true))
         .doesNotThrowAnyException();
   }
 
   private void assertRejected(Invariant expected, int... shownContentIds) {
     assertViolation(
-        expected, () -> oracle.checkConverged("x", Set.copyOf(toKeys(shownContentIds))));
+        expected, () -> oracle.checkConverged("x", Set.copyOf(toKeys(shownContentIds)), _ -> true));
   }
 
   private static List<VersionKey> toKeys(int... contentIds) {

@@ -92,10 +92,11 @@ class RenameOracleTest {
   }
 
   private void assertAccepted(VersionKey... shown) {
-    assertThatCode(() -> oracle.checkConverged("r", Set.of(shown))).doesNotThrowAnyException();
+    assertThatCode(() -> oracle.checkConverged("r", Set.of(shown), _ -> true))
+        .doesNotThrowAnyException();
   }
 
   private void assertRejected(Invariant expected, VersionKey... shown) {
-    assertViolation(expected, () -> oracle.checkConverged("r", Set.of(shown)));
+    assertViolation(expected, () -> oracle.checkConverged("r", Set.of(shown), _ -> true));
   }
 }

@@ -1,0 +1,131 @@
+package no.flette.testkit.simulator;
+
+import static no.flette.testkit.simulator.ScriptedPhase.getPath;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import no.flette.testkit.simulator.Violation.Invariant;
+
+/** Scripts in which files leave one working copy, and only some of that is a user's delete. */
+final class DeleteScripts {
+  private static final String INITIAL_TREE = "D/a.dwg=a D/b.dwg=b D/c.bak=c";
+  private static final int ROOT_FILE_COUNT = 60;
+
+  /** Long enough for a device to capture a change and, if it can, to publish it. */
+  private static final Duration CAPTURE_TIME = Duration.ofSeconds(5);
+
+  private final RunContext context;
+  private final ScriptedPhase phase;
+  private final Workstation actor;
+  private final Workstation observer;
+
+  DeleteScripts(RunContext context, ScriptedPhase phase) {
+    this.context = context;
+    this.phase = phase;
+    actor = phase.actors.get(0);
+    observer = phase.actors.get(1);
+  }
+
+  /** Removes 25 or more files per second, and the private directory last, as {@code rm -r} may. */
+  void removeRoot() throws IOException {
+    for (int index = 0; index < ROOT_FILE_COUNT; index++) {
+      actor.device.writeText(getPath("D" + index % 3 + "/" + index + ".dwg"), "v" + index);
+    }
+    String tree = ShownTree.readTree(actor.device, ScriptedPhase.DIRECTORY).toString();
+    phase.awaitTree(Invariant.P5_VISIBLE, tree);
+    Duration interval = context.sampleDuration(0.01, 0.04);
+    context.world.traceMessage(actor.name + " removes its root, one entry per " + interval);
+    for (String path : actor.device.listEntries().reversed().keySet()) {
+      actor.disk.deleteRecursively(path);
+      context.world.runFor(interval);
+    }
+    actor.deleteAllEntries();
+    context.runChecked(
+        CAPTURE_TIME, () -> phase.checkTree(observer, Invariant.I10_USER_ACTION, tree));
+  }
+
+  void deleteWithoutWriteAccess() throws IOException {
+    createInitialTree();
+    context.access.restrictAccess(actor);
+    context.world.runFor(Duration.ofSeconds(1));
+    actor.runStep(() -> actor.disk.deleteRecursively(getPath("D")));
+    context.world.runFor(CAPTURE_TIME);
+    if (context.drawChance(0.5)) {
+      actor.device.getNode().crashNode();
+    }
+    context.access.restoreAccess(actor);
+    phase.awaitTree(Invariant.I10_USER_ACTION, INITIAL_TREE);
+  }
+
+  void renameWhileIgnoreFileIsInvalid() throws IOException {
+    createInitialTree();
+    actor.device.writeText(IgnoreActions.FILE_NAME, IgnoreActions.INVALID_RULE);
+    context.world.runFor(context.sampleDuration(0.001, 3));
+    actor.disk.renamePath(getPath("D"), getPath("F"));
+    context.world.runFor(CAPTURE_TIME);
+    String renamedTree = INITIAL_TREE.replace("D/", "F/");
+    phase.checkTree(
+        observer,
+        Invariant.I10_USER_ACTION,
+        observer.disk.statPath(getPath("F")) == null ? INITIAL_TREE : renamedTree);
+    actor.disk.deleteFile(IgnoreActions.FILE_NAME);
+    phase.awaitTree(Invariant.P5_VISIBLE, renamedTree);
+  }
+
+  void excludeQueuedChanges() throws IOException {
+    createInitialTree();
+    actor.device.setIsolated(true);
+    actor.runStep(() -> {
+      actor.device.writeText(getPath("D/a.dwg"), "x");
+      actor.disk.renamePath(getPath("D/b.dwg"), getPath("D/e.dwg"));
+      actor.disk.deleteFile(getPath("D/c.bak"));
+    });
+    context.world.runFor(CAPTURE_TIME);
+    actor.changeSelection(new SelectedPaths(getPath("D"), false));
+    context.world.runFor(CAPTURE_TIME);
+    actor.device.setIsolated(false);
+    context.waitUntilPasses(
+        () -> {
+          phase.checkTree(observer, Invariant.P6_INTACT, "D/a.dwg=x D/e.dwg=b");
+          phase.checkTree(actor, Invariant.P5_VISIBLE, "");
+        },
+        () -> {});
+  }
+
+  /** The ignored file stays on the other devices, and must not bring its directory back. */
+  void deleteDirectoryWithIgnoredFile() throws IOException {
+    createInitialTree();
+    observer.device.writeText(IgnoreActions.FILE_NAME, "c.bak\n");
+    context.awaitSynced();
+    actor.disk.deleteRecursively(getPath("D"));
+    context.world.runFor(CAPTURE_TIME);
+    context.awaitSynced();
+    if (actor.disk.statPath(getPath("D")) != null) {
+      throw new Violation(Invariant.P2_REPLACED, "a deleted directory returns on " + actor.name);
+    }
+  }
+
+  /** No server has space above its reserve, so only a delete can ever free some. */
+  void deleteOnFullGrid() throws IOException {
+    createInitialTree();
+    List<SimulatedServer> servers = context.cluster.getServers();
+    servers.forEach(server -> server.getDisk().setUsableBytes(Simulation.RESERVED_BYTES));
+    observer.device.writeText(getPath("D/b.dwg"), "x");
+    context.world.runFor(context.sampleDuration(0.001, 5));
+    actor.disk.deleteFile(getPath("D/a.dwg"));
+    String tree = "D/b.dwg=x D/c.bak=c";
+    context.waitUntilPasses(
+        () -> phase.checkTree(observer, Invariant.I12_PROGRESS, tree), () -> {});
+    servers.forEach(server -> server.getDisk().setUsableBytes(DeviceFaults.FREE_DISK_BYTES));
+    phase.awaitTree(Invariant.P6_INTACT, tree);
+  }
+
+  private void createInitialTree() throws IOException {
+    Workstation author = context.chooseElement(phase.actors);
+    for (String name : List.of("a.dwg", "b.dwg", "c.bak")) {
+      author.device.writeText(getPath("D/" + name), name.substring(0, 1));
+    }
+    phase.awaitTree(Invariant.P5_VISIBLE, INITIAL_TREE);
+  }
+}

@@ -1,0 +1,55 @@
+package no.flette.testkit.simulator;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.simulation.SimulatedDisk;
+
+/** A file-by-file copy of a disk, as tar or cp makes it. It keeps no inode and no change time. */
+final class FileBackup {
+  private final SimulatedDisk disk;
+  private final SortedMap<String, FileStat> statsByPath;
+  private final Map<String, byte[]> contentsByPath = new HashMap<>();
+  private final Map<String, String> symlinkTargetsByPath = new HashMap<>();
+
+  FileBackup(SimulatedDisk disk) throws IOException {
+    this.disk = disk;
+    statsByPath = disk.listRecursively();
+    for (Map.Entry<String, FileStat> entry : statsByPath.entrySet()) {
+      if (entry.getValue().type() == FileStat.Type.FILE) {
+        contentsByPath.put(entry.getKey(), disk.readFile(entry.getKey()));
+      } else if (entry.getValue().type() == FileStat.Type.SYMLINK) {
+        symlinkTargetsByPath.put(entry.getKey(), disk.readSymlink(entry.getKey()));
+      }
+    }
+  }
+
+  /** Writes the backup over the present files, in place. Other files stay. */
+  void restoreFiles(boolean keepsTimestamps) throws IOException {
+    for (Map.Entry<String, FileStat> entry : statsByPath.entrySet()) {
+      String path = entry.getKey();
+      FileStat stat = entry.getValue();
+      FileStat present = disk.statPath(path);
+      if (present != null
+          && (present.type() != stat.type() || stat.type() == FileStat.Type.SYMLINK)) {
+        disk.deleteRecursively(path);
+      }
+      switch (stat.type()) {
+        case FILE -> disk.writeFile(path, Objects.requireNonNull(contentsByPath.get(path)));
+        case SYMLINK ->
+            disk.createSymlink(path, Objects.requireNonNull(symlinkTargetsByPath.get(path)));
+        case DIRECTORY, OTHER -> disk.createDirectories(path);
+      }
+      if (keepsTimestamps && stat.type() == FileStat.Type.FILE) {
+        try (FileHandle file = disk.openFile(path, OpenMode.READ_WRITE)) {
+          file.setAttributes(stat.modifiedNanos(), stat.permissions());
+        }
+      }
+    }
+  }
+}

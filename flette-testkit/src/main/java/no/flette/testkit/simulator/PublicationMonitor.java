@@ -1,0 +1,155 @@
+package no.flette.testkit.simulator;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import no.flette.core.ChunkRef;
+import no.flette.core.DotSet;
+import no.flette.core.Hash;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.core.PackRange;
+import no.flette.grid.coding.ChunkDecoder;
+import no.flette.grid.coding.FolderKeys;
+import no.flette.grid.coding.ShareSlice;
+import no.flette.grid.format.ChunkSalts;
+import no.flette.grid.format.SegmentCodec;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.Commit;
+import no.flette.grid.proto.Frame;
+import no.flette.grid.proto.RangeProto;
+import no.flette.grid.proto.Request;
+import no.flette.grid.proto.Share;
+import no.flette.simulation.SimulatedNetwork;
+import no.flette.simulation.SimulatedNode;
+
+/** Decrypts each segment when its commit is first sent, and submits its records to the oracle. */
+final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
+  private record PreparedSegment(
+      Workstation author, long sequence, Map<Integer, List<Share>> sharesByServer) {}
+
+  private record StoredShare(SimulatedNode server, RangeProto range) {}
+
+  private final RunContext context;
+  private final Map<ByteString, PreparedSegment> preparedById = new HashMap<>();
+  private final Set<ByteString> committedIds = new HashSet<>();
+  private final Set<StoredShare> storedShares = new HashSet<>();
+  private final Map<String, Long> publishedBytesByPath = new HashMap<>();
+  private final Map<Integer, FolderKeys> keysByEpoch = new HashMap<>();
+  private long storedBytes;
+
+  PublicationMonitor(RunContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public void beforeSend(
+      SimulatedNode sender, SimulatedNode receiver, int connectionId, MessageLite message) {
+    for (Workstation workstation : context.workstations) {
+      if (workstation.device.getNode().equals(sender)) {
+        RunContext.runAction(
+            () -> observeRequest(workstation, receiver, ((Frame) message).getRequest()));
+      }
+    }
+  }
+
+  /** Returns the size of the distinct shares that devices have sent. */
+  long getStoredBytes() {
+    return storedBytes;
+  }
+
+  /** Returns the total size of the versions that were published at {@code path}. */
+  long getPublishedBytes(String path) {
+    return publishedBytesByPath.getOrDefault(path, 0L);
+  }
+
+  private void observeRequest(Workstation sender, SimulatedNode server, Request request)
+      throws IOException {
+    countShares(server, request.getPutShares().getSharesList());
+    if (request.hasPrepare()) {
+      List<Share> shares = request.getPrepare().getSharesList();
+      countShares(server, shares);
+      preparedById
+          .computeIfAbsent(
+              WireTypes.toProto(Hash.computeHash(request.getPrepare().getHeader().toByteArray())),
+              _ -> new PreparedSegment(sender, context.history.advanceSequence(), new TreeMap<>()))
+          .sharesByServer()
+          .putIfAbsent(Integer.parseInt(server.getName().substring(1)), shares);
+    } else if (request.hasPutCommit()) {
+      Commit commit = Commit.parseFrom(request.getPutCommit().getCommit().getPayload());
+      PreparedSegment segment = preparedById.get(commit.getSegmentId());
+      if (segment != null && committedIds.add(commit.getSegmentId())) {
+        for (LogRecord record : decodeRecords(segment, commit)) {
+          if (!record.isCollection()) {
+            checkRecord(segment, record);
+          }
+        }
+      }
+    }
+  }
+
+  private void countShares(SimulatedNode server, List<Share> shares) {
+    for (Share share : shares) {
+      if (storedShares.add(new StoredShare(server, share.getRange()))) {
+        storedBytes += share.getData().size();
+      }
+    }
+  }
+
+  private void checkRecord(PreparedSegment segment, LogRecord record) {
+    Workstation author = segment.author();
+    String path = record.getWrittenPath();
+    Item item = record.item();
+    context.world.traceMessage(
+        "%s publishes %s %s"
+            .formatted(
+                author.name, item == null ? "Delete" : item.getClass().getSimpleName(), path));
+    publishedBytesByPath.merge(path, item == null ? 0 : item.getFileSize(), Long::sum);
+    PublicationOracle oracle =
+        new PublicationOracle(
+            context.history, author.name, segment.sequence(), author.removedDirectories);
+    switch (item) {
+      case null -> oracle.checkDelete(path);
+      case Item.File file ->
+          oracle.checkEdit(path, context.contents.listMatchingIds(file.content()));
+      case Item.Symlink link ->
+          oracle.checkEdit(
+              path,
+              List.of(
+                  ContentRegistry.parseId(link.target(), ContentRegistry.SYMLINK_TARGET_PREFIX)));
+      default -> {}
+    }
+  }
+
+  /** A run's segments are small: each is one chunk, and has no base vector. */
+  private List<LogRecord> decodeRecords(PreparedSegment segment, Commit commit) throws IOException {
+    ChunkRef body = WireTypes.fromProto(commit.getBody(0));
+    List<ShareSlice> slices = new ArrayList<>();
+    for (Map.Entry<Integer, List<Share>> server : segment.sharesByServer().entrySet()) {
+      for (Share share : server.getValue()) {
+        PackRange range = WireTypes.fromProto(share.getRange());
+        if (range.packId().equals(body.range().packId())) {
+          int offset = body.range().offset() - range.offset();
+          slices.add(new ShareSlice(server.getKey(), share.getData().toByteArray(), offset));
+        }
+      }
+    }
+    FolderKeys keys = keysByEpoch.computeIfAbsent(body.keyEpoch(), _ -> loadKeys());
+    byte[] plaintext = new ChunkDecoder(keys).decodeChunk(body, slices.subList(0, 3));
+    SegmentCodec.Parsed parsed = SegmentCodec.parseSegment(ChunkSalts.removeSalts(plaintext));
+    return SegmentCodec.decodeSegment(parsed, DotSet.EMPTY).additions().records();
+  }
+
+  /** The spare device never loses its access. */
+  private FolderKeys loadKeys() {
+    var identity = context.getSpareDevice().getIdentity();
+    return context.cluster.getLatestMembership().listFolders(identity).getFirst().keys();
+  }
+}
