@@ -17,7 +17,7 @@ public sealed class ClusterNode permits ClusterDevice {
   private static final int LOG_TAIL_CHARACTERS = 6000;
 
   private final NodeProcess node;
-  private String javaOptions = "";
+  private String javaOptions = ""; private @Nullable Path launcher;
 
   /** Present from a start until a requested stop, even if the process has exited by itself. */
   private @Nullable Process process;
@@ -39,7 +39,10 @@ public sealed class ClusterNode permits ClusterDevice {
     javaOptions = options;
   }
 
-  /** Returns whether the node was started and not stopped or killed since. */
+  /** Selects another release for later starts and commands, or this one if null. */
+public synchronized void setLauncher(@Nullable Path newLauncher) { launcher = newLauncher; }
+
+/** Returns whether the node was started and not stopped or killed since. */
   public synchronized boolean isStarted() {
     return process != null;
   }
@@ -57,7 +60,7 @@ public sealed class ClusterNode permits ClusterDevice {
   /** Starts the daemon unless it is started, without waiting for it. */
   public synchronized void spawnProcess() throws IOException {
     if (process == null) {
-      process = node.startDaemon(javaOptions);
+      process = launcher == null ? node.startDaemon(javaOptions) : node.startDaemon(launcher, javaOptions);
     }
   }
 
@@ -106,7 +109,7 @@ public sealed class ClusterNode permits ClusterDevice {
     List<String> command = NodeProcess.createCommand(arguments);
     command.addAll(List.of("--home", getHome().toString()));
     ProcessBuilder builder = new ProcessBuilder(command);
-    synchronized (this) {
+    synchronized (this) { if (launcher != null) { builder.command().set(0, launcher.toString()); }
       builder
           .environment()
           .merge("FLETTE_JAVA_OPTS", javaOptions, (old, added) -> old + " " + added);
