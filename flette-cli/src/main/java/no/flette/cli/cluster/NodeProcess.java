@@ -1,12 +1,12 @@
 package no.flette.cli.cluster;
 
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,11 +50,14 @@ public record NodeProcess(NodeKind kind, Home home) {
    *
    * @param javaOptions appended to the inherited {@code FLETTE_JAVA_OPTS}
    */
-  public Process startDaemon(String javaOptions) throws IOException { return startDaemon(Path.of(createCommand().getFirst()), javaOptions); }
+  public Process startDaemon(String javaOptions) throws IOException {
+    return startDaemon(Path.of(createCommand().getFirst()), javaOptions);
+  }
 
-/** The same with {@code launcher}, which may belong to another release. */
-public Process startDaemon(Path launcher, String javaOptions) throws IOException {
-List<String> command = List.of("nohup", launcher.toString(), kind.toString(), "run", "--home", home.toString());
+  /** The same with {@code launcher}, which may belong to another release. */
+  public Process startDaemon(Path launcher, String javaOptions) throws IOException {
+    List<String> command =
+        List.of("nohup", launcher.toString(), kind.toString(), "run", "--home", home.toString());
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)

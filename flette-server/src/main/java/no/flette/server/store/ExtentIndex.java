@@ -45,6 +45,10 @@ public final class ExtentIndex {
     for (PackRange range : PackRanges.coalesceRanges(ranges)) {
       for (Extent extent : findExtents(folderId, range)) {
         if (!extent.row().getIsDamaged()) {
+          if (volumes.findStamp(extent.row().getVolumeId()) == null) {
+            // Only a stale page can name a volume that compaction has deleted.
+            throw index.invalidateIndex(extent.encodeKey(Table.EXTENT));
+          }
           intact.add(extent.getRange());
           volumeIds.add(extent.row().getVolumeId());
         }

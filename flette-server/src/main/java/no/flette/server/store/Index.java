@@ -166,8 +166,7 @@ public final class Index {
 
   /** Marks the index for a rebuild and returns the exception that stops the server. */
   UncheckedIOException invalidateIndex(byte[] key) {
-    deleteKey(Table.FORMAT.encodeKey());
-    commitWrites();
+    store.markDamaged();
     return new UncheckedIOException(
         new StoreDamagedException(
             "index row %s is corrupt or missing".formatted(HexFormat.of().formatHex(key))));

@@ -1,6 +1,7 @@
 package no.flette.server.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import no.flette.grid.FolderId;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileSystems;
 import no.flette.platform.store.SqliteStore;
+import no.flette.platform.store.StoreDamagedException;
 import no.flette.simulation.SimulatedWorld;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -114,6 +116,24 @@ class ShareStoreTest {
     assertThat(store.getRepairProgress().isIntact()).isTrue();
     assertThat(store.getExtents().getShareBytes(FOLDER_ID)).isEqualTo(1000);
     assertThat(store.getExtents().getShareBytes()).isEqualTo(1000);
+  }
+
+  @Test
+  void staleRowOfADeletedVolumeConfirmsNothingAndCausesARebuild() throws IOException {
+    PackRange range = new PackRange(PACK_ID, 0, 1000);
+    world.awaitResult(putRange(Lane.BULK, range));
+    Extent extent = store.getExtents().findExtents(FOLDER_ID, range).getFirst();
+    store
+        .getIndex()
+        .putMessage(
+            extent.encodeKey(Table.EXTENT), extent.row().toBuilder().setVolumeId(1).build());
+    store.getIndex().commitWrites();
+
+    assertThatThrownBy(this::findMissingBytes).hasCauseInstanceOf(StoreDamagedException.class);
+
+    store.close();
+    openStore("index");
+    assertThat(readRange(range).equals(getBytes(range))).isTrue();
   }
 
   @Test

@@ -17,7 +17,8 @@ public sealed class ClusterNode permits ClusterDevice {
   private static final int LOG_TAIL_CHARACTERS = 6000;
 
   private final NodeProcess node;
-  private String javaOptions = ""; private @Nullable Path launcher;
+  private String javaOptions = "";
+  private @Nullable Path launcher;
 
   /** Present from a start until a requested stop, even if the process has exited by itself. */
   private @Nullable Process process;
@@ -40,9 +41,11 @@ public sealed class ClusterNode permits ClusterDevice {
   }
 
   /** Selects another release for later starts and commands, or this one if null. */
-public synchronized void setLauncher(@Nullable Path newLauncher) { launcher = newLauncher; }
+  public synchronized void setLauncher(@Nullable Path newLauncher) {
+    launcher = newLauncher;
+  }
 
-/** Returns whether the node was started and not stopped or killed since. */
+  /** Returns whether the node was started and not stopped or killed since. */
   public synchronized boolean isStarted() {
     return process != null;
   }
@@ -60,7 +63,10 @@ public synchronized void setLauncher(@Nullable Path newLauncher) { launcher = ne
   /** Starts the daemon unless it is started, without waiting for it. */
   public synchronized void spawnProcess() throws IOException {
     if (process == null) {
-      process = launcher == null ? node.startDaemon(javaOptions) : node.startDaemon(launcher, javaOptions);
+      process =
+          launcher == null
+              ? node.startDaemon(javaOptions)
+              : node.startDaemon(launcher, javaOptions);
     }
   }
 
@@ -109,7 +115,10 @@ public synchronized void setLauncher(@Nullable Path newLauncher) { launcher = ne
     List<String> command = NodeProcess.createCommand(arguments);
     command.addAll(List.of("--home", getHome().toString()));
     ProcessBuilder builder = new ProcessBuilder(command);
-    synchronized (this) { if (launcher != null) { builder.command().set(0, launcher.toString()); }
+    synchronized (this) {
+      if (launcher != null) {
+        builder.command().set(0, launcher.toString());
+      }
       builder
           .environment()
           .merge("FLETTE_JAVA_OPTS", javaOptions, (old, added) -> old + " " + added);

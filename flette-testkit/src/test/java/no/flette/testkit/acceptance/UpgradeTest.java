@@ -1,5 +1,7 @@
 package no.flette.testkit.acceptance;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,14 +23,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /**
- * Upgrades a running grid of an older release, a few nodes at a time. Run by {@code bin/test-upgrade}.
- * With 21 servers, there is a stage at which both releases have the 10 that a save needs.
+ * Upgrades a running grid of an older release, a few nodes at a time. Run by {@code
+ * bin/test-upgrade}. With 21 servers, there is a stage at which both releases have the 10 that a
+ * save needs.
  */
 @Tag("long")
 @EnabledIfSystemProperty(named = UpgradeTest.LAUNCHER_PROPERTY, matches = ".+")
@@ -51,16 +53,31 @@ class UpgradeTest {
   @BeforeEach
   void createOldCluster() throws IOException {
     Path launcher = Path.of(System.getProperty(LAUNCHER_PROPERTY));
-    CommandResult.runCommand(new ProcessBuilder(launcher.toString(), "cluster", "init", directory.toString(),
-        "--servers=" + SERVER_COUNT, "--devices=" + DEVICE_COUNT, "--base-port=" + FreePorts.findRange(SERVER_COUNT),
-        "--repair-after=" + REPAIR_AFTER.toSeconds() + "s")).requireSuccess();
+    CommandResult.runCommand(
+            new ProcessBuilder(
+                launcher.toString(),
+                "cluster",
+                "init",
+                directory.toString(),
+                "--servers=" + SERVER_COUNT,
+                "--devices=" + DEVICE_COUNT,
+                "--base-port=" + FreePorts.findRange(SERVER_COUNT),
+                "--repair-after=" + REPAIR_AFTER.toSeconds() + "s"))
+        .requireSuccess();
     cluster = ProcessCluster.openCluster(directory, SERVER_COUNT, DEVICE_COUNT);
     cluster.getServers().forEach(server -> server.setLauncher(launcher));
-    cluster.getDevices().subList(0, DEVICE_COUNT - 1).forEach(device -> device.setLauncher(launcher));
+    cluster
+        .getDevices()
+        .subList(0, DEVICE_COUNT - 1)
+        .forEach(device -> device.setLauncher(launcher));
   }
 
   @AfterEach
-  void stopCluster() throws IOException { if (cluster != null) { cluster.close(); } }
+  void stopCluster() throws IOException {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
 
   @Test
   void rollingUpgradeLosesNothing() throws IOException, InterruptedException {
@@ -90,13 +107,23 @@ class UpgradeTest {
     cluster.startAll();
     cluster.syncDevices(cluster.getDevices(), TIMEOUT);
 
-    for (ClusterDevice device : cluster.getDevices()) { assertExpectedFiles(device); }
-    assertThat(cluster.getDevices().getLast().getClient().readHistory(FOLDER, "edited.bin", 10).versions()).hasSize(3);
+    for (ClusterDevice device : cluster.getDevices()) {
+      assertExpectedFiles(device);
+    }
+    assertThat(
+            cluster
+                .getDevices()
+                .getLast()
+                .getClient()
+                .readHistory(FOLDER, "edited.bin", 10)
+                .versions())
+        .hasSize(3);
     first.runFlette("grid", "verify").requireSuccess();
   }
 
   /** Leaves an open conflict, and a paused device with a queued create, edits and a delete. */
-  private void createOldState(ClusterDevice first, ClusterDevice last, ClusterDevice offline) throws IOException {
+  private void createOldState(ClusterDevice first, ClusterDevice last, ClusterDevice offline)
+      throws IOException {
     List<ClusterDevice> devices = List.of(first, last, offline);
     ProcessCluster.startNodes(cluster.getServers());
     saveConflict("open.txt", first, last);
@@ -115,7 +142,10 @@ class UpgradeTest {
     expectedFiles.remove("deleted.bin");
     saveConflict("offline.txt", last, offline);
     syncWithCommands(List.of(first, last));
-    cluster.waitUntil("the offline changes are queued", TIMEOUT, () -> offline.getClient().getStatus().folders().get(FOLDER).queuedCount() == 4);
+    cluster.waitUntil(
+        "the offline changes are queued",
+        TIMEOUT,
+        () -> offline.getClient().getStatus().folders().get(FOLDER).queuedCount() == 4);
   }
 
   private void assertExpectedFiles(ClusterDevice device) throws IOException {
@@ -123,9 +153,14 @@ class UpgradeTest {
     expectedFiles.forEach((path, bytes) -> assertThat(root.resolve(path)).hasBinaryContent(bytes));
     List<String> expectedPaths = new ArrayList<>(expectedFiles.keySet());
     List<DeviceApi.Conflict> conflicts = device.getClient().listConflicts();
-    assertThat(conflicts).extracting(DeviceApi.Conflict::path).containsExactlyInAnyOrder("open.txt", "offline.txt", "split.txt");
+    assertThat(conflicts)
+        .extracting(DeviceApi.Conflict::path)
+        .containsExactlyInAnyOrder("open.txt", "offline.txt", "split.txt");
     for (DeviceApi.Conflict conflict : conflicts) {
-      assertThat(conflict.versions()).extracting(DeviceApi.ConflictVersion::device).hasSize(2).doesNotHaveDuplicates();
+      assertThat(conflict.versions())
+          .extracting(DeviceApi.ConflictVersion::device)
+          .hasSize(2)
+          .doesNotHaveDuplicates();
       for (DeviceApi.ConflictVersion version : conflict.versions()) {
         assertThat(root.resolve(version.file())).hasContent(version.device());
         expectedPaths.add(version.file());
@@ -136,12 +171,17 @@ class UpgradeTest {
 
   private void assertNoServerIsReplaced() throws IOException, InterruptedException {
     Thread.sleep(REPAIR_AFTER.plusSeconds(10));
-    for (ClusterNode server : cluster.getServers()) { assertThat(server.readLog()).as("log of %s", server).doesNotContain("replacing its shares"); }
+    for (ClusterNode server : cluster.getServers()) {
+      assertThat(server.readLog()).as("log of %s", server).doesNotContain("replacing its shares");
+    }
   }
 
   private void waitForUpgradeMessage(ClusterDevice device, String node) throws IOException {
     String message = "upgrade Flette on " + node;
-    cluster.waitUntil(device + " shows '" + message + "'", TIMEOUT, () -> device.runFlette("status").output().contains(message));
+    cluster.waitUntil(
+        device + " shows '" + message + "'",
+        TIMEOUT,
+        () -> device.runFlette("status").output().contains(message));
   }
 
   private void upgradeServers(int start, int end) throws IOException {
@@ -151,7 +191,10 @@ class UpgradeTest {
   }
 
   private static void upgradeNodes(List<? extends ClusterNode> nodes) throws IOException {
-    for (ClusterNode node : nodes) { assertThat(node.stopDaemon()).as("exit code of %s", node).isZero(); node.setLauncher(null); }
+    for (ClusterNode node : nodes) {
+      assertThat(node.stopDaemon()).as("exit code of %s", node).isZero();
+      node.setLauncher(null);
+    }
     ProcessCluster.startNodes(nodes);
   }
 
@@ -163,14 +206,22 @@ class UpgradeTest {
   }
 
   private static void saveConflict(String path, ClusterDevice... devices) throws IOException {
-    for (ClusterDevice device : devices) { Files.writeString(device.getRoot(FOLDER).resolve(path), device.getName()); }
+    for (ClusterDevice device : devices) {
+      Files.writeString(device.getRoot(FOLDER).resolve(path), device.getName());
+    }
   }
 
   private static void syncWithCommands(List<ClusterDevice> devices) throws IOException {
-    for (String condition : List.of("acknowledged", "synced")) { for (ClusterDevice device : devices) { waitWithCommand(device, condition); } }
+    for (String condition : List.of("acknowledged", "synced")) {
+      for (ClusterDevice device : devices) {
+        waitWithCommand(device, condition);
+      }
+    }
   }
 
   private static void waitWithCommand(ClusterDevice device, String condition) throws IOException {
-    device.runFlette("wait", "--until", condition, "--timeout=" + TIMEOUT.toSeconds()).requireSuccess();
+    device
+        .runFlette("wait", "--until", condition, "--timeout=" + TIMEOUT.toSeconds())
+        .requireSuccess();
   }
 }

@@ -13,16 +13,19 @@ import no.flette.testkit.simulator.SimulatedDevice;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One device saves until the servers refuse it. */
 class FullGridScenarioTest {
+  private static final int SERVER_COUNT = 12;
   private static final int RESERVED_BYTES = 4 << 20;
   private static final int FREE_BYTES = 8 << 20;
   private static final Duration RETENTION = Duration.ofMinutes(10);
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<String> paths = new ArrayList<>();
-  private final SimulatedCluster cluster = new SimulatedCluster(1, 10, 2, RETENTION);
+  private final SimulatedCluster cluster = new SimulatedCluster(1, SERVER_COUNT, 2, RETENTION);
   private final SimulatedDevice bulkWriter = cluster.getDevice(0);
   private final SimulatedDevice otherWriter = cluster.getDevice(1);
 
@@ -66,6 +69,25 @@ class FullGridScenarioTest {
     cluster.getWorld().runFor(RETENTION.multipliedBy(2));
 
     assertThat(bulkWriter.listEntries()).containsOnlyKeys("plan.dwg");
+    assertThat(trySave(bulkWriter, "large.bin", 4_000_000)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {RESERVED_BYTES, RESERVED_BYTES * 3 / 4})
+  void fullGridRecoversAfterALossAndRestarts(int usableBytes) throws IOException {
+    cluster.getServers().forEach(server -> server.getDisk().setUsableBytes(usableBytes));
+    cluster.getServer(0).getNode().crashNode();
+    for (SimulatedServer server : cluster.getServers().subList(1, SERVER_COUNT)) {
+      server.restartProcess();
+    }
+    cluster.getWorld().runFor(ServerConfig.DEFAULT.repairAfter().plusMinutes(1));
+
+    for (String path : paths) {
+      otherWriter.getDisk().deleteFile(path);
+    }
+    cluster.getWorld().runFor(RETENTION.multipliedBy(2));
+
+    assertThat(bulkWriter.listEntries()).isEmpty();
     assertThat(trySave(bulkWriter, "large.bin", 4_000_000)).isTrue();
   }
 
