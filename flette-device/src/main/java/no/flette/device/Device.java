@@ -1,5 +1,12 @@
 package no.flette.device;
 
+import java.util.ArrayList;
+import no.flette.platform.Resources;
+import no.flette.device.index.DamagedStores;
+import java.util.Arrays;
+import no.flette.device.disk.RestoredBackupException;
+import no.flette.platform.Errors;
+import no.flette.platform.store.StoreDamagedException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -82,7 +89,7 @@ public final class Device implements DeviceApi, Closeable {
             new TransferSlots(scheduler),
             new TransferSlots(scheduler),
             QueueBudgets.createDefault());
-    KeyValueStore settings = stores.openStore(SETTINGS_STORE_NAME);
+    KeyValueStore settings = DamagedStores.openStore(stores, SETTINGS_STORE_NAME, () -> stores.salvageRows(SETTINGS_STORE_NAME, PAUSED_KEY, Arrays.copyOf(PAUSED_KEY, PAUSED_KEY.length + 1)));
     FolderTable folders = new FolderTable(shared, identity, membership, stores, settings);
     Device device = new Device(scheduler, membership, grid, settings, folders);
     folders.followMembership();
@@ -91,6 +98,11 @@ public final class Device implements DeviceApi, Closeable {
     }
     device.grid.setOnline(!device.isPaused());
     return device;
+  }
+
+  /** Returns whether a new start overcomes the {@code failure} that stopped the event loop. */
+  public static boolean isResolvedByRestart(Throwable failure) {
+    return Errors.findCause(failure, StoreDamagedException.class).isPresent() || Errors.findCause(failure, RestoredBackupException.class).isPresent();
   }
 
   /** Returns the name of the store that holds a folder's index. */
@@ -103,6 +115,11 @@ public final class Device implements DeviceApi, Closeable {
    */
   public void addFolder(String name, FileSystem root, DeviceConfig config) throws IOException {
     folders.addFolder(name, root, config.getSelection(name));
+  }
+
+  /** Keeps the folders that are added later closed, with {@code reason} as their problem. */
+  public void suspendFolders(String reason) {
+    folders.suspendFolders(reason);
   }
 
   public String getName() {
@@ -200,11 +217,10 @@ public final class Device implements DeviceApi, Closeable {
   /** Closes the stores. The event loop must run no further task of this device. */
   @Override
   public void close() throws IOException {
-    grid.close();
-    for (Folder folder : folders.listOpenFolders()) {
-      folder.close();
-    }
-    settings.close();
+    List<Closeable> resources = new ArrayList<>(folders.listOpenFolders());
+    resources.addFirst(grid);
+    resources.add(settings);
+    Resources.closeAll(resources);
   }
 
   private boolean isPaused() {

@@ -1,74 +1,101 @@
 package no.flette.device;
 
-import java.io.IOException;
-import java.util.Collections;
-import java.util.HashSet;
+import no.flette.device.recovery.MarkerRotation;
+import no.flette.grid.trust.FolderAccess;
+import no.flette.device.disk.RootEvidence;
+import no.flette.device.disk.DisplacedName;
+import no.flette.core.DotSet;
+import org.slf4j.LoggerFactory;
 import java.util.List;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.disk.PrivateArea;
+import no.flette.platform.fs.FileSystem;
+import no.flette.device.index.SpooledFile;
+import java.util.stream.Stream;
+import no.flette.device.recovery.RestoreCompletion;
+import no.flette.device.disk.RootMarker;
+import no.flette.device.disk.Orphans;
+import no.flette.device.disk.RestoredBackupException;
+import no.flette.device.index.IndexMetadata;
+import no.flette.platform.Scheduler;
+import java.util.concurrent.CompletableFuture;
+import no.flette.platform.Environment;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import no.flette.core.PathKeys;
-import no.flette.device.disk.DisplacedName;
-import no.flette.device.disk.Orphans;
-import no.flette.device.disk.PrivateArea;
-import no.flette.device.disk.RootMarker;
-import no.flette.device.disk.WorkingCopy;
-import no.flette.device.index.FolderIndex;
-import no.flette.grid.FolderId;
-import no.flette.platform.Environment;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
 import no.flette.platform.Lane;
-import no.flette.platform.Workers;
-import no.flette.platform.fs.FileSystem;
-import org.jspecify.annotations.Nullable;
-
+import no.flette.device.index.FolderIndex;
+import java.util.Collections;
+import no.flette.core.PathKeys;
 /** Ties a folder's index to its root before anything is scanned or installed. */
 final class FolderOpener {
   private final Environment environment;
+  private final Scheduler scheduler;
   private final FileSystem root;
-  private final FolderId folderId;
+  private final FolderAccess folder;
   private final FolderIndex index;
+  private final IndexMetadata metadata;
 
-  FolderOpener(Environment environment, FileSystem root, FolderId folderId, FolderIndex index) {
+  FolderOpener(Environment environment, FileSystem root, FolderAccess folder, FolderIndex index) {
     this.environment = environment;
+    this.scheduler = environment.scheduler();
     this.root = root;
-    this.folderId = folderId;
+    this.folder = folder;
     this.index = index;
-  }
-
-  /** Verifies and rotates the root marker. Fails, changing nothing, if the root is not there. */
-  CompletableFuture<WorkingCopy> openWorkingCopy() {
-    return environment
-        .scheduler()
-        .offloadWork(Lane.INTERACTIVE, this::findDurableMarker)
-        .thenCompose(name -> rotateMarker(name.orElse(null)));
+    this.metadata = index.getMetadata();
   }
 
   /**
-   * An interrupted start can leave a volatile rename. The index is about to forget the name before
-   * that rename, so a power loss must not bring it back. Blocking.
+   * Verifies and rotates the root marker, and resets an index that does not describe the root.
+   * Fails, changing nothing, if the root is not there.
+   *
+   * @param onDelay receives the reason if the opening has to wait
    */
-  private Optional<String> findDurableMarker() throws IOException {
-    String name = RootMarker.findName(root, folderId);
-    if (name != null) {
-      root.syncPaths(List.of(PathKeys.METADATA_DIRECTORY));
-    }
-    return Optional.ofNullable(name);
+  CompletableFuture<WorkingCopy> openWorkingCopy(Consumer<String> onDelay) {
+    return readEvidence().thenCompose(evidence -> {
+      Optional<String> sign = evidence.findRestoreSign(metadata.getRootMarkers(), metadata.getRootIdentity());
+      if (sign.isEmpty() || metadata.getRootMarkers().isEmpty()) {
+        return attachRoot(evidence, sign.isPresent());
+      }
+      LoggerFactory.getLogger(FolderOpener.class).warn("folder {}: rebuilding the index after a restore: {}", folder.name(), sign.get());
+      onDelay.accept("a backup was restored; syncing resumes when its files stop changing");
+      return RestoreCompletion.awaitCompletion(environment, root)
+          .thenCompose(_ -> readEvidence())
+          .thenCompose(restored -> attachRoot(restored, restored.identity() != null || !restored.markerNames().isEmpty()));
+    });
   }
 
-  private CompletableFuture<WorkingCopy> rotateMarker(@Nullable String oldName) {
-    boolean isKnown = oldName != null && index.getMetadata().getRootMarkers().contains(oldName);
+  /**
+   * An interrupted run can leave a volatile rename. The index is about to forget the name before
+   * that rename, so a power loss must not bring it back.
+   */
+  private CompletableFuture<RootEvidence> readEvidence() {
+    return scheduler.offloadWork(Lane.INTERACTIVE, () -> {
+      RootEvidence evidence = RootMarker.readEvidence(root, folder.id());
+      if (!evidence.markerNames().isEmpty()) {
+        root.syncPaths(List.of(PathKeys.METADATA_DIRECTORY));
+      }
+      return evidence;
+    });
+  }
+
+  private CompletableFuture<WorkingCopy> attachRoot(RootEvidence evidence, boolean isRestored) {
     // An index that has recorded no file cannot take an empty root for a delete.
-    if (oldName == null && !index.listEntriesAfter("", 1).isEmpty()) {
+    if (!isRestored && evidence.markerNames().isEmpty() && !index.listEntriesAfter("", 1).isEmpty()) {
       return CompletableFuture.failedFuture(RootMarker.createMissingError());
     }
+    boolean isKnown = !isRestored && !evidence.markerNames().isEmpty();
+    String newName = RootMarker.createName(folder.id(),
+        Stream.concat(evidence.markerNames().stream(), metadata.getRootMarkers().stream()).toList(), environment.random());
     if (!isKnown) {
+      List<SpooledFile> saves = listUnpublishedSaves(evidence);
       index.resetIndex();
+      saves.forEach(index.getJournal()::putSpooled);
     }
-    String newName = RootMarker.createName(folderId, environment.random());
     // A crash may leave either name on disk, so the index accepts both until the rename is durable.
-    index
-        .getMetadata()
-        .setRootMarkers(isKnown && oldName != null ? List.of(oldName, newName) : List.of(newName));
+    metadata.setRootMarkers(isKnown ? List.of(evidence.markerNames().getFirst(), newName) : List.of(newName));
     Set<String> usedPaths = new HashSet<>();
     index
         .getJournal()
@@ -80,19 +107,44 @@ final class FolderOpener {
         .getTransactions()
         .syncStore(Lane.INTERACTIVE)
         .thenCompose(_ ->
-            Workers.runAction(
-                environment.scheduler(),
+            scheduler.offloadWork(
                 Lane.INTERACTIVE,
                 () -> {
                   if (!isKnown) {
-                    Orphans.preservePrivateArea(root, environment.random());
+                    Orphans.preservePrivateArea(root, usedPaths, environment.random());
                   }
-                  RootMarker.writeMarker(root, oldName, newName);
+                  RootMarker marker = new RootMarker(root, folder.id(), evidence, newName, this::stopDevice);
                   PrivateArea.prepareDirectories(root, usedPaths);
+                  return marker;
                 }))
-        .thenApply(_ -> {
-          index.getMetadata().setRootMarkers(List.of(newName));
-          return new WorkingCopy(root, environment.clock(), RootMarker.getPath(newName));
+        .thenApply(marker -> {
+          metadata.setRootMarkers(List.of(newName));
+          metadata.setRootIdentity(marker.getIdentity());
+          new MarkerRotation(environment, folder.id(), index, marker).startRotations();
+          return new WorkingCopy(root, environment.clock(), marker);
         });
+  }
+
+  /**
+   * Returns the spooled files that outlive a reset. Those of a restored index may have been
+   * published and replaced since, so they become reported orphans instead.
+   */
+  private List<SpooledFile> listUnpublishedSaves(RootEvidence evidence) {
+    List<SpooledFile> files = index.getJournal().listSpooled();
+    if (metadata.getRootMarkers().isEmpty()) {
+      // They were salvaged from a damaged index, and precede the files in the working copy.
+      return files;
+    }
+    // A restored file is no successor of a spooled save, so each becomes a concurrent version.
+    return evidence.isOlderThan(metadata.getRootMarkers())
+        ? files.stream().map(file -> new SpooledFile(file.sequence(), file.path(), file.spoolPath(), file.snapshot(), file.diskName(), DotSet.EMPTY)).toList()
+        : List.of();
+  }
+
+  /** Folders share transfers that cannot be cancelled one by one, so the whole device restarts. */
+  private void stopDevice(RestoredBackupException error) {
+    scheduler.execute(() -> {
+      throw new UncheckedIOException(error);
+    });
   }
 }

@@ -1,5 +1,7 @@
 package no.flette.device;
 
+import org.jspecify.annotations.Nullable;
+import no.flette.device.index.DamagedStores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -31,8 +33,9 @@ final class FolderTable {
   private final Map<String, PendingFolder> pendingFolders = new TreeMap<>();
   private final Map<String, FolderAccess> accessByName = new TreeMap<>();
 
-  FolderTable(
-      Folder.Shared shared,
+  private @Nullable String suspensionReason;
+
+ FolderTable(Folder.Shared shared,
       Identity identity,
       MembershipStore membership,
       KeyValueStore.Factory stores,
@@ -47,6 +50,10 @@ final class FolderTable {
   void followMembership() {
     applyMembership();
     membership.addListener(this::applyMembership);
+  }
+
+  void suspendFolders(String reason) {
+    suspensionReason = reason;
   }
 
   /** Returns the folders whose index is open. */
@@ -72,8 +79,8 @@ final class FolderTable {
     }
     PendingFolder folder = new PendingFolder(root, selection, new CompletableFuture<>());
     FolderAccess access = accessByName.get(name);
-    if (access == null) {
-      pendingFolders.put(name, folder);
+    if (access == null || suspensionReason != null) {
+ pendingFolders.put(name, folder);
     } else {
       openFolder(access, folder);
     }
@@ -108,6 +115,9 @@ final class FolderTable {
   }
 
   private Optional<String> findAccessProblem(String name) {
+ if (suspensionReason != null) {
+ return Optional.of(suspensionReason);
+ }
     if (membership.getMembership().findMember(identity.getFingerprint()).isEmpty()) {
       return Optional.of("device '" + shared.deviceName() + "' is revoked");
     }
@@ -121,7 +131,7 @@ final class FolderTable {
     accessByName.clear();
     for (FolderAccess access : membership.getMembership().listFolders(identity)) {
       accessByName.putIfAbsent(access.name(), access);
-      PendingFolder folder = pendingFolders.remove(access.name());
+      PendingFolder folder = suspensionReason == null ? pendingFolders.remove(access.name()) : null;
       if (folder != null) {
         try {
           openFolder(access, folder);
@@ -137,7 +147,7 @@ final class FolderTable {
     FolderIndex index =
         new FolderIndex(
             shared.environment().scheduler(),
-            stores.openStore(Device.getStoreName(access.id())),
+            DamagedStores.openIndexStore(stores, Device.getStoreName(access.id())),
             shared.budgets().cachedEntries());
     MassDeletes massDeletes =
         new MassDeletes(

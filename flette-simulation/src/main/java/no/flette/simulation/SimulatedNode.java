@@ -46,6 +46,8 @@ public final class SimulatedNode {
   private FileSystemProfile profile = FileSystemProfile.LINUX;
   private OperationHook operationHook = OperationHook.NONE;
   private Predicate<RuntimeException> isExpectedExit = _ -> false;
+  private Predicate<RuntimeException> isRestartRequest = _ -> false;
+ private Runnable startProgram = () -> {};
   private DelayRange workDelay = DEFAULT_WORK_DELAY;
   private long wallOffsetMillis;
   private long bootNanos;
@@ -152,6 +154,12 @@ public final class SimulatedNode {
     this.isExpectedExit = isExpectedExit;
   }
 
+  /** Models a daemon that runs {@code startProgram} after a matching exception escapes a task. */
+  public void setRestartPolicy(Predicate<RuntimeException> isRestartRequest, Runnable startProgram) {
+    this.isRestartRequest = isRestartRequest;
+    this.startProgram = startProgram;
+  }
+
   /** Registers a callback that runs after each crash and power loss. */
   public void addExitListener(Runnable listener) {
     exitListeners.add(listener);
@@ -232,11 +240,15 @@ public final class SimulatedNode {
   }
 
   void handleEscapedException(RuntimeException error) {
-    if (!isExpectedExit.test(error)) {
+    boolean isRestart = isRestartRequest.test(error);
+ if (!isRestart && !isExpectedExit.test(error)) {
       throw new AssertionError("defect on " + name + ": " + error, error);
     }
     world.traceMessage(name + " exits: " + error.getMessage());
-    crashNode();
+ crashNode();
+ if (isRestart) {
+ process.execute(startProgram);
+ }
   }
 
   private void replaceProcess(boolean isPowerLoss) {

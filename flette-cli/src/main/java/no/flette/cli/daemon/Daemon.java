@@ -1,5 +1,13 @@
 package no.flette.cli.daemon;
 
+import no.flette.cli.home.HomeReserve;
+import no.flette.platform.Futures;
+import no.flette.cli.home.DiskSpace;
+import no.flette.cli.home.NodeKind;
+import no.flette.platform.store.StoreDamagedException;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import no.flette.device.Device;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,19 +47,19 @@ public final class Daemon implements Closeable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
   private static final int EXIT_FAILURE = 1;
 
-  /** Closed in the reverse order of their start. */
-  private final Deque<Closeable> resources = new ArrayDeque<>();
+  /** Limits the rate of restarts if the cause of a failure persists. */
+  private static final Duration MIN_RECOVERY_INTERVAL = Duration.ofSeconds(2);
 
   private final Home home;
   private final HomeLock lock;
-  private final FullDiskRecovery fullDisk;
+  private NodeRun run;
+  private long nextRecoveryNanos = System.nanoTime();
   private String summary = "";
-  private volatile boolean isStopping;
 
   private Daemon(Home home) throws IOException {
     this.home = home;
     this.lock = HomeLock.lockHome(home);
-    this.fullDisk = new FullDiskRecovery(home);
+    this.run = new NodeRun(this::haltUnlessRecoverable);
   }
 
   /**
@@ -74,18 +82,20 @@ public final class Daemon implements Closeable {
   /** Runs {@code node} until a signal or a failure ends the process. Returns only by throwing. */
   public static void runNode(Home home, Node node, Consumer<String> output) throws IOException {
     Daemon daemon = new Daemon(home);
-    Thread.setDefaultUncaughtExceptionHandler((_, defect) -> daemon.handleFailure(defect));
+    Thread.setDefaultUncaughtExceptionHandler((_, defect) -> daemon.haltProcess(defect));
     HeapTrimmer.startThread();
-    daemon.fullDisk.waitForSpace();
+    Thread stopHook = new Thread(daemon::stopProcess, "shutdown");
+    Runtime.getRuntime().addShutdownHook(stopHook);
     try {
-      daemon.startNode(node);
-    } catch (IOException error) {
-      daemon.fullDisk.restartIfDiskFull(error);
-      throw error;
-    }
-    Runtime.getRuntime().addShutdownHook(new Thread(daemon::stopProcess, "shutdown"));
-    for (Node current = node; ; current = daemon.replaceNode(current.awaitSuccessor().join())) {
-      output.accept("ready: " + daemon.summary);
+      Node current = node;
+      while (true) {
+        Node.Loader successor = daemon.runUntilRestart(current, output);
+        daemon.stopForRestart();
+        current = successor.loadNode();
+      }
+    } finally {
+ // The hook would replace the exit code of the failure.
+ Runtime.getRuntime().removeShutdownHook(stopHook);
     }
   }
 
@@ -98,85 +108,85 @@ public final class Daemon implements Closeable {
 
   @Override
   public void close() throws IOException {
-    isStopping = true;
-    stopNode();
+    run.close();
     LastFailure.clearFailure(home);
     lock.close();
   }
 
-  private void startNode(Node node) throws IOException {
-    FileSystem homeFiles = FileSystems.openRoot(home.directory());
-    Identity identity = Identity.loadIdentity(homeFiles);
-    EventLoop eventLoop = addResource(new EventLoop("flette", this::handleFailure));
-    LoopBridge loop = new LoopBridge(eventLoop);
-    Node.Context context =
-        new Node.Context(
-            eventLoop.createEnvironment(),
-            addResource(new NettyNetwork(eventLoop, identity.toTlsCredentials())),
-            identity,
-            MembershipStore.openStore(eventLoop, homeFiles),
-            loop);
-    Node.Running running = loop.runOperation(() -> node.startNode(context));
-    resources.push(() ->
-        loop.runOperation(() -> {
-          // No task may run on a closed service.
-          eventLoop.close();
-          running.service().close();
-          return running;
-        }));
-    summary = running.summary();
-    LastFailure.clearFailure(home);
-    lock.publishReady(startApi(running));
+  private synchronized void startNode(Node node) throws IOException {
+    HomeReserve.runWithReserve(home, () -> summary = run.startNode(home, lock, node));
   }
 
-  private void stopNode() throws IOException {
-    while (!resources.isEmpty()) {
-      resources.pop().close();
+  /** Returns the successor that {@code node} asks for, or the one that overcomes its failure. */
+  private Node.Loader runUntilRestart(Node node, Consumer<String> output) throws IOException {
+    Throwable failure;
+    try {
+      startNode(node);
+      output.accept("ready: " + summary);
+      CompletableFuture<Node.Loader> successor = node.awaitSuccessor();
+      CompletableFuture.anyOf(successor, run.awaitFailure()).join();
+      if (successor.isDone()) {
+        return successor.join();
+      }
+      failure = run.awaitFailure().join();
+    } catch (IOException error) {
+      failure = error;
     }
+    IOException cause = Futures.requireIoException(failure);
+    Node.Loader recovery = findRecovery(failure).orElseThrow(() -> cause);
+    LOGGER.warn("restarting: {}", Errors.describeError(cause));
+    return () -> {
+      LockSupport.parkNanos(nextRecoveryNanos - System.nanoTime());
+      nextRecoveryNanos = System.nanoTime() + MIN_RECOVERY_INTERVAL.toNanos();
+      return recovery.loadNode();
+    };
   }
 
   /** Keeps the lock, so that no client takes the restart for the end of the daemon. */
-  private synchronized Node replaceNode(Node.Loader successor) {
-    try {
-      lock.publishStarting();
-      stopNode();
-      Node node = successor.loadNode();
-      startNode(node);
-      return node;
+  private synchronized void stopForRestart() throws IOException {
+    try (var _ = run) {
+      HomeReserve.runWithReserve(home, lock::publishStarting);
     } catch (IOException error) {
-      handleFailure(new UncheckedIOException(error));
-      throw new UncheckedIOException(error);
+      if (findRecovery(error).isEmpty()) {
+        throw error;
+      }
     }
+    run = new NodeRun(this::haltUnlessRecoverable);
   }
 
-  private @Nullable ApiEndpoint startApi(Node.Running running) throws IOException {
-    Monitor monitor = running.monitor();
-    if (monitor == null) {
-      return null;
+  private Optional<Node.Loader> findRecovery(Throwable failure) throws IOException {
+    if (home.getNodeKind() != NodeKind.DEVICE) {
+      return Errors.findCause(failure, StoreDamagedException.class).map(_ -> () -> ServerNode.loadNode(home));
     }
-    Map<String, LocalApiServer.Handler> routes = new HashMap<>(running.routes());
-    routes.putAll(monitor.createRoutes());
-    // The local API starts first, because it sets a property that the JDK reads only once.
-    LocalApiServer api = addResource(LocalApiServer.startServer(routes));
-    resources.push(monitor.startListener());
-    return api.getEndpoint();
+    if (Device.isResolvedByRestart(failure)) {
+      return Optional.of(() -> DeviceNode.loadNode(home));
+    }
+    return DiskSpace.isCausedByFullDisk(home, failure) ? Optional.of(() -> DeviceNode.loadNode(home, true)) : Optional.empty();
   }
 
-  private <T extends Closeable> T addResource(T resource) {
-    resources.push(resource);
-    return resource;
+  private void haltUnlessRecoverable(Throwable failure) {
+    try {
+      if (findRecovery(failure).isPresent()) {
+        return;
+      }
+    } catch (IOException error) {
+      failure.addSuppressed(error);
+    }
+    haltProcess(failure);
   }
 
   /** Ends with halt, because the JVM would otherwise report a requested stop as 128 + signal. */
-  private synchronized void stopProcess() {
+  private void stopProcess() {
     CompletableFuture.delayedExecutor(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .execute(() -> {
           LOGGER.error("the node did not stop within {} seconds", STOP_TIMEOUT.toSeconds());
           Runtime.getRuntime().halt(EXIT_FAILURE);
         });
     try {
-      close();
-      Runtime.getRuntime().halt(0);
+ synchronized (this) {
+ close();
+ Runtime.getRuntime().halt(0);
+ }
     } catch (IOException error) {
       LOGGER.error("the node did not stop cleanly", error);
       Runtime.getRuntime().halt(EXIT_FAILURE);
@@ -184,16 +194,14 @@ public final class Daemon implements Closeable {
   }
 
   /**
-   * Halts or restarts the process without an orderly stop, so that state that may be wrong never
+   * Halts the process without an orderly stop, so that state that may be wrong never
    * reaches the disk. An I/O error is no defect, so it gets no stack trace.
    */
-  private void handleFailure(Throwable failure) {
+  private void haltProcess(Throwable failure) {
     try {
       if (failure instanceof UncheckedIOException
           && failure.getCause() instanceof IOException error) {
-        if (!isStopping) {
-          fullDisk.restartIfDiskFull(error);
-        }
+        
         String message =
             Errors.describeError(error)
                 + "; correct that, or free space if the disk is full, and start the daemon again";

@@ -1,5 +1,15 @@
 package no.flette.cli.daemon;
 
+import no.flette.cli.home.HomeReserve;
+import no.flette.platform.Futures;
+import no.flette.cli.home.DiskSpace;
+import no.flette.cli.home.NodeKind;
+import java.time.Duration;
+import java.util.List;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import no.flette.platform.Workers;
+import no.flette.cli.api.ApiMessages;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -23,13 +33,23 @@ import no.flette.platform.fs.FileSystems;
 import no.flette.platform.net.BandwidthLimit;
 import no.flette.platform.store.SqliteStore;
 
-/** Runs a {@link Device} in a home. */
+/**
+ * Runs a {@link Device} in a home.
+ *
+ * @param isSuspended whether the folders stay closed until the disk has space
+ */
 public record DeviceNode(
-    Home home, DeviceSettings settings, CompletableFuture<Node.Loader> successor) implements Node {
+    Home home, DeviceSettings settings, boolean isSuspended, CompletableFuture<Node.Loader> successor) implements Node {
   private static final int MAX_WARM_UP_DELAY_SECONDS = 10;
+ private static final Duration SPACE_POLL_INTERVAL = Duration.ofSeconds(2);
+ private static final Duration RESERVE_POLL_INTERVAL = Duration.ofMinutes(1);
 
   public static DeviceNode loadNode(Home home) throws IOException {
-    return new DeviceNode(home, DeviceSettings.readSettings(home), new CompletableFuture<>());
+    return new DeviceNode(home, DeviceSettings.readSettings(home), DiskSpace.isDiskFull(home), new CompletableFuture<>());
+  }
+
+  static DeviceNode loadNode(Home home, boolean isSuspended) throws IOException {
+    return new DeviceNode(home, DeviceSettings.readSettings(home), isSuspended, new CompletableFuture<>());
   }
 
   @Override
@@ -48,15 +68,21 @@ public record DeviceNode(
         .limitBandwidth(
             new BandwidthLimit(settings.uploadBytesPerSecond()),
             new BandwidthLimit(settings.downloadBytesPerSecond()));
-    Device device =
-        Device.startDevice(
+    DeviceConfig config = new DeviceConfig(settings.selectionsByFolderName());
+ Device device = Device.startDevice(
             context.environment(),
             context.network(),
             context.identity(),
             context.membership(),
-            SqliteStore.createCompactingFactory(home.getStateDirectory()),
-            roots,
-            new DeviceConfig(settings.selectionsByFolderName()));
+            context.trackStores().apply(SqliteStore.createCompactingFactory(home.getStateDirectory())),
+ isSuspended ? Map.of() : roots, config);
+    if (isSuspended) {
+      device.suspendFolders(DiskSpace.describeFullDisk(home));
+      for (Map.Entry<String, FileSystem> root : roots.entrySet()) {
+        device.addFolder(root.getKey(), root.getValue(), config);
+      }
+    }
+    pollDiskSpace(context.environment().scheduler(), isSuspended ? SPACE_POLL_INTERVAL : Duration.ZERO);
     // The warm-up would take the compiler threads from the scans.
     var _ =
         device
@@ -79,14 +105,40 @@ public record DeviceNode(
             home,
             settings,
             device,
-            context.loop(),
-            () -> successor.complete(() -> loadNode(home))));
+            context.loop(), this::requestRestart));
+    for (String route : List.of("POST pause", "POST resume")) {
+      routes.computeIfPresent(route, (_, handler) -> request -> {
+        HomeReserve.runWithReserve(home, () -> handler.handleRequest(request));
+        return new ApiMessages.Empty();
+      });
+    }
     Monitor monitor =
         new Monitor(
             context.loop(),
             () -> CompletableFuture.completedFuture(NodeReports.describeDevice(device.getStatus())),
             settings.metricsAddress());
     return new Running(
-        device, routes, monitor, "device syncing folders " + String.join(", ", roots.keySet()));
+        device, routes, monitor, isSuspended ? DiskSpace.describeFullDisk(home) : "device syncing folders " + String.join(", ", roots.keySet()));
+  }
+
+  /** Opens the folders even on a full disk, because a new selection may free space. */
+  private void requestRestart() {
+    successor.complete(() -> {
+      HomeReserve.releaseForIndexes(home);
+      return loadNode(home, false);
+    });
+  }
+
+  private void pollDiskSpace(Scheduler scheduler, Duration delay) {
+    Workers.Action poll = () -> {
+      if (!isSuspended) {
+        HomeReserve.fillReserve(home);
+      } else if (!DiskSpace.isDiskFull(home)) {
+        requestRestart();
+      }
+    };
+    scheduler.scheduleTask(delay, () -> scheduler.observeFuture(
+        Futures.ignoreIoFailure(Workers.runAction(scheduler, Lane.BULK, poll)),
+        _ -> pollDiskSpace(scheduler, isSuspended ? SPACE_POLL_INTERVAL : RESERVE_POLL_INTERVAL)));
   }
 }

@@ -1,5 +1,7 @@
 package no.flette.cli.daemon;
 
+import java.util.function.UnaryOperator;
+import no.flette.platform.store.KeyValueStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
@@ -15,13 +17,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a daemon that differs between a server and a device. */
 public interface Node {
-  /** What every kind of node runs on. */
+  /**
+   * What every kind of node runs on.
+   *
+   * @param trackStores wraps a factory, so that its stores are closed even if the node fails
+   */
   record Context(
       Environment environment,
       NettyNetwork network,
       Identity identity,
       MembershipStore membership,
-      LoopBridge loop) {}
+      LoopBridge loop,
+ UnaryOperator<KeyValueStore.Factory> trackStores) {}
 
   /**
    * A node that is serving.

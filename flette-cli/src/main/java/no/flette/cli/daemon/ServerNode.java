@@ -35,7 +35,7 @@ public record ServerNode(Home home, ServerSettings settings) implements Node {
             context.identity(),
             context.membership(),
             FileSystems.openRoot(home.getDataDirectory()),
-            SqliteStore.createFactory(home.getDataDirectory()),
+            context.trackStores().apply(SqliteStore.createFactory(home.getDataDirectory())),
             ServerConfig.DEFAULT.withRepairAfter(settings.repairAfter()));
     Monitor monitor =
         new Monitor(

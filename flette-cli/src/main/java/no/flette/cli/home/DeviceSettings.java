@@ -97,13 +97,17 @@ public record DeviceSettings(
       throw new IOException(error.getMessage(), error);
     }
     values.values().removeIf(String::isEmpty);
-    ConfigFile.readFile(home.getConfigFile(NodeKind.DEVICE), KEYS).replaceNamedValues(name, values);
+    replaceValues(home, name, values);
   }
 
   /** Removes the keys of a folder from the configuration file. */
   public static void removeFolder(Home home, String name) throws IOException {
-    ConfigFile.readFile(home.getConfigFile(NodeKind.DEVICE), KEYS)
-        .replaceNamedValues(name, Map.of());
+    replaceValues(home, name, Map.of());
+  }
+
+  private static void replaceValues(Home home, String name, Map<String, String> values) throws IOException {
+    ConfigFile config = ConfigFile.readFile(home.getConfigFile(NodeKind.DEVICE), KEYS);
+    HomeReserve.runWithReserve(home, () -> config.replaceNamedValues(name, values));
   }
 
   /** Returns these settings with only the folders in {@code folderNames}. */

@@ -1,5 +1,8 @@
 package no.flette.cli.home;
 
+import no.flette.platform.Errors;
+import no.flette.platform.fs.NoSpaceException;
+import java.io.UncheckedIOException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +16,12 @@ public final class DiskSpace {
   public static boolean isDiskFull(Home home) throws IOException {
     return Files.getFileStore(getMeasuredDirectory(home)).getUsableSpace()
         < MIN_USABLE_MEBIBYTES << 20;
+  }
+
+  /** The JDK and SQLite report some writes to a full disk only as general I/O errors. */
+  public static boolean isCausedByFullDisk(Home home, Throwable failure) throws IOException {
+    return Errors.findCause(failure, NoSpaceException.class).isPresent()
+        || ((failure instanceof IOException || failure instanceof UncheckedIOException) && isDiskFull(home));
   }
 
   public static String describeFullDisk(Home home) {

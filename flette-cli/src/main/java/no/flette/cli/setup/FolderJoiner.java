@@ -164,7 +164,7 @@ public record FolderJoiner(Home home) {
   /** Creates {@code root}, and fails if it is the working copy of another folder. */
   private static void checkDirectory(Path root, FolderId folderId) throws IOException {
     Files.createDirectories(root);
-    RootMarker.findName(FileSystems.openRoot(root), folderId);
+    RootMarker.readEvidence(FileSystems.openRoot(root), folderId);
   }
 
   /** With an index of an earlier join, files removed since then would be published as deletes. */

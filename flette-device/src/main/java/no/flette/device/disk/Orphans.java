@@ -1,5 +1,8 @@
 package no.flette.device.disk;
 
+import no.flette.platform.fs.FileOperations;
+import java.util.TreeSet;
+import java.util.Collections;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -24,14 +27,18 @@ public record Orphans(List<String> paths, List<Save> saves) {
   /** A displaced save. */
   public record Save(String orphanPath, DisplacedName name, Snapshot snapshot) {}
 
-  /** Moves the private area aside if it has any file. */
-  public static void preservePrivateArea(FileSystem fileSystem, RandomGenerator random)
-      throws IOException {
-    if (PrivateArea.hasFiles(fileSystem)) {
-      String name = NAME_PREFIX + HexFormat.of().toHexDigits(random.nextLong());
-      fileSystem.renamePath(PrivateArea.ROOT, PathKeys.joinPath(PathKeys.METADATA_DIRECTORY, name));
-      fileSystem.syncPaths(List.of(PathKeys.METADATA_DIRECTORY));
+  /** Moves the private files that are not in {@code usedPaths} aside. */
+  public static void preservePrivateArea(FileSystem fileSystem, Set<String> usedPaths, RandomGenerator random) throws IOException {
+    String directory = PathKeys.joinPath(PathKeys.METADATA_DIRECTORY, NAME_PREFIX + HexFormat.of().toHexDigits(random.nextLong()));
+    Set<String> changedDirectories = new TreeSet<>();
+    for (String path : PrivateArea.listFiles(fileSystem)) {
+      if (!usedPaths.contains(path)) {
+        FileOperations.ensureDirectory(fileSystem, directory);
+        fileSystem.renamePath(path, PathKeys.joinPath(directory, PathKeys.getName(path)));
+        Collections.addAll(changedDirectories, directory, PathKeys.getParent(path));
+      }
     }
+    fileSystem.syncPaths(changedDirectories);
   }
 
   /**

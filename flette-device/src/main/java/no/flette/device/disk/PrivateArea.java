@@ -1,5 +1,6 @@
 package no.flette.device.disk;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HexFormat;
@@ -60,6 +61,7 @@ public final class PrivateArea {
     fileSystem.syncPaths(List.of(ROOT, PathKeys.METADATA_DIRECTORY));
   }
 
+
   /** Deletes private files. One that remains is only garbage, which the next start retries. */
   static void discardFiles(FileSystem fileSystem, Collection<String> privatePaths) {
     for (String path : privatePaths) {
@@ -76,14 +78,17 @@ public final class PrivateArea {
     }
   }
 
-  static boolean hasFiles(FileSystem fileSystem) throws IOException {
+  
+  static List<String> listFiles(FileSystem fileSystem) throws IOException {
+    List<String> paths = new ArrayList<>();
+
     for (int index = 0; index <= BULK_DIRECTORY_COUNT; index++) {
-      if (fileSystem.statPath(getDirectory(index)) != null
-          && !fileSystem.listDirectory(getDirectory(index)).isEmpty()) {
-        return true;
+      String directory = getDirectory(index);
+      if (fileSystem.statPath(directory) != null) {
+        fileSystem.listDirectory(directory).forEach(entry -> paths.add(PathKeys.joinPath(directory, entry.name())));
       }
     }
-    return false;
+    return paths;
   }
 
   private static String getDirectory(int index) {

@@ -1,71 +1,85 @@
 package no.flette.device.disk;
 
-import java.io.IOException;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.random.RandomGenerator;
-import no.flette.core.PathKeys;
+import no.flette.platform.fs.FileStat;
 import no.flette.grid.FolderId;
-import no.flette.platform.fs.DirectoryEntry;
-import no.flette.platform.fs.FileOperations;
+import java.util.List;
+import java.util.Objects;
 import no.flette.platform.fs.FileSystem;
+import no.flette.device.index.RootIdentity;
+import java.util.regex.Matcher;
+import no.flette.platform.fs.FileOperations;
 import org.jspecify.annotations.Nullable;
-
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import java.util.HexFormat;
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.Collections;
+import no.flette.core.PathKeys;
+import java.util.ArrayList;
 /**
- * The file in {@code .flette} whose name ties a working copy to one index. Without it, the root is
- * unmounted or replaced, and nothing in it is evidence of a change.
+ * The file in {@code .flette} whose name ties a working copy to one state of its index. Without it,
+ * the root is unmounted or replaced, and nothing in it is evidence of a change.
  *
- * <p>The name changes at each start. A working copy and an index from different backups therefore
- * do not match, and the difference between them is not mistaken for edits.
+ * <p>The name changes with the index, so a rollback of either leaves the wrong name, and a backup
+ * that is written over the working copy adds a second one. An identity file, which never changes,
+ * shows that the working copy is a copy. Thread-safe and blocking.
  */
 public final class RootMarker {
   private static final String PREFIX = "root-";
-  private static final String VERSION_PREFIX = PREFIX + "v1-";
+  private static final Pattern NAME = Pattern.compile("root-v2-.+-(?<generation>[0-9a-f]{16})-[0-9a-f]{16}");
 
-  private RootMarker() {}
-
-  public static String createName(FolderId folderId, RandomGenerator random) {
-    return VERSION_PREFIX + folderId + "-" + HexFormat.of().toHexDigits(random.nextLong());
-  }
-
-  public static String getPath(String name) {
-    return PathKeys.joinPath(PathKeys.METADATA_DIRECTORY, name);
-  }
+  private final FileSystem fileSystem;
+  private final FolderId folderId;
+  private final Consumer<RestoredBackupException> onRestore;
+  private volatile RootIdentity identity;
+  private volatile String name;
 
   /**
-   * Returns the name of the marker on disk, or null if there is none.
+   * Durably makes {@code name} the only marker in the working copy.
    *
-   * @throws IOException if the root is unreadable or belongs to another folder
+   * @param onRestore is called, on any thread, when {@link #verifyMarker} finds a restore
    */
-  public static @Nullable String findName(FileSystem fileSystem, FolderId folderId)
-      throws IOException {
-    if (fileSystem.statPath(PathKeys.METADATA_DIRECTORY) == null) {
-      return null;
+  public RootMarker(FileSystem fileSystem, FolderId folderId, RootEvidence evidence, String name, Consumer<RestoredBackupException> onRestore) throws IOException {
+    this.fileSystem = fileSystem;
+    this.folderId = folderId;
+    this.onRestore = onRestore;
+    this.name = name;
+    List<String> obsoleteNames = new ArrayList<>(evidence.markerNames());
+    if (obsoleteNames.isEmpty()) {
+      FileOperations.ensureDirectory(fileSystem, PathKeys.METADATA_DIRECTORY);
+      fileSystem.openFile(getPath(name), FileSystem.OpenMode.CREATE_NEW).close();
+    } else {
+      fileSystem.renamePath(getPath(obsoleteNames.removeLast()), getPath(name));
     }
-    for (DirectoryEntry entry : fileSystem.listDirectory(PathKeys.METADATA_DIRECTORY)) {
-      if (entry.name().startsWith(VERSION_PREFIX + folderId)) {
-        return entry.name();
-      }
-      if (entry.name().startsWith(PREFIX)) {
-        throw new IOException(
-            "the root marker "
-                + getPath(entry.name())
-                + " belongs to another folder or format version");
-      }
+    obsoleteNames.addAll(evidence.foreignNames());
+    for (String obsoleteName : obsoleteNames) {
+      FileOperations.deleteIfExists(fileSystem, getPath(obsoleteName));
     }
-    return null;
+    String identityPath = getIdentityPath(folderId);
+    if (evidence.identity() == null) {
+      fileSystem.openFile(identityPath, FileSystem.OpenMode.CREATE_NEW).close();
+    }
+    fileSystem.syncPaths(List.of(getPath(name), identityPath, PathKeys.METADATA_DIRECTORY, ""));
+    RootIdentity current = readIdentity(fileSystem, folderId, null);
+    if (current == null) {
+      throw createMissingError();
+    }
+    identity = current;
   }
 
-  /** Durably replaces the marker {@code oldName}, if any, with {@code newName}. */
-  public static void writeMarker(FileSystem fileSystem, @Nullable String oldName, String newName)
-      throws IOException {
-    if (oldName == null) {
-      FileOperations.ensureDirectory(fileSystem, PathKeys.METADATA_DIRECTORY);
-      fileSystem.openFile(getPath(newName), FileSystem.OpenMode.CREATE_NEW).close();
-    } else {
-      fileSystem.renamePath(getPath(oldName), getPath(newName));
-    }
-    fileSystem.syncPaths(List.of(getPath(newName), PathKeys.METADATA_DIRECTORY, ""));
+  /** Returns a new name that sorts after all {@code previousNames}. */
+  public static String createName(FolderId folderId, List<String> previousNames, RandomGenerator random) {
+    long generation = previousNames.stream().map(NAME::matcher).filter(Matcher::matches)
+        .map(matcher -> matcher.group("generation")).filter(Objects::nonNull)
+        .mapToLong(HexFormat::fromHexDigitsToLong).max().orElse(0);
+    return "root-v2-%s-%016x-%016x".formatted(folderId, generation + 1, random.nextLong());
+  }
+
+  /** Fails if the root is unreadable or is the working copy of another folder only. */
+  public static RootEvidence readEvidence(FileSystem fileSystem, FolderId folderId) throws IOException {
+    return readEvidence(fileSystem, folderId, null);
   }
 
   public static IOException createMissingError() {
@@ -73,5 +87,88 @@ public final class RootMarker {
         "the root marker in "
             + PathKeys.METADATA_DIRECTORY
             + " is missing; mount or restore the directory, or run 'flette folder leave --force' and join again with the files that are there now");
+  }
+
+  public RootIdentity getIdentity() {
+ return identity;
+ }
+
+ public String getIdentityPath() {
+    return getIdentityPath(folderId);
+  }
+
+  /** Fails unless the root is the directory that the index describes. */
+  public void verifyMarker() throws IOException {
+    // Only a mismatch takes the lock, since a concurrent rename can be its cause.
+    RootEvidence evidence = readEvidence(fileSystem, folderId, identity);
+    if (!evidence.markerNames().equals(List.of(name)) || !identity.equals(evidence.identity())) {
+      verifyExclusively();
+    }
+  }
+
+  /** Durably gives the marker {@code newName}. May be repeated after a failure. */
+  public void renameMarker(String newName) throws IOException {
+    synchronized (this) {
+      verifyExclusively();
+      if (!name.equals(newName)) {
+        fileSystem.renamePath(getPath(name), getPath(newName));
+        name = newName;
+      }
+    }
+    fileSystem.syncPaths(List.of(PathKeys.METADATA_DIRECTORY));
+    // The sync skips a directory that was moved away meanwhile.
+    verifyMarker();
+  }
+
+  private synchronized void verifyExclusively() throws IOException {
+    RootEvidence evidence = readEvidence(fileSystem, folderId, identity);
+    Optional<String> sign = evidence.findRestoreSign(List.of(name), identity);
+    if (sign.isPresent()) {
+      RestoredBackupException error = new RestoredBackupException(sign.get());
+      onRestore.accept(error);
+      throw error;
+    }
+    if (evidence.markerNames().isEmpty() || evidence.identity() == null) {
+      throw createMissingError();
+    }
+    identity = evidence.identity();
+  }
+
+  private static RootEvidence readEvidence(FileSystem fileSystem, FolderId folderId, @Nullable RootIdentity cached) throws IOException {
+    RootIdentity identity = readIdentity(fileSystem, folderId, cached);
+    List<String> markerNames = new ArrayList<>();
+    List<String> foreignNames = new ArrayList<>();
+    if (identity != null || fileSystem.statPath(PathKeys.METADATA_DIRECTORY) != null) {
+      for (String name : fileSystem.listNames(PathKeys.METADATA_DIRECTORY)) {
+        if (name.startsWith(PREFIX)) {
+          boolean isOwn = name.startsWith("root-v2-" + folderId) || name.startsWith("root-v1-" + folderId);
+          (isOwn ? markerNames : foreignNames).add(name);
+        }
+      }
+    }
+    if (markerNames.isEmpty() && !foreignNames.isEmpty()) {
+      throw new IOException("the root marker " + getPath(foreignNames.getFirst()) + " belongs to another folder or format version");
+    }
+    Collections.sort(markerNames);
+    return new RootEvidence(markerNames, foreignNames, identity);
+  }
+
+  /** Returns {@code cached} if the file is unchanged, which saves reading the birth time. */
+  private static @Nullable RootIdentity readIdentity(FileSystem fileSystem, FolderId folderId, @Nullable RootIdentity cached) throws IOException {
+    String path = getIdentityPath(folderId);
+    FileStat stat = fileSystem.statPath(path);
+    if (stat == null) {
+      return null;
+    }
+    return cached != null && cached.inode() == stat.inode() && cached.changeNanos() == stat.changeNanos()
+        ? cached : new RootIdentity(stat.inode(), stat.changeNanos(), fileSystem.readBirthNanos(path));
+  }
+
+  private static String getIdentityPath(FolderId folderId) {
+    return getPath("identity-" + folderId);
+  }
+
+  private static String getPath(String name) {
+    return PathKeys.joinPath(PathKeys.METADATA_DIRECTORY, name);
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Blocking, thread-safe reads of a working copy that the scanner, publisher and installer share.
  */
-public record WorkingCopy(FileSystem fileSystem, Clock clock, String markerPath) {
+public record WorkingCopy(FileSystem fileSystem, Clock clock, RootMarker marker) {
   /** Covers the timestamp ticks of Linux (at most 10 ms) and Windows (15.6 ms). */
   private static final Duration FINE_TICK = Duration.ofMillis(20);
 
@@ -27,11 +27,9 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, String markerPath)
 
   private static final int COPY_BUFFER_BYTES = 256 << 10;
 
-  /** Fails unless the root is the directory that the index describes (I7). */
+  /** Fails unless the root is the directory that the index describes (I7, I10). */
   public void verifyRoot() throws IOException {
-    if (fileSystem.statPath(markerPath) == null) {
-      throw RootMarker.createMissingError();
-    }
+    marker.verifyMarker();
   }
 
   /** Returns how long after a write a second write can leave the same timestamps. */

@@ -1,5 +1,9 @@
 package no.flette.device.index;
 
+import java.util.function.Supplier;
+import no.flette.platform.store.StoreDamagedException;
+import java.util.concurrent.Executor;
+import java.io.UncheckedIOException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -9,23 +13,42 @@ import no.flette.platform.store.KeyValueStore;
 import no.flette.platform.store.RowChecksums;
 import org.jspecify.annotations.Nullable;
 
-/** Stops the device at a corrupt row, because a wrong base or hash could replace unseen bytes. */
+/**
+ * Adds a checksum to each row, because a wrong base or hash could replace unseen bytes. A failed
+ * read stops the device even if the caller is a future chain that would handle the exception.
+ */
 final class ChecksummedStore implements KeyValueStore {
-  private final KeyValueStore store;
+  private static final byte[] METADATA_KEY = Table.METADATA.getStartKey();
 
-  ChecksummedStore(KeyValueStore store) {
+ private final KeyValueStore store;
+  private final Executor loop;
+  private Runnable writeObserver = () -> {};
+
+  ChecksummedStore(KeyValueStore store, Executor loop) {
     this.store = store;
+    this.loop = loop;
+  }
+
+  /** Reports each later write, except those of the metadata row. */
+  void setWriteObserver(Runnable observer) {
+    writeObserver = observer;
+  }
+
+  /** Stops the device, whose next start rebuilds the index. Returns the error. */
+  UncheckedIOException reportDamage(String reason) {
+    markDamaged();
+    return stopDevice(new UncheckedIOException(new StoreDamagedException("the folder index is damaged: " + reason)));
   }
 
   @Override
   public byte @Nullable [] getValue(byte[] key) {
-    byte[] value = store.getValue(key);
+    byte[] value = readStore(() -> store.getValue(key));
     return value == null ? null : readPayload(key, value);
   }
 
   @Override
   public List<Row> scanRows(byte[] fromKey, byte[] toKey, int limit) {
-    return store.scanRows(fromKey, toKey, limit).stream()
+    return readStore(() -> store.scanRows(fromKey, toKey, limit)).stream()
         .map(row -> new Row(row.key(), readPayload(row.key(), row.value())))
         .toList();
   }
@@ -33,11 +56,13 @@ final class ChecksummedStore implements KeyValueStore {
   @Override
   public void putValue(byte[] key, byte[] value) {
     store.putValue(key, RowChecksums.appendChecksum(key, value));
+ reportWrite(key);
   }
 
   @Override
   public void deleteKey(byte[] key) {
     store.deleteKey(key);
+ reportWrite(key);
   }
 
   @Override
@@ -70,14 +95,32 @@ final class ChecksummedStore implements KeyValueStore {
     store.close();
   }
 
-  private static byte[] readPayload(byte[] key, byte[] value) {
-    return RowCodec.parseRow(() -> {
-      int length = RowChecksums.findPayloadLength(key, value);
-      if (length < 0) {
-        throw new IOException(
-            "the checksum of row " + HexFormat.of().formatHex(key) + " does not match");
-      }
-      return Arrays.copyOf(value, length);
+  private void reportWrite(byte[] key) {
+    if (!Arrays.equals(key, METADATA_KEY)) {
+      writeObserver.run();
+    }
+  }
+
+  private <T extends @Nullable Object> T readStore(Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (UncheckedIOException e) {
+      throw stopDevice(e);
+    }
+  }
+
+  private UncheckedIOException stopDevice(UncheckedIOException error) {
+    loop.execute(() -> {
+      throw error;
     });
+    return error;
+  }
+
+  private byte[] readPayload(byte[] key, byte[] value) {
+    int length = RowChecksums.findPayloadLength(key, value);
+    if (length < 0) {
+      throw reportDamage("the checksum of row " + HexFormat.of().formatHex(key) + " does not match");
+    }
+    return Arrays.copyOf(value, length);
   }
 }

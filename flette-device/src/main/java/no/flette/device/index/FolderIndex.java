@@ -35,7 +35,7 @@ public final class FolderIndex implements FolderState, Closeable {
   /** Precedes a path in {@link PendingSets} as the owner of its departed dots. No path has it. */
   private static final String DEPARTED_PREFIX = "/";
 
-  private final KeyValueStore store;
+  private final ChecksummedStore store;
   private final EntryTable entries;
   private final HomeStates homeStates;
   private final VacatedPaths vacatedPaths;
@@ -54,7 +54,7 @@ public final class FolderIndex implements FolderState, Closeable {
 
   public FolderIndex(Scheduler scheduler, KeyValueStore backingStore, SharedBudget cacheBudget)
       throws IOException {
-    this.store = new ChecksummedStore(backingStore);
+    this.store = new ChecksummedStore(backingStore, scheduler);
     this.pendingSets = new PendingSets(store);
     this.entries = new EntryTable(store, pendingSets, cacheBudget);
     this.transactions = new Transactions(scheduler, store, this::flushChanges, this::releaseMemory);
@@ -86,6 +86,16 @@ public final class FolderIndex implements FolderState, Closeable {
   /** Saves the lookups of {@code current}, which the caller has listed since the last write. */
   public void cacheEntries(List<Entry> current) {
     current.forEach(entries::addToCache);
+  }
+
+  /** Reports each later write to the store, except those of the {@link IndexMetadata}. */
+  public void setWriteObserver(Runnable observer) {
+    store.setWriteObserver(observer);
+  }
+
+  /** Restarts the device in a later task, and rebuilds this index. Queued saves are kept. */
+  public void reportDamage(String reason) {
+    var _ = store.reportDamage(reason);
   }
 
   public Transactions getTransactions() {

@@ -1,5 +1,7 @@
 package no.flette.device.index;
 
+import org.jspecify.annotations.Nullable;
+import no.flette.device.proto.RootIdentityProto;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.List;
@@ -18,6 +20,7 @@ public final class IndexMetadata {
   private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
   private long shownLogSize = UNKNOWN_SIZE;
   private List<String> rootMarkers = List.of();
+  private @Nullable RootIdentity rootIdentity;
   private boolean isAdopting = true;
   private boolean isHashing = true;
 
@@ -29,6 +32,10 @@ public final class IndexMetadata {
       MetadataProto metadata = MetadataProto.parseFrom(metadataBytes);
       IndexMigration.migrateIndex(metadata.getFormatVersion());
       rootMarkers = metadata.getRootMarkersList();
+      if (metadata.hasRootIdentity()) {
+        var identity = metadata.getRootIdentity();
+        rootIdentity = new RootIdentity(identity.getInode(), identity.getChangeNanos(), identity.getBirthNanos());
+      }
       isAdopting = metadata.getIsAdopting();
       isHashing = metadata.getIsHashing();
       shownLogSize = metadata.getShownLogSize();
@@ -56,6 +63,16 @@ public final class IndexMetadata {
 
   public void setRootMarkers(List<String> names) {
     rootMarkers = names;
+    transactions.markDirty();
+  }
+
+  /** Returns null until the first start with this index has finished. */
+  public @Nullable RootIdentity getRootIdentity() {
+    return rootIdentity;
+  }
+
+  public void setRootIdentity(RootIdentity identity) {
+    rootIdentity = identity;
     transactions.markDirty();
   }
 
@@ -94,6 +111,7 @@ public final class IndexMetadata {
 
   void resetValues() {
     counts.clear();
+ rootIdentity = null;
     shownLogSize = UNKNOWN_SIZE;
     isAdopting = true;
     isHashing = true;
@@ -108,6 +126,9 @@ public final class IndexMetadata {
             .setIsAdopting(isAdopting)
             .setIsHashing(isHashing)
             .setShownLogSize(shownLogSize);
+    if (rootIdentity != null) {
+      metadata.setRootIdentity(RootIdentityProto.newBuilder().setInode(rootIdentity.inode()).setChangeNanos(rootIdentity.changeNanos()).setBirthNanos(rootIdentity.birthNanos()));
+    }
     COUNTERS.forEach(counter -> metadata.putCounters(counter.name(), getCount(counter)));
     store.putValue(Table.METADATA.getStartKey(), metadata.build().toByteArray());
   }

@@ -1,5 +1,6 @@
 package no.flette.device.publish;
 
+import no.flette.device.recovery.RestoreBurst;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,7 @@ final class Capturer {
   private final ChangeTable table;
   private final RenamePairs renamePairs;
   private final Spool spool;
+ private final RestoreBurst restoreBurst;
   private final ChangeQueue.Listener listener;
 
   Capturer(
@@ -70,6 +72,7 @@ final class Capturer {
     this.table = table;
     this.renamePairs = renamePairs;
     this.spool = spool;
+ this.restoreBurst = new RestoreBurst(context.environment().clock());
     this.listener = listener;
   }
 
@@ -252,21 +255,30 @@ final class Capturer {
       finishUnlessSpooled(change);
       return false;
     }
+    if (local != null) {
+      restoreBurst.observeCapture(change.path, local.snapshot(), present.stat(), present.hash());
+    }
+    Duration restoreDelay = restoreBurst.getHoldDelay(present.stat());
     if (local != null && present.isUnchanged(local)) {
       change.modification = null;
       index.setLocal(
           change.path, local.withSnapshot(present.toSnapshot()).withDiskName(change.diskName));
     } else if (listener.getAdoptionPhase(change.path) == Adoption.Phase.HASHING
-        && (local == null || local.base().isEmpty())
-        && spool.findOldest(change.path) == null) {
+        && (local == null || local.base().isEmpty()) && !hasSpooledPredecessor(change.path)) {
       index.setLocal(change.path, LocalFile.ofUnpublished(present.toSnapshot(), change.diskName));
+
     } else if (context.filter().isAwaitingRules()
         && (local == null || local.isUnexplained())
         && !change.path.equals(PathFilter.IGNORE_FILE_PATH)) {
       queue.delayChange(change, RULES_POLL_INTERVAL);
       return false;
-    } else {
-      change.modification = present.withoutBytes();
+    
+    } else if (restoreDelay.isPositive()) {
+ awaitSettling(change, restoreDelay);
+ return false;
+ } else {
+ change.modification = present.withoutBytes();
+
       if (present.stat().type() == FileStat.Type.FILE) {
         renamePairs.findRenameSource(change, present.stat());
       }
@@ -331,6 +343,11 @@ final class Capturer {
     }
     queue.suspendForChildren(change);
     return true;
+  }
+
+  private boolean hasSpooledPredecessor(String path) {
+    SpooledFile spooled = spool.findOldest(path);
+    return spooled != null && spooled.rescuedBase() == null;
   }
 
   private void finishUnlessSpooled(Change change) {

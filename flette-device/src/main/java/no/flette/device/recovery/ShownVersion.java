@@ -44,7 +44,10 @@ record ShownVersion(String path, @Nullable Dot dot, @Nullable Snapshot snapshot)
       return null;
     }
     Dot dot = new Dot(records.getLong(offset + 8), counter);
-    return records.getLong(offset + 20) == computeTag(path, dot, snapshot) ? dot : null;
+    long tag = records.getLong(offset + 20);
+    // Release 0.1.0 included the modification time, which a copy of the working copy can lose.
+    long legacySeconds = TimeUnit.NANOSECONDS.toSeconds(snapshot.stat().modifiedNanos());
+    return tag == computeTag(path, dot, snapshot, 0) || tag == computeTag(path, dot, snapshot, legacySeconds) ? dot : null;
   }
 
   /** Returns whether both have the same record, without hashing. */
@@ -54,7 +57,7 @@ record ShownVersion(String path, @Nullable Dot dot, @Nullable Snapshot snapshot)
     }
     return dot.equals(other.dot)
         && snapshot.hasContentOf(other.snapshot)
-        && getModifiedSeconds(snapshot) == getModifiedSeconds(other.snapshot);
+        ;
   }
 
   void writeRecord(ByteBuffer output) {
@@ -63,28 +66,22 @@ record ShownVersion(String path, @Nullable Dot dot, @Nullable Snapshot snapshot)
       output.putLong(0).putInt(0).putLong(0);
     } else {
       output.putLong(dot.replicaId()).putInt((int) dot.counter());
-      output.putLong(computeTag(path, dot, snapshot));
+      output.putLong(computeTag(path, dot, snapshot, 0));
     }
   }
 
-  /** The modification time tells a save of the same bytes from an untouched file. */
-  private static long computeTag(String path, Dot dot, Snapshot snapshot) {
+  private static long computeTag(String path, Dot dot, Snapshot snapshot, long modifiedSeconds) {
     byte[] text = (snapshot.stat().type() + "\0" + path).getBytes(UTF_8);
     return Hash.computeHash(
             ByteBuffer.allocate(3 * Long.BYTES + Hash.BYTES + text.length)
                 .putLong(dot.replicaId())
                 .putLong(dot.counter())
-                .putLong(getModifiedSeconds(snapshot))
+                .putLong(modifiedSeconds)
                 .put(snapshot.hash().toBytes())
                 .put(text)
                 .array())
         .word0();
   }
 
-  /** Backup programs often drop the fraction. A directory's time follows its children. */
-  private static long getModifiedSeconds(Snapshot snapshot) {
-    return snapshot.isDirectory()
-        ? 0
-        : TimeUnit.NANOSECONDS.toSeconds(snapshot.stat().modifiedNanos());
-  }
+  
 }

@@ -112,7 +112,7 @@ class IndexFuzzTest {
   void everyFlippedBitOfARowIsDetected() {
     byte[] key = Table.ENTRIES.getKey("f");
     byte[] payload = RowCodec.encodeEntry(ENTRIES.get(1), new PendingSets(store));
-    KeyValueStore checked = new ChecksummedStore(store);
+    KeyValueStore checked = new ChecksummedStore(store, _ -> {});
     checked.putValue(key, payload);
     assertThat(checked.getValue(key)).isEqualTo(payload);
 

@@ -32,6 +32,11 @@ public interface FileSystem {
    */
   @Nullable FileStat statPath(String path) throws IOException;
 
+  /** Returns when an entry was created, or 0 if the file system does not record that. */
+  default long readBirthNanos(String path) throws IOException {
+    return 0;
+  }
+
   /** Returns the children of a directory, sorted by name. */
   List<DirectoryEntry> listDirectory(String path) throws IOException;
 

@@ -208,6 +208,13 @@ final class LinuxFileSystem implements FileSystem {
   }
 
   @Override
+  public long readBirthNanos(String path) throws IOException {
+    try (Descriptor file = root.openPath(path, Descriptor.READ_FLAGS)) {
+      return file.getStat().birthNanos();
+    }
+  }
+
+  @Override
   public long getUsableBytes() throws IOException {
     try (Descriptor directory = root.openPath("", Descriptor.LOOKUP_FLAGS)) {
       return Statfs.readDescriptor(directory).usableBytes();

@@ -1,5 +1,8 @@
 package no.flette.platform.fs;
 
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.concurrent.TimeUnit;
+import java.nio.file.LinkOption;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
@@ -192,6 +195,11 @@ final class NioFileSystem implements FileSystem {
   @Override
   public Optional<String> findNameProblem(String name) {
     return PathRules.findSyntaxProblem(name).or(() -> host.findNameProblem(name));
+  }
+
+  @Override
+  public long readBirthNanos(String path) throws IOException {
+    return Files.readAttributes(resolveEntry(path), BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS).creationTime().to(TimeUnit.NANOSECONDS);
   }
 
   @Override

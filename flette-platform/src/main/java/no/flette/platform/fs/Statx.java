@@ -11,6 +11,7 @@ record Statx(
     int groupId,
     long inode,
     long size,
+ long birthNanos,
     long changeNanos,
     long modifiedNanos,
     long device,
@@ -19,8 +20,10 @@ record Statx(
   private static final int AT_NO_AUTOMOUNT = 0x800;
   private static final int AT_EMPTY_PATH = 0x1000;
 
-  /** STATX_BASIC_STATS, STATX_MNT_ID and STATX_MNT_ID_UNIQUE, which older kernels ignore. */
-  private static final int FIELD_MASK = 0x7ff | 0x1000 | 0x4000;
+  private static final int STATX_BTIME = 0x800;
+
+  /** Also STATX_BASIC_STATS, STATX_MNT_ID and STATX_MNT_ID_UNIQUE, which older kernels ignore. */
+  private static final int FIELD_MASK = 0x7ff | STATX_BTIME | 0x1000 | 0x4000;
 
   /** The 64-bit words up to the end of {@code stx_mnt_id}. */
   private static final int WORD_COUNT = 19;
@@ -89,7 +92,8 @@ record Statx(
         /* groupId= */ (int) words[3],
         /* inode= */ words[4],
         /* size= */ words[5],
-        /* changeNanos= */ decodeTime(words[12], (int) words[13]),
+        /* birthNanos= */ (words[0] & STATX_BTIME) == 0 ? 0 : decodeTime(words[10], (int) words[11]),
+ /* changeNanos= */ decodeTime(words[12], (int) words[13]),
         /* modifiedNanos= */ decodeTime(words[14], (int) words[15]),
         /* device= */ words[17],
         /* mountId= */ words[18]);

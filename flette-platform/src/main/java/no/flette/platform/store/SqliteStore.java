@@ -1,5 +1,7 @@
 package no.flette.platform.store;
 
+import no.flette.platform.fs.NoSpaceException;
+import org.sqlite.SQLiteErrorCode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -298,6 +300,9 @@ public final class SqliteStore implements KeyValueStore {
         || (cause instanceof SQLException error && SqliteDatabase.isCorruption(error))) {
       return new StoreDamagedException(
           "store " + path + " is damaged: " + cause.getMessage(), cause);
+    }
+    if (cause instanceof SQLException error && error.getErrorCode() == SQLiteErrorCode.SQLITE_FULL.code) {
+      return new NoSpaceException(path.toString(), null, "No space left on device");
     }
     return new IOException("store " + path + " failed: " + cause, cause);
   }

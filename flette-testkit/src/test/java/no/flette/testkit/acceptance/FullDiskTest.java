@@ -1,5 +1,6 @@
 package no.flette.testkit.acceptance;
 
+import no.flette.testkit.process.TestFiles;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A real device whose home and working copy are on a small tmpfs. Needs the right to mount. */
 class FullDiskTest {
-  private static final int DISK_BYTES = 48 << 20;
+  private static final int DISK_BYTES = 128 << 20;
   private static final int REMOTE_FILE_COUNT = 200;
 
   @TempDir Path directory;
@@ -42,6 +43,7 @@ class FullDiskTest {
       runCommand("cp", "-a", original + "/.", home).requireSuccess();
       cluster.startAll();
       assertRecoveryFromFullDisk(cluster);
+ assertCommandsWorkOnFullDisk(cluster);
     } finally {
       runCommand("umount", home).requireSuccess();
     }
@@ -75,22 +77,50 @@ class FullDiskTest {
     TreeSnapshot.readTree(remoteRoot).verifyTree(device.getRoot(FOLDER));
   }
 
+  private static void assertCommandsWorkOnFullDisk(ProcessCluster cluster) throws IOException {
+    ClusterDevice device = cluster.getDevice(0);
+    Path root = device.getRoot(FOLDER);
+    Path filler = device.getHome().directory().resolve("filler");
+    Path archived = Files.createDirectory(root.resolve("Archive")).resolve("large");
+    TestFiles.writeRandomFile(archived, 20 << 20, 1);
+    cluster.syncDevices(cluster.getDevices(), TIMEOUT);
+    assertThat(device.stopDaemon()).isZero();
+    fillDisk(filler);
+    device.spawnProcess();
+    assertDeviceWaitsForSpace(cluster, device, filler);
+    device.runFlette("pause").requireSuccess();
+    assertThat(device.getClient().getStatus().isPaused()).isTrue();
+    device.runFlette("resume").requireSuccess();
+
+    fillDisk(filler);
+    device.runFlette("folder", "join", FOLDER, root.toString(), "--exclude", "Archive").requireSuccess();
+    cluster.waitUntil("the excluded file is evicted", TIMEOUT, () -> !Files.exists(archived));
+
+    fillDisk(filler);
+    device.runFlette("folder", "leave", FOLDER, "--force").requireSuccess();
+    assertThat(device.getClient().getStatus().folders()).isEmpty();
+    assertThat(cluster.getDevice(1).getRoot(FOLDER).resolve("Archive/large")).exists();
+  }
+
   /** Fails if the process exits. */
   private static void assertDeviceWaitsForSpace(
       ProcessCluster cluster, ClusterDevice device, Path filler) throws IOException {
     cluster.waitUntil(
         "the device waits for disk space",
         TIMEOUT,
-        () -> !HomeLock.findDaemon(device.getHome()).map(DaemonInfo::isReady).orElse(true));
+        () -> device.runFlette("status").toString().contains("is full; syncing resumes when 16 MiB are free"));
     fillDisk(filler);
-    CommandResult status = device.runFlette("status");
-    assertThat(status.exitCode()).isEqualTo(1);
-    assertThat(status.toString()).contains("is full; syncing resumes when 16 MiB are free");
+    assertThat(device.runFlette("health").exitCode()).isOne();
+    assertThat(device.runFlette("status").requireSuccess().toString()).contains("is full");
   }
 
   private static void fillDisk(Path filler) {
     assertThatIOException()
-        .isThrownBy(() -> Files.write(filler, new byte[DISK_BYTES], CREATE, APPEND));
+        .isThrownBy(() -> {
+ for (int size = 0; size <= DISK_BYTES; size += 1 << 20) {
+ Files.write(filler, new byte[1 << 20], CREATE, APPEND);
+ }
+ });
   }
 
   private static CommandResult runCommand(String... command) throws IOException {

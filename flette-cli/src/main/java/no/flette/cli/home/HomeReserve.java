@@ -1,0 +1,68 @@
+package no.flette.cli.home;
+
+import org.slf4j.LoggerFactory;
+import java.nio.file.Files;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
+import java.io.IOException;
+import no.flette.platform.Workers;
+/** A file in a device's home whose space lets the daemon and its commands write on a full disk. */
+public final class HomeReserve {
+  private static final int FULL_BYTES = 4 << 20;
+
+  /** Enough for the configuration, the daemon's address and the store of its settings. */
+  private static final int CONTROL_BYTES = 512 << 10;
+
+  private HomeReserve() {}
+
+  /** Creates or completes the reserve, unless the disk is full. */
+  public static void fillReserve(Home home) throws IOException {
+    if (getSize(home) < FULL_BYTES && !DiskSpace.isDiskFull(home)) {
+      writeReserve(home, FULL_BYTES);
+    }
+  }
+
+  /** Gives most of the reserve to the indexes, which need space before they can evict files. */
+  public static void releaseForIndexes(Home home) throws IOException {
+    if (getSize(home) > CONTROL_BYTES && DiskSpace.isDiskFull(home)) {
+      writeReserve(home, CONTROL_BYTES);
+    }
+  }
+
+  /** Runs small {@code writes}. On a full disk, they get the space of the reserve. */
+  public static void runWithReserve(Home home, Workers.Action writes) throws IOException {
+    int size = getSize(home);
+    if (size == 0 || !DiskSpace.isDiskFull(home)) {
+      writes.run();
+      return;
+    }
+    Files.deleteIfExists(getFile(home));
+    try {
+      writes.run();
+    } finally {
+      writeReserve(home, size);
+    }
+  }
+
+  private static void writeReserve(Home home, int size) {
+    // Zeros would occupy no space on a file system that compresses.
+    byte[] block = new byte[64 << 10];
+    try (OutputStream output = Files.newOutputStream(getFile(home))) {
+      for (int offset = 0; offset < size; offset += block.length) {
+        ThreadLocalRandom.current().nextBytes(block);
+        output.write(block);
+      }
+    } catch (IOException error) {
+      LoggerFactory.getLogger(HomeReserve.class).debug("the reserve stays smaller", error);
+    }
+  }
+
+  private static int getSize(Home home) {
+    return (int) Math.min(FULL_BYTES, getFile(home).toFile().length());
+  }
+
+  private static Path getFile(Home home) {
+    return home.getRunDirectory().resolve("reserve");
+  }
+}

@@ -1,0 +1,222 @@
+package no.flette.testkit.scenario;
+
+import no.flette.platform.fs.FileHandle;
+import org.junit.jupiter.params.provider.ValueSource;
+import no.flette.simulation.SimulatedDisk;
+import no.flette.platform.fs.FileStat;
+import java.util.List;
+import java.util.ArrayList;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import no.flette.simulation.OperationHook;
+import org.junit.jupiter.params.provider.EnumSource;
+import java.util.TreeMap;
+import java.util.Map;
+import no.flette.simulation.SimulatedNode;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import no.flette.device.history.HistoryApi;
+import no.flette.platform.fs.FileSystem;
+import no.flette.testkit.simulator.SimulatedCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Restored backups and damaged indexes are never taken for a user's changes (I10). */
+class BackupScenarioTest extends BaseScenarioTest {
+  private static final Map<String, String> CURRENT = Map.of("plan", "version 2", "new", "new", "same", "same");
+
+  /** How the working copy of {@code beta} comes back. */
+  enum Restore { ROLLBACK, COPY, OVERWRITE, ADD_MISSING }
+
+  private SimulatedNode.Snapshot nodeImage;
+  private SimulatedDisk.Snapshot diskImage;
+  private Map<String, byte[]> backup;
+
+  @BeforeEach
+  void takeBackup() throws IOException {
+    alpha.writeText("same", "same");
+    alpha.writeText("obsolete", "obsolete");
+    writeAndSync(alpha, "plan", "version 1");
+    runFor(10);
+    nodeImage = beta.getNode().takeSnapshot();
+    diskImage = beta.getDisk().takeSnapshot();
+    backup = readFiles();
+    alpha.writeText("new", "new");
+    alpha.getDisk().deleteFile("obsolete");
+    writeAndSync(alpha, "plan", "version 2");
+    runFor(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void stoppedDeviceCatchesUpAndPublishesItsOwnFile(Restore restore) throws IOException {
+    beta.getNode().crashNode();
+    restoreWorkingCopy(restore);
+    beta.writeText("own", "own");
+    beta.startProcess();
+    assertEverywhere(Map.of("plan", "version 2", "new", "new", "same", "same", "own", "own"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void runningDeviceCatchesUpAndThenKeepsItsIndex(Restore restore) throws IOException {
+    restoreWorkingCopy(restore);
+    beta.getEnvironment().scheduler().execute(() -> {
+      var _ = beta.getProgram().awaitSynced();
+    });
+    runFor(20);
+    assertEverywhere(CURRENT);
+    assertOfflineDeleteIsPublished("same");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredStateRevivesNothing(boolean hasOlderFilesToo) throws IOException {
+    beta.getNode().restoreStores(nodeImage);
+    if (hasOlderFilesToo) {
+      restoreWorkingCopy(Restore.OVERWRITE);
+    }
+    alpha.getDisk().deleteFile("new");
+    writeAndSync(alpha, "plan", "version 3");
+    beta.startProcess();
+    assertEverywhere(Map.of("plan", "version 3", "same", "same"));
+  }
+
+  @Test
+  void backupThatReadTheFilesBeforeTheMarkerRevertsNothing() throws IOException {
+    beta.getNode().crashNode();
+    backup.keySet().removeIf(BackupScenarioTest::isPrivate);
+    Map<String, byte[]> later = readFiles();
+    later.keySet().removeIf(path -> !isPrivate(path));
+    backup.putAll(later);
+    restoreWorkingCopy(Restore.COPY);
+    beta.startProcess();
+    assertEverywhere(CURRENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowRestoreIntoARunningFolderRevertsNothing(boolean isMarkerFirst) throws IOException {
+    List<String> paths = new ArrayList<>(backup.keySet());
+    for (String path : isMarkerFirst ? paths : paths.reversed()) {
+      beta.getDisk().writeFile(path, backup.get(path));
+      backdateFile(path);
+      runFor(isMarkerFirst || !isPrivate(path) ? 1 : 0);
+    }
+    runFor(20);
+    assertEverywhere(CURRENT);
+  }
+
+  @Test
+  void oldBytesWithoutASignOfARestoreAreAnEdit() throws IOException {
+    beta.writeText("plan", "version 1");
+    backdateFile("plan");
+    assertEverywhere(Map.of("plan", "version 1", "new", "new", "same", "same"));
+  }
+
+  @Test
+  void spooledSaveSurvivesARestoreOverIt() throws IOException {
+    setPaused(beta, true);
+    beta.writeText("plan", "offline edit");
+    runFor(5);
+    restoreWorkingCopy(Restore.OVERWRITE);
+    runFor(20);
+    setPaused(beta, false);
+    assertConflictEverywhere("plan", "version 2", "offline edit", "new", "same");
+  }
+
+  @Test
+  void markerOfAnotherFolderIsNoRestore() throws IOException {
+    beta.getDisk().writeFile(".flette/root-v1-0-0", new byte[0]);
+    assertOfflineDeleteIsPublished("same");
+    assertThat(beta.getDisk().listNames(".flette")).filteredOn(name -> name.startsWith("root-")).hasSize(1);
+  }
+
+  @Test
+  void powerLossAtEveryStepOfARotationKeepsTheIndex() throws IOException {
+    for (int step = 1; step <= 30; step++) {
+      writeAndSync(alpha, "deleted", "step " + step);
+      runFor(10);
+      losePowerAtStep(beta, step);
+      writeAndAcknowledge("step " + step);
+      runFor(5);
+      beta.getNode().setOperationHook(OperationHook.NONE);
+      assertOfflineDeleteIsPublished("deleted");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedIndexIsRebuiltWithItsSpooledSaves(boolean isRunning) throws IOException {
+    setPaused(beta, true);
+    for (String text : List.of("first", "second")) {
+      beta.writeText("own", text);
+      runFor(5);
+    }
+    beta.getNode().damageStores();
+    if (!isRunning) {
+      beta.restartProcess();
+    }
+    beta.writeText("other", "other");
+    runFor(5);
+    assertThat(beta.getProgram().getStatus().isPaused()).isTrue();
+    assertThat(beta.isAdopting()).isTrue();
+    alpha.getDisk().deleteFile("new");
+    writeAndAcknowledge("version 3");
+
+    setPaused(beta, false);
+
+    assertEverywhere(Map.of("plan", "version 3", "same", "same", "own", "second", "other", "other"));
+    assertThat(alpha.awaitResult(() -> alpha.getProgram().getHistory(SimulatedCluster.FOLDER).readHistory("own", 10)).versions())
+        .extracting(HistoryApi.HistoryEntry::size).containsExactly(6L, 5L);
+  }
+
+  private void writeAndAcknowledge(String text) throws IOException {
+    alpha.writeText("plan", text);
+    alpha.awaitAcknowledged();
+  }
+
+  /** A rebuilt index would download the file again. */
+  private void assertOfflineDeleteIsPublished(String path) throws IOException {
+    beta.getNode().crashNode();
+    beta.getDisk().deleteFile(path);
+    beta.startProcess();
+    cluster.awaitSynced();
+    assertThat(alpha.listEntries()).doesNotContainKey(path);
+  }
+
+  private void restoreWorkingCopy(Restore restore) throws IOException {
+    SimulatedDisk disk = beta.getDisk();
+    if (restore == Restore.ROLLBACK) {
+      disk.restoreSnapshot(diskImage);
+      return;
+    }
+    if (restore == Restore.COPY) {
+      disk.replaceRoot();
+    }
+    for (Map.Entry<String, byte[]> file : backup.entrySet()) {
+      if (restore != Restore.ADD_MISSING || disk.statPath(file.getKey()) == null) {
+        disk.writeFile(file.getKey(), file.getValue());
+      }
+    }
+  }
+
+  private void backdateFile(String path) throws IOException {
+    try (FileHandle file = beta.getDisk().openFile(path, FileSystem.OpenMode.READ_WRITE)) {
+      file.setAttributes(1_000_000_000, false);
+    }
+  }
+
+  private Map<String, byte[]> readFiles() throws IOException {
+    Map<String, byte[]> files = new TreeMap<>();
+    for (Map.Entry<String, FileStat> entry : beta.getDisk().listRecursively().entrySet()) {
+      if (entry.getValue().type() == FileStat.Type.FILE) {
+        files.put(entry.getKey(), beta.getDisk().readFile(entry.getKey()));
+      }
+    }
+    return files;
+  }
+
+  private static boolean isPrivate(String path) {
+    return path.startsWith(".flette/");
+  }
+}
