@@ -1,15 +1,10 @@
 package no.flette.device;
 
-import java.util.ArrayList;
-import no.flette.platform.Resources;
-import no.flette.device.index.DamagedStores;
-import java.util.Arrays;
-import no.flette.device.disk.RestoredBackupException;
-import no.flette.platform.Errors;
-import no.flette.platform.store.StoreDamagedException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +14,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import no.flette.core.PathKeys;
 import no.flette.device.DeviceApi.Status;
+import no.flette.device.disk.RestoredBackupException;
 import no.flette.device.history.HistoryApi;
+import no.flette.device.index.DamagedStores;
 import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.QueueBudgets;
 import no.flette.grid.FolderId;
@@ -27,13 +24,16 @@ import no.flette.grid.client.GridClient;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.Environment;
+import no.flette.platform.Errors;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
+import no.flette.platform.Resources;
 import no.flette.platform.Scheduler;
 import no.flette.platform.Workers;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.net.Network;
 import no.flette.platform.store.KeyValueStore;
+import no.flette.platform.store.StoreDamagedException;
 
 /** A device: the folders it syncs and its connection to the grid. Confined to its event loop. */
 public final class Device implements DeviceApi, Closeable {
@@ -89,7 +89,15 @@ public final class Device implements DeviceApi, Closeable {
             new TransferSlots(scheduler),
             new TransferSlots(scheduler),
             QueueBudgets.createDefault());
-    KeyValueStore settings = DamagedStores.openStore(stores, SETTINGS_STORE_NAME, () -> stores.salvageRows(SETTINGS_STORE_NAME, PAUSED_KEY, Arrays.copyOf(PAUSED_KEY, PAUSED_KEY.length + 1)));
+    KeyValueStore settings =
+        DamagedStores.openStore(
+            stores,
+            SETTINGS_STORE_NAME,
+            () ->
+                stores.salvageRows(
+                    SETTINGS_STORE_NAME,
+                    PAUSED_KEY,
+                    Arrays.copyOf(PAUSED_KEY, PAUSED_KEY.length + 1)));
     FolderTable folders = new FolderTable(shared, identity, membership, stores, settings);
     Device device = new Device(scheduler, membership, grid, settings, folders);
     folders.followMembership();
@@ -102,7 +110,8 @@ public final class Device implements DeviceApi, Closeable {
 
   /** Returns whether a new start overcomes the {@code failure} that stopped the event loop. */
   public static boolean isResolvedByRestart(Throwable failure) {
-    return Errors.findCause(failure, StoreDamagedException.class).isPresent() || Errors.findCause(failure, RestoredBackupException.class).isPresent();
+    return Errors.findCause(failure, StoreDamagedException.class).isPresent()
+        || Errors.findCause(failure, RestoredBackupException.class).isPresent();
   }
 
   /** Returns the name of the store that holds a folder's index. */

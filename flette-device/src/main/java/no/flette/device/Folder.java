@@ -78,7 +78,8 @@ final class Folder implements Closeable {
   void openFolder() {
     Scheduler scheduler = shared.environment().scheduler();
     scheduler.observeFuture(
-        new FolderOpener(shared.environment(), root, access, index).openWorkingCopy(reason -> problem = reason),
+        new FolderOpener(shared.environment(), root, access, index)
+            .openWorkingCopy(reason -> problem = reason),
         this::startSync,
         this::retryOpen);
   }

@@ -1,34 +1,35 @@
 package no.flette.device;
 
-import no.flette.device.recovery.MarkerRotation;
-import no.flette.grid.trust.FolderAccess;
-import no.flette.device.disk.RootEvidence;
-import no.flette.device.disk.DisplacedName;
-import no.flette.core.DotSet;
-import org.slf4j.LoggerFactory;
-import java.util.List;
-import no.flette.device.disk.WorkingCopy;
-import no.flette.device.disk.PrivateArea;
-import no.flette.platform.fs.FileSystem;
-import no.flette.device.index.SpooledFile;
-import java.util.stream.Stream;
-import no.flette.device.recovery.RestoreCompletion;
-import no.flette.device.disk.RootMarker;
-import no.flette.device.disk.Orphans;
-import no.flette.device.disk.RestoredBackupException;
-import no.flette.device.index.IndexMetadata;
-import no.flette.platform.Scheduler;
-import java.util.concurrent.CompletableFuture;
-import no.flette.platform.Environment;
+import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import no.flette.platform.Lane;
-import no.flette.device.index.FolderIndex;
-import java.util.Collections;
+import java.util.stream.Stream;
+import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
+import no.flette.device.disk.DisplacedName;
+import no.flette.device.disk.Orphans;
+import no.flette.device.disk.PrivateArea;
+import no.flette.device.disk.RestoredBackupException;
+import no.flette.device.disk.RootEvidence;
+import no.flette.device.disk.RootMarker;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.IndexMetadata;
+import no.flette.device.index.SpooledFile;
+import no.flette.device.recovery.MarkerRotation;
+import no.flette.device.recovery.RestoreCompletion;
+import no.flette.grid.trust.FolderAccess;
+import no.flette.platform.Environment;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileSystem;
+import org.slf4j.LoggerFactory;
+
 /** Ties a folder's index to its root before anything is scanned or installed. */
 final class FolderOpener {
   private final Environment environment;
@@ -54,17 +55,23 @@ final class FolderOpener {
    * @param onDelay receives the reason if the opening has to wait
    */
   CompletableFuture<WorkingCopy> openWorkingCopy(Consumer<String> onDelay) {
-    return readEvidence().thenCompose(evidence -> {
-      Optional<String> sign = evidence.findRestoreSign(metadata.getRootMarkers(), metadata.getRootIdentity());
-      if (sign.isEmpty() || metadata.getRootMarkers().isEmpty()) {
-        return attachRoot(evidence, sign.isPresent());
-      }
-      LoggerFactory.getLogger(FolderOpener.class).warn("folder {}: rebuilding the index after a restore: {}", folder.name(), sign.get());
-      onDelay.accept("a backup was restored; syncing resumes when its files stop changing");
-      return RestoreCompletion.awaitCompletion(environment, root)
-          .thenCompose(_ -> readEvidence())
-          .thenCompose(restored -> attachRoot(restored, restored.identity() != null || !restored.markerNames().isEmpty()));
-    });
+    return readEvidence()
+        .thenCompose(evidence -> {
+          Optional<String> sign =
+              evidence.findRestoreSign(metadata.getRootMarkers(), metadata.getRootIdentity());
+          if (sign.isEmpty() || metadata.getRootMarkers().isEmpty()) {
+            return attachRoot(evidence, sign.isPresent());
+          }
+          LoggerFactory.getLogger(FolderOpener.class)
+              .warn(
+                  "folder {}: rebuilding the index after a restore: {}", folder.name(), sign.get());
+          onDelay.accept("a backup was restored; syncing resumes when its files stop changing");
+          return RestoreCompletion.awaitCompletion(environment, root)
+              .thenCompose(_ -> readEvidence())
+              .thenCompose(restored ->
+                  attachRoot(
+                      restored, restored.identity() != null || !restored.markerNames().isEmpty()));
+        });
   }
 
   /**
@@ -72,30 +79,39 @@ final class FolderOpener {
    * that rename, so a power loss must not bring it back.
    */
   private CompletableFuture<RootEvidence> readEvidence() {
-    return scheduler.offloadWork(Lane.INTERACTIVE, () -> {
-      RootEvidence evidence = RootMarker.readEvidence(root, folder.id());
-      if (!evidence.markerNames().isEmpty()) {
-        root.syncPaths(List.of(PathKeys.METADATA_DIRECTORY));
-      }
-      return evidence;
-    });
+    return scheduler.offloadWork(
+        Lane.INTERACTIVE,
+        () -> {
+          RootEvidence evidence = RootMarker.readEvidence(root, folder.id());
+          if (!evidence.markerNames().isEmpty()) {
+            root.syncPaths(List.of(PathKeys.METADATA_DIRECTORY));
+          }
+          return evidence;
+        });
   }
 
   private CompletableFuture<WorkingCopy> attachRoot(RootEvidence evidence, boolean isRestored) {
     // An index that has recorded no file cannot take an empty root for a delete.
-    if (!isRestored && evidence.markerNames().isEmpty() && !index.listEntriesAfter("", 1).isEmpty()) {
+    if (!isRestored
+        && evidence.markerNames().isEmpty()
+        && !index.listEntriesAfter("", 1).isEmpty()) {
       return CompletableFuture.failedFuture(RootMarker.createMissingError());
     }
     boolean isKnown = !isRestored && !evidence.markerNames().isEmpty();
-    String newName = RootMarker.createName(folder.id(),
-        Stream.concat(evidence.markerNames().stream(), metadata.getRootMarkers().stream()).toList(), environment.random());
+    String newName =
+        RootMarker.createName(
+            folder.id(),
+            Stream.concat(evidence.markerNames().stream(), metadata.getRootMarkers().stream())
+                .toList(),
+            environment.random());
     if (!isKnown) {
       List<SpooledFile> saves = listUnpublishedSaves(evidence);
       index.resetIndex();
       saves.forEach(index.getJournal()::putSpooled);
     }
     // A crash may leave either name on disk, so the index accepts both until the rename is durable.
-    metadata.setRootMarkers(isKnown ? List.of(evidence.markerNames().getFirst(), newName) : List.of(newName));
+    metadata.setRootMarkers(
+        isKnown ? List.of(evidence.markerNames().getFirst(), newName) : List.of(newName));
     Set<String> usedPaths = new HashSet<>();
     index
         .getJournal()
@@ -113,7 +129,8 @@ final class FolderOpener {
                   if (!isKnown) {
                     Orphans.preservePrivateArea(root, usedPaths, environment.random());
                   }
-                  RootMarker marker = new RootMarker(root, folder.id(), evidence, newName, this::stopDevice);
+                  RootMarker marker =
+                      new RootMarker(root, folder.id(), evidence, newName, this::stopDevice);
                   PrivateArea.prepareDirectories(root, usedPaths);
                   return marker;
                 }))
@@ -137,7 +154,16 @@ final class FolderOpener {
     }
     // A restored file is no successor of a spooled save, so each becomes a concurrent version.
     return evidence.isOlderThan(metadata.getRootMarkers())
-        ? files.stream().map(file -> new SpooledFile(file.sequence(), file.path(), file.spoolPath(), file.snapshot(), file.diskName(), DotSet.EMPTY)).toList()
+        ? files.stream()
+            .map(file ->
+                new SpooledFile(
+                    file.sequence(),
+                    file.path(),
+                    file.spoolPath(),
+                    file.snapshot(),
+                    file.diskName(),
+                    DotSet.EMPTY))
+            .toList()
         : List.of();
   }
 

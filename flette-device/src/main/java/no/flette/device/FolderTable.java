@@ -1,7 +1,5 @@
 package no.flette.device;
 
-import org.jspecify.annotations.Nullable;
-import no.flette.device.index.DamagedStores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -12,12 +10,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.device.filter.Selection;
 import no.flette.device.history.MassDeletes;
+import no.flette.device.index.DamagedStores;
 import no.flette.device.index.FolderIndex;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.store.KeyValueStore;
+import org.jspecify.annotations.Nullable;
 
 /** A device's folders. One that is not shared with the device opens when a grant arrives. */
 final class FolderTable {
@@ -35,7 +35,8 @@ final class FolderTable {
 
   private @Nullable String suspensionReason;
 
- FolderTable(Folder.Shared shared,
+  FolderTable(
+      Folder.Shared shared,
       Identity identity,
       MembershipStore membership,
       KeyValueStore.Factory stores,
@@ -80,7 +81,7 @@ final class FolderTable {
     PendingFolder folder = new PendingFolder(root, selection, new CompletableFuture<>());
     FolderAccess access = accessByName.get(name);
     if (access == null || suspensionReason != null) {
- pendingFolders.put(name, folder);
+      pendingFolders.put(name, folder);
     } else {
       openFolder(access, folder);
     }
@@ -115,9 +116,9 @@ final class FolderTable {
   }
 
   private Optional<String> findAccessProblem(String name) {
- if (suspensionReason != null) {
- return Optional.of(suspensionReason);
- }
+    if (suspensionReason != null) {
+      return Optional.of(suspensionReason);
+    }
     if (membership.getMembership().findMember(identity.getFingerprint()).isEmpty()) {
       return Optional.of("device '" + shared.deviceName() + "' is revoked");
     }

@@ -3,6 +3,7 @@ package no.flette.platform;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+
 /** Closes groups of resources. */
 public final class Resources {
   private Resources() {}

@@ -47,7 +47,7 @@ public final class SimulatedNode {
   private OperationHook operationHook = OperationHook.NONE;
   private Predicate<RuntimeException> isExpectedExit = _ -> false;
   private Predicate<RuntimeException> isRestartRequest = _ -> false;
- private Runnable startProgram = () -> {};
+  private Runnable startProgram = () -> {};
   private DelayRange workDelay = DEFAULT_WORK_DELAY;
   private long wallOffsetMillis;
   private long bootNanos;
@@ -155,7 +155,8 @@ public final class SimulatedNode {
   }
 
   /** Models a daemon that runs {@code startProgram} after a matching exception escapes a task. */
-  public void setRestartPolicy(Predicate<RuntimeException> isRestartRequest, Runnable startProgram) {
+  public void setRestartPolicy(
+      Predicate<RuntimeException> isRestartRequest, Runnable startProgram) {
     this.isRestartRequest = isRestartRequest;
     this.startProgram = startProgram;
   }
@@ -241,14 +242,14 @@ public final class SimulatedNode {
 
   void handleEscapedException(RuntimeException error) {
     boolean isRestart = isRestartRequest.test(error);
- if (!isRestart && !isExpectedExit.test(error)) {
+    if (!isRestart && !isExpectedExit.test(error)) {
       throw new AssertionError("defect on " + name + ": " + error, error);
     }
     world.traceMessage(name + " exits: " + error.getMessage());
- crashNode();
- if (isRestart) {
- process.execute(startProgram);
- }
+    crashNode();
+    if (isRestart) {
+      process.execute(startProgram);
+    }
   }
 
   private void replaceProcess(boolean isPowerLoss) {

@@ -1,43 +1,30 @@
 package no.flette.cli.daemon;
 
-import no.flette.cli.home.HomeReserve;
-import no.flette.platform.Futures;
-import no.flette.cli.home.DiskSpace;
-import no.flette.cli.home.NodeKind;
-import no.flette.platform.store.StoreDamagedException;
-import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
-import no.flette.device.Device;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import no.flette.cli.api.LocalApiServer;
-import no.flette.cli.api.LoopBridge;
-import no.flette.cli.home.DaemonInfo.ApiEndpoint;
+import no.flette.cli.home.DiskSpace;
 import no.flette.cli.home.Home;
 import no.flette.cli.home.HomeLock;
+import no.flette.cli.home.HomeReserve;
 import no.flette.cli.home.LastFailure;
-import no.flette.cli.monitor.Monitor;
-import no.flette.grid.trust.Identity;
-import no.flette.grid.trust.MembershipStore;
+import no.flette.cli.home.NodeKind;
+import no.flette.device.Device;
 import no.flette.platform.Errors;
-import no.flette.platform.EventLoop;
-import no.flette.platform.fs.FileSystem;
+import no.flette.platform.Futures;
 import no.flette.platform.fs.FileSystems;
 import no.flette.platform.net.NettyNetwork;
 import no.flette.platform.store.SqliteLibrary;
-import org.jspecify.annotations.Nullable;
+import no.flette.platform.store.StoreDamagedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,8 +81,8 @@ public final class Daemon implements Closeable {
         current = successor.loadNode();
       }
     } finally {
- // The hook would replace the exit code of the failure.
- Runtime.getRuntime().removeShutdownHook(stopHook);
+      // The hook would replace the exit code of the failure.
+      Runtime.getRuntime().removeShutdownHook(stopHook);
     }
   }
 
@@ -156,12 +143,15 @@ public final class Daemon implements Closeable {
 
   private Optional<Node.Loader> findRecovery(Throwable failure) throws IOException {
     if (home.getNodeKind() != NodeKind.DEVICE) {
-      return Errors.findCause(failure, StoreDamagedException.class).map(_ -> () -> ServerNode.loadNode(home));
+      return Errors.findCause(failure, StoreDamagedException.class)
+          .map(_ -> () -> ServerNode.loadNode(home));
     }
     if (Device.isResolvedByRestart(failure)) {
       return Optional.of(() -> DeviceNode.loadNode(home));
     }
-    return DiskSpace.isCausedByFullDisk(home, failure) ? Optional.of(() -> DeviceNode.loadNode(home, true)) : Optional.empty();
+    return DiskSpace.isCausedByFullDisk(home, failure)
+        ? Optional.of(() -> DeviceNode.loadNode(home, true))
+        : Optional.empty();
   }
 
   private void haltUnlessRecoverable(Throwable failure) {
@@ -183,10 +173,10 @@ public final class Daemon implements Closeable {
           Runtime.getRuntime().halt(EXIT_FAILURE);
         });
     try {
- synchronized (this) {
- close();
- Runtime.getRuntime().halt(0);
- }
+      synchronized (this) {
+        close();
+        Runtime.getRuntime().halt(0);
+      }
     } catch (IOException error) {
       LOGGER.error("the node did not stop cleanly", error);
       Runtime.getRuntime().halt(EXIT_FAILURE);
@@ -194,14 +184,14 @@ public final class Daemon implements Closeable {
   }
 
   /**
-   * Halts the process without an orderly stop, so that state that may be wrong never
-   * reaches the disk. An I/O error is no defect, so it gets no stack trace.
+   * Halts the process without an orderly stop, so that state that may be wrong never reaches the
+   * disk. An I/O error is no defect, so it gets no stack trace.
    */
   private void haltProcess(Throwable failure) {
     try {
       if (failure instanceof UncheckedIOException
           && failure.getCause() instanceof IOException error) {
-        
+
         String message =
             Errors.describeError(error)
                 + "; correct that, or free space if the disk is full, and start the daemon again";

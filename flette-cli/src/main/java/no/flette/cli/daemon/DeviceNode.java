@@ -1,33 +1,32 @@
 package no.flette.cli.daemon;
 
-import no.flette.cli.home.HomeReserve;
-import no.flette.platform.Futures;
-import no.flette.cli.home.DiskSpace;
-import no.flette.cli.home.NodeKind;
-import java.time.Duration;
-import java.util.List;
-import no.flette.platform.Lane;
-import no.flette.platform.Scheduler;
-import no.flette.platform.Workers;
-import no.flette.cli.api.ApiMessages;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import no.flette.cli.api.ApiMessages;
 import no.flette.cli.api.DeviceRoutes;
 import no.flette.cli.api.LocalApiServer;
 import no.flette.cli.api.PageRoutes;
 import no.flette.cli.home.DeviceSettings;
+import no.flette.cli.home.DiskSpace;
 import no.flette.cli.home.Home;
+import no.flette.cli.home.HomeReserve;
 import no.flette.cli.monitor.Monitor;
 import no.flette.cli.monitor.NodeReports;
 import no.flette.device.Device;
 import no.flette.device.DeviceConfig;
 import no.flette.grid.coding.CodingWarmUp;
 import no.flette.grid.inspect.GridInspector;
+import no.flette.platform.Futures;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import no.flette.platform.Workers;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.FileSystems;
 import no.flette.platform.net.BandwidthLimit;
@@ -39,17 +38,26 @@ import no.flette.platform.store.SqliteStore;
  * @param isSuspended whether the folders stay closed until the disk has space
  */
 public record DeviceNode(
-    Home home, DeviceSettings settings, boolean isSuspended, CompletableFuture<Node.Loader> successor) implements Node {
+    Home home,
+    DeviceSettings settings,
+    boolean isSuspended,
+    CompletableFuture<Node.Loader> successor)
+    implements Node {
   private static final int MAX_WARM_UP_DELAY_SECONDS = 10;
- private static final Duration SPACE_POLL_INTERVAL = Duration.ofSeconds(2);
- private static final Duration RESERVE_POLL_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration SPACE_POLL_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration RESERVE_POLL_INTERVAL = Duration.ofMinutes(1);
 
   public static DeviceNode loadNode(Home home) throws IOException {
-    return new DeviceNode(home, DeviceSettings.readSettings(home), DiskSpace.isDiskFull(home), new CompletableFuture<>());
+    return new DeviceNode(
+        home,
+        DeviceSettings.readSettings(home),
+        DiskSpace.isDiskFull(home),
+        new CompletableFuture<>());
   }
 
   static DeviceNode loadNode(Home home, boolean isSuspended) throws IOException {
-    return new DeviceNode(home, DeviceSettings.readSettings(home), isSuspended, new CompletableFuture<>());
+    return new DeviceNode(
+        home, DeviceSettings.readSettings(home), isSuspended, new CompletableFuture<>());
   }
 
   @Override
@@ -69,20 +77,25 @@ public record DeviceNode(
             new BandwidthLimit(settings.uploadBytesPerSecond()),
             new BandwidthLimit(settings.downloadBytesPerSecond()));
     DeviceConfig config = new DeviceConfig(settings.selectionsByFolderName());
- Device device = Device.startDevice(
+    Device device =
+        Device.startDevice(
             context.environment(),
             context.network(),
             context.identity(),
             context.membership(),
-            context.trackStores().apply(SqliteStore.createCompactingFactory(home.getStateDirectory())),
- isSuspended ? Map.of() : roots, config);
+            context
+                .trackStores()
+                .apply(SqliteStore.createCompactingFactory(home.getStateDirectory())),
+            isSuspended ? Map.of() : roots,
+            config);
     if (isSuspended) {
       device.suspendFolders(DiskSpace.describeFullDisk(home));
       for (Map.Entry<String, FileSystem> root : roots.entrySet()) {
         device.addFolder(root.getKey(), root.getValue(), config);
       }
     }
-    pollDiskSpace(context.environment().scheduler(), isSuspended ? SPACE_POLL_INTERVAL : Duration.ZERO);
+    pollDiskSpace(
+        context.environment().scheduler(), isSuspended ? SPACE_POLL_INTERVAL : Duration.ZERO);
     // The warm-up would take the compiler threads from the scans.
     var _ =
         device
@@ -101,16 +114,15 @@ public record DeviceNode(
             context.loop()));
     routes.put(
         "POST reload",
-        new SettingsReloader(
-            home,
-            settings,
-            device,
-            context.loop(), this::requestRestart));
+        new SettingsReloader(home, settings, device, context.loop(), this::requestRestart));
     for (String route : List.of("POST pause", "POST resume")) {
-      routes.computeIfPresent(route, (_, handler) -> request -> {
-        HomeReserve.runWithReserve(home, () -> handler.handleRequest(request));
-        return new ApiMessages.Empty();
-      });
+      routes.computeIfPresent(
+          route,
+          (_, handler) ->
+              request -> {
+                HomeReserve.runWithReserve(home, () -> handler.handleRequest(request));
+                return new ApiMessages.Empty();
+              });
     }
     Monitor monitor =
         new Monitor(
@@ -118,7 +130,12 @@ public record DeviceNode(
             () -> CompletableFuture.completedFuture(NodeReports.describeDevice(device.getStatus())),
             settings.metricsAddress());
     return new Running(
-        device, routes, monitor, isSuspended ? DiskSpace.describeFullDisk(home) : "device syncing folders " + String.join(", ", roots.keySet()));
+        device,
+        routes,
+        monitor,
+        isSuspended
+            ? DiskSpace.describeFullDisk(home)
+            : "device syncing folders " + String.join(", ", roots.keySet()));
   }
 
   /** Opens the folders even on a full disk, because a new selection may free space. */
@@ -130,15 +147,21 @@ public record DeviceNode(
   }
 
   private void pollDiskSpace(Scheduler scheduler, Duration delay) {
-    Workers.Action poll = () -> {
-      if (!isSuspended) {
-        HomeReserve.fillReserve(home);
-      } else if (!DiskSpace.isDiskFull(home)) {
-        requestRestart();
-      }
-    };
-    scheduler.scheduleTask(delay, () -> scheduler.observeFuture(
-        Futures.ignoreIoFailure(Workers.runAction(scheduler, Lane.BULK, poll)),
-        _ -> pollDiskSpace(scheduler, isSuspended ? SPACE_POLL_INTERVAL : RESERVE_POLL_INTERVAL)));
+    Workers.Action poll =
+        () -> {
+          if (!isSuspended) {
+            HomeReserve.fillReserve(home);
+          } else if (!DiskSpace.isDiskFull(home)) {
+            requestRestart();
+          }
+        };
+    scheduler.scheduleTask(
+        delay,
+        () ->
+            scheduler.observeFuture(
+                Futures.ignoreIoFailure(Workers.runAction(scheduler, Lane.BULK, poll)),
+                _ ->
+                    pollDiskSpace(
+                        scheduler, isSuspended ? SPACE_POLL_INTERVAL : RESERVE_POLL_INTERVAL)));
   }
 }

@@ -1,11 +1,10 @@
 package no.flette.cli.daemon;
 
-import java.util.function.UnaryOperator;
-import no.flette.platform.store.KeyValueStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import no.flette.cli.api.LocalApiServer;
 import no.flette.cli.api.LoopBridge;
 import no.flette.cli.monitor.Monitor;
@@ -13,6 +12,7 @@ import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.Environment;
 import no.flette.platform.net.NettyNetwork;
+import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a daemon that differs between a server and a device. */
@@ -28,7 +28,7 @@ public interface Node {
       Identity identity,
       MembershipStore membership,
       LoopBridge loop,
- UnaryOperator<KeyValueStore.Factory> trackStores) {}
+      UnaryOperator<KeyValueStore.Factory> trackStores) {}
 
   /**
    * A node that is serving.

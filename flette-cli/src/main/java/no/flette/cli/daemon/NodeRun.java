@@ -1,34 +1,35 @@
 package no.flette.cli.daemon;
 
-import no.flette.cli.home.DaemonInfo.ApiEndpoint;
-import no.flette.cli.home.HomeLock;
-import java.util.Map;
-import java.util.HashMap;
-import no.flette.platform.Futures;
-import java.util.concurrent.CopyOnWriteArrayList;
-import no.flette.grid.trust.MembershipStore;
-import java.util.concurrent.CompletionException;
-import java.io.IOException;
-import no.flette.cli.home.LastFailure;
-import org.slf4j.LoggerFactory;
-import no.flette.platform.net.NettyNetwork;
-import no.flette.grid.trust.Identity;
-import no.flette.platform.store.KeyValueStore;
-import java.util.List;
-import no.flette.cli.monitor.Monitor;
-import no.flette.cli.api.LoopBridge;
 import java.io.Closeable;
-import java.util.ArrayList;
-import no.flette.platform.Resources;
-import no.flette.platform.EventLoop;
-import no.flette.cli.api.LocalApiServer;
-import org.jspecify.annotations.Nullable;
+import java.io.IOException;
 import java.io.UncheckedIOException;
-import no.flette.platform.fs.FileSystem;
-import no.flette.cli.home.Home;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import no.flette.cli.api.LocalApiServer;
+import no.flette.cli.api.LoopBridge;
+import no.flette.cli.home.DaemonInfo.ApiEndpoint;
+import no.flette.cli.home.Home;
+import no.flette.cli.home.HomeLock;
+import no.flette.cli.home.LastFailure;
+import no.flette.cli.monitor.Monitor;
+import no.flette.grid.trust.Identity;
+import no.flette.grid.trust.MembershipStore;
+import no.flette.platform.EventLoop;
+import no.flette.platform.Futures;
+import no.flette.platform.Resources;
+import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.FileSystems;
+import no.flette.platform.net.NettyNetwork;
+import no.flette.platform.store.KeyValueStore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
 /** One run of a {@link Node}: its event loop, network, stores and local API. */
 final class NodeRun implements Closeable {
   /** In the order in which they are closed. */
@@ -92,7 +93,8 @@ final class NodeRun implements Closeable {
       try (service) {
         abandonStores();
       } catch (IOException | UncheckedIOException closeError) {
-        LoggerFactory.getLogger(NodeRun.class).debug("a failed node did not close cleanly", closeError);
+        LoggerFactory.getLogger(NodeRun.class)
+            .debug("a failed node did not close cleanly", closeError);
       }
     }
   }
@@ -105,7 +107,8 @@ final class NodeRun implements Closeable {
 
   /** Unlike {@link LoopBridge#runOperation}, also returns if the loop fails. */
   private <T> T runOnLoop(LoopBridge.Operation<T> operation) throws IOException {
-    CompletableFuture<T> result = loop.startOperation(() -> CompletableFuture.completedFuture(operation.run()));
+    CompletableFuture<T> result =
+        loop.startOperation(() -> CompletableFuture.completedFuture(operation.run()));
     var _ = failure.thenAccept(result::completeExceptionally);
     try {
       return result.join();
@@ -132,7 +135,8 @@ final class NodeRun implements Closeable {
     return resource;
   }
 
-  private record TrackingFactory(KeyValueStore.Factory factory, List<KeyValueStore> opened) implements KeyValueStore.Factory {
+  private record TrackingFactory(KeyValueStore.Factory factory, List<KeyValueStore> opened)
+      implements KeyValueStore.Factory {
     @Override
     public KeyValueStore openStore(String name) throws IOException {
       KeyValueStore store = factory.openStore(name);
@@ -141,7 +145,8 @@ final class NodeRun implements Closeable {
     }
 
     @Override
-    public List<KeyValueStore.Row> salvageRows(String name, byte[] fromKey, byte[] toKey) throws IOException {
+    public List<KeyValueStore.Row> salvageRows(String name, byte[] fromKey, byte[] toKey)
+        throws IOException {
       return factory.salvageRows(name, fromKey, toKey);
     }
 

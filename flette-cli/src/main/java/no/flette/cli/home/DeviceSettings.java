@@ -105,7 +105,8 @@ public record DeviceSettings(
     replaceValues(home, name, Map.of());
   }
 
-  private static void replaceValues(Home home, String name, Map<String, String> values) throws IOException {
+  private static void replaceValues(Home home, String name, Map<String, String> values)
+      throws IOException {
     ConfigFile config = ConfigFile.readFile(home.getConfigFile(NodeKind.DEVICE), KEYS);
     HomeReserve.runWithReserve(home, () -> config.replaceNamedValues(name, values));
   }

@@ -1,11 +1,11 @@
 package no.flette.cli.home;
 
-import no.flette.platform.Errors;
-import no.flette.platform.fs.NoSpaceException;
-import java.io.UncheckedIOException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import no.flette.platform.Errors;
+import no.flette.platform.fs.NoSpaceException;
 
 /** The free space that a device needs in its home. The daemon and its clients measure it alike. */
 public final class DiskSpace {
@@ -21,7 +21,8 @@ public final class DiskSpace {
   /** The JDK and SQLite report some writes to a full disk only as general I/O errors. */
   public static boolean isCausedByFullDisk(Home home, Throwable failure) throws IOException {
     return Errors.findCause(failure, NoSpaceException.class).isPresent()
-        || ((failure instanceof IOException || failure instanceof UncheckedIOException) && isDiskFull(home));
+        || ((failure instanceof IOException || failure instanceof UncheckedIOException)
+            && isDiskFull(home));
   }
 
   public static String describeFullDisk(Home home) {

@@ -1,12 +1,13 @@
 package no.flette.cli.home;
 
-import org.slf4j.LoggerFactory;
-import java.nio.file.Files;
+import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
-import java.io.IOException;
 import no.flette.platform.Workers;
+import org.slf4j.LoggerFactory;
+
 /** A file in a device's home whose space lets the daemon and its commands write on a full disk. */
 public final class HomeReserve {
   private static final int FULL_BYTES = 4 << 20;

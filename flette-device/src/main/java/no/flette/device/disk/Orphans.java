@@ -1,17 +1,17 @@
 package no.flette.device.disk;
 
-import no.flette.platform.fs.FileOperations;
-import java.util.TreeSet;
-import java.util.Collections;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import no.flette.core.PathKeys;
 import no.flette.device.index.Snapshot;
 import no.flette.platform.fs.DirectoryEntry;
+import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 
@@ -28,8 +28,12 @@ public record Orphans(List<String> paths, List<Save> saves) {
   public record Save(String orphanPath, DisplacedName name, Snapshot snapshot) {}
 
   /** Moves the private files that are not in {@code usedPaths} aside. */
-  public static void preservePrivateArea(FileSystem fileSystem, Set<String> usedPaths, RandomGenerator random) throws IOException {
-    String directory = PathKeys.joinPath(PathKeys.METADATA_DIRECTORY, NAME_PREFIX + HexFormat.of().toHexDigits(random.nextLong()));
+  public static void preservePrivateArea(
+      FileSystem fileSystem, Set<String> usedPaths, RandomGenerator random) throws IOException {
+    String directory =
+        PathKeys.joinPath(
+            PathKeys.METADATA_DIRECTORY,
+            NAME_PREFIX + HexFormat.of().toHexDigits(random.nextLong()));
     Set<String> changedDirectories = new TreeSet<>();
     for (String path : PrivateArea.listFiles(fileSystem)) {
       if (!usedPaths.contains(path)) {

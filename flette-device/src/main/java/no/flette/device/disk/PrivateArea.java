@@ -1,7 +1,7 @@
 package no.flette.device.disk;
 
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
@@ -61,7 +61,6 @@ public final class PrivateArea {
     fileSystem.syncPaths(List.of(ROOT, PathKeys.METADATA_DIRECTORY));
   }
 
-
   /** Deletes private files. One that remains is only garbage, which the next start retries. */
   static void discardFiles(FileSystem fileSystem, Collection<String> privatePaths) {
     for (String path : privatePaths) {
@@ -78,14 +77,15 @@ public final class PrivateArea {
     }
   }
 
-  
   static List<String> listFiles(FileSystem fileSystem) throws IOException {
     List<String> paths = new ArrayList<>();
 
     for (int index = 0; index <= BULK_DIRECTORY_COUNT; index++) {
       String directory = getDirectory(index);
       if (fileSystem.statPath(directory) != null) {
-        fileSystem.listDirectory(directory).forEach(entry -> paths.add(PathKeys.joinPath(directory, entry.name())));
+        fileSystem
+            .listDirectory(directory)
+            .forEach(entry -> paths.add(PathKeys.joinPath(directory, entry.name())));
       }
     }
     return paths;

@@ -1,6 +1,7 @@
 package no.flette.device.disk;
 
 import java.io.IOException;
+
 /** A backup was restored into a running folder. Its device must restart, and then catches up. */
 public final class RestoredBackupException extends IOException {
   private static final long serialVersionUID = 1;

@@ -1,10 +1,11 @@
 package no.flette.device.disk;
 
-import no.flette.device.index.RootIdentity;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Optional;
 import no.flette.core.PathKeys;
+import no.flette.device.index.RootIdentity;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the names and files in {@code .flette} show about a working copy.
  *
@@ -12,24 +13,30 @@ import no.flette.core.PathKeys;
  * @param foreignNames the root markers of other folders or format versions
  * @param identity null if the identity file is missing
  */
-public record RootEvidence(List<String> markerNames, List<String> foreignNames, @Nullable RootIdentity identity) {
+public record RootEvidence(
+    List<String> markerNames, List<String> foreignNames, @Nullable RootIdentity identity) {
   /**
    * Returns why this working copy and an index are from different moments, if they are.
    *
    * @param expectedNames the marker names that the index accepts
    * @param expectedIdentity null if the index has not recorded one yet
    */
-  public Optional<String> findRestoreSign(List<String> expectedNames, @Nullable RootIdentity expectedIdentity) {
+  public Optional<String> findRestoreSign(
+      List<String> expectedNames, @Nullable RootIdentity expectedIdentity) {
     if (!expectedNames.containsAll(markerNames) || markerNames.size() > 1) {
-      return Optional.of("the root markers are " + markerNames + "; expected one of " + expectedNames);
+      return Optional.of(
+          "the root markers are " + markerNames + "; expected one of " + expectedNames);
     }
-    boolean isCopy = expectedIdentity != null && (identity == null ? !markerNames.isEmpty() : identity.isCopyOf(expectedIdentity));
+    boolean isCopy =
+        expectedIdentity != null
+            && (identity == null ? !markerNames.isEmpty() : identity.isCopyOf(expectedIdentity));
     return isCopy ? Optional.of(PathKeys.METADATA_DIRECTORY + " is a copy") : Optional.empty();
   }
 
   /** Returns whether a restore brought back older files than an index with these marker names. */
   public boolean isOlderThan(List<String> expectedNames) {
-    return !markerNames.isEmpty() && !expectedNames.isEmpty()
+    return !markerNames.isEmpty()
+        && !expectedNames.isEmpty()
         && markerNames.getFirst().compareTo(expectedNames.getFirst()) < 0
         && markerNames.getLast().compareTo(expectedNames.getLast()) <= 0;
   }

@@ -1,23 +1,24 @@
 package no.flette.device.disk;
 
-import no.flette.platform.fs.FileStat;
-import no.flette.grid.FolderId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import no.flette.platform.fs.FileSystem;
-import no.flette.device.index.RootIdentity;
-import java.util.regex.Matcher;
-import no.flette.platform.fs.FileOperations;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import java.util.random.RandomGenerator;
-import java.util.regex.Pattern;
-import java.util.HexFormat;
-import java.io.IOException;
 import java.util.function.Consumer;
-import java.util.Collections;
+import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import no.flette.core.PathKeys;
-import java.util.ArrayList;
+import no.flette.device.index.RootIdentity;
+import no.flette.grid.FolderId;
+import no.flette.platform.fs.FileOperations;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The file in {@code .flette} whose name ties a working copy to one state of its index. Without it,
  * the root is unmounted or replaced, and nothing in it is evidence of a change.
@@ -28,7 +29,8 @@ import java.util.ArrayList;
  */
 public final class RootMarker {
   private static final String PREFIX = "root-";
-  private static final Pattern NAME = Pattern.compile("root-v2-.+-(?<generation>[0-9a-f]{16})-[0-9a-f]{16}");
+  private static final Pattern NAME =
+      Pattern.compile("root-v2-.+-(?<generation>[0-9a-f]{16})-[0-9a-f]{16}");
 
   private final FileSystem fileSystem;
   private final FolderId folderId;
@@ -41,7 +43,13 @@ public final class RootMarker {
    *
    * @param onRestore is called, on any thread, when {@link #verifyMarker} finds a restore
    */
-  public RootMarker(FileSystem fileSystem, FolderId folderId, RootEvidence evidence, String name, Consumer<RestoredBackupException> onRestore) throws IOException {
+  public RootMarker(
+      FileSystem fileSystem,
+      FolderId folderId,
+      RootEvidence evidence,
+      String name,
+      Consumer<RestoredBackupException> onRestore)
+      throws IOException {
     this.fileSystem = fileSystem;
     this.folderId = folderId;
     this.onRestore = onRestore;
@@ -70,15 +78,23 @@ public final class RootMarker {
   }
 
   /** Returns a new name that sorts after all {@code previousNames}. */
-  public static String createName(FolderId folderId, List<String> previousNames, RandomGenerator random) {
-    long generation = previousNames.stream().map(NAME::matcher).filter(Matcher::matches)
-        .map(matcher -> matcher.group("generation")).filter(Objects::nonNull)
-        .mapToLong(HexFormat::fromHexDigitsToLong).max().orElse(0);
+  public static String createName(
+      FolderId folderId, List<String> previousNames, RandomGenerator random) {
+    long generation =
+        previousNames.stream()
+            .map(NAME::matcher)
+            .filter(Matcher::matches)
+            .map(matcher -> matcher.group("generation"))
+            .filter(Objects::nonNull)
+            .mapToLong(HexFormat::fromHexDigitsToLong)
+            .max()
+            .orElse(0);
     return "root-v2-%s-%016x-%016x".formatted(folderId, generation + 1, random.nextLong());
   }
 
   /** Fails if the root is unreadable or is the working copy of another folder only. */
-  public static RootEvidence readEvidence(FileSystem fileSystem, FolderId folderId) throws IOException {
+  public static RootEvidence readEvidence(FileSystem fileSystem, FolderId folderId)
+      throws IOException {
     return readEvidence(fileSystem, folderId, null);
   }
 
@@ -90,10 +106,10 @@ public final class RootMarker {
   }
 
   public RootIdentity getIdentity() {
- return identity;
- }
+    return identity;
+  }
 
- public String getIdentityPath() {
+  public String getIdentityPath() {
     return getIdentityPath(folderId);
   }
 
@@ -134,34 +150,43 @@ public final class RootMarker {
     identity = evidence.identity();
   }
 
-  private static RootEvidence readEvidence(FileSystem fileSystem, FolderId folderId, @Nullable RootIdentity cached) throws IOException {
+  private static RootEvidence readEvidence(
+      FileSystem fileSystem, FolderId folderId, @Nullable RootIdentity cached) throws IOException {
     RootIdentity identity = readIdentity(fileSystem, folderId, cached);
     List<String> markerNames = new ArrayList<>();
     List<String> foreignNames = new ArrayList<>();
     if (identity != null || fileSystem.statPath(PathKeys.METADATA_DIRECTORY) != null) {
       for (String name : fileSystem.listNames(PathKeys.METADATA_DIRECTORY)) {
         if (name.startsWith(PREFIX)) {
-          boolean isOwn = name.startsWith("root-v2-" + folderId) || name.startsWith("root-v1-" + folderId);
+          boolean isOwn =
+              name.startsWith("root-v2-" + folderId) || name.startsWith("root-v1-" + folderId);
           (isOwn ? markerNames : foreignNames).add(name);
         }
       }
     }
     if (markerNames.isEmpty() && !foreignNames.isEmpty()) {
-      throw new IOException("the root marker " + getPath(foreignNames.getFirst()) + " belongs to another folder or format version");
+      throw new IOException(
+          "the root marker "
+              + getPath(foreignNames.getFirst())
+              + " belongs to another folder or format version");
     }
     Collections.sort(markerNames);
     return new RootEvidence(markerNames, foreignNames, identity);
   }
 
   /** Returns {@code cached} if the file is unchanged, which saves reading the birth time. */
-  private static @Nullable RootIdentity readIdentity(FileSystem fileSystem, FolderId folderId, @Nullable RootIdentity cached) throws IOException {
+  private static @Nullable RootIdentity readIdentity(
+      FileSystem fileSystem, FolderId folderId, @Nullable RootIdentity cached) throws IOException {
     String path = getIdentityPath(folderId);
     FileStat stat = fileSystem.statPath(path);
     if (stat == null) {
       return null;
     }
-    return cached != null && cached.inode() == stat.inode() && cached.changeNanos() == stat.changeNanos()
-        ? cached : new RootIdentity(stat.inode(), stat.changeNanos(), fileSystem.readBirthNanos(path));
+    return cached != null
+            && cached.inode() == stat.inode()
+            && cached.changeNanos() == stat.changeNanos()
+        ? cached
+        : new RootIdentity(stat.inode(), stat.changeNanos(), fileSystem.readBirthNanos(path));
   }
 
   private static String getIdentityPath(FolderId folderId) {

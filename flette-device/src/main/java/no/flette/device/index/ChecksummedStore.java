@@ -1,16 +1,16 @@
 package no.flette.device.index;
 
-import java.util.function.Supplier;
-import no.flette.platform.store.StoreDamagedException;
-import java.util.concurrent.Executor;
-import java.io.UncheckedIOException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import no.flette.platform.store.KeyValueStore;
 import no.flette.platform.store.RowChecksums;
+import no.flette.platform.store.StoreDamagedException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class ChecksummedStore implements KeyValueStore {
   private static final byte[] METADATA_KEY = Table.METADATA.getStartKey();
 
- private final KeyValueStore store;
+  private final KeyValueStore store;
   private final Executor loop;
   private Runnable writeObserver = () -> {};
 
@@ -37,7 +37,9 @@ final class ChecksummedStore implements KeyValueStore {
   /** Stops the device, whose next start rebuilds the index. Returns the error. */
   UncheckedIOException reportDamage(String reason) {
     markDamaged();
-    return stopDevice(new UncheckedIOException(new StoreDamagedException("the folder index is damaged: " + reason)));
+    return stopDevice(
+        new UncheckedIOException(
+            new StoreDamagedException("the folder index is damaged: " + reason)));
   }
 
   @Override
@@ -56,13 +58,13 @@ final class ChecksummedStore implements KeyValueStore {
   @Override
   public void putValue(byte[] key, byte[] value) {
     store.putValue(key, RowChecksums.appendChecksum(key, value));
- reportWrite(key);
+    reportWrite(key);
   }
 
   @Override
   public void deleteKey(byte[] key) {
     store.deleteKey(key);
- reportWrite(key);
+    reportWrite(key);
   }
 
   @Override
@@ -119,7 +121,8 @@ final class ChecksummedStore implements KeyValueStore {
   private byte[] readPayload(byte[] key, byte[] value) {
     int length = RowChecksums.findPayloadLength(key, value);
     if (length < 0) {
-      throw reportDamage("the checksum of row " + HexFormat.of().formatHex(key) + " does not match");
+      throw reportDamage(
+          "the checksum of row " + HexFormat.of().formatHex(key) + " does not match");
     }
     return Arrays.copyOf(value, length);
   }

@@ -1,13 +1,13 @@
 package no.flette.device.index;
 
-import org.jspecify.annotations.Nullable;
-import no.flette.device.proto.RootIdentityProto;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import no.flette.device.proto.MetadataProto;
+import no.flette.device.proto.RootIdentityProto;
 import no.flette.platform.store.KeyValueStore;
+import org.jspecify.annotations.Nullable;
 
 /** The metadata row of a folder index: its format version, counters and adoption state. */
 public final class IndexMetadata {
@@ -34,7 +34,9 @@ public final class IndexMetadata {
       rootMarkers = metadata.getRootMarkersList();
       if (metadata.hasRootIdentity()) {
         var identity = metadata.getRootIdentity();
-        rootIdentity = new RootIdentity(identity.getInode(), identity.getChangeNanos(), identity.getBirthNanos());
+        rootIdentity =
+            new RootIdentity(
+                identity.getInode(), identity.getChangeNanos(), identity.getBirthNanos());
       }
       isAdopting = metadata.getIsAdopting();
       isHashing = metadata.getIsHashing();
@@ -111,7 +113,7 @@ public final class IndexMetadata {
 
   void resetValues() {
     counts.clear();
- rootIdentity = null;
+    rootIdentity = null;
     shownLogSize = UNKNOWN_SIZE;
     isAdopting = true;
     isHashing = true;
@@ -127,7 +129,11 @@ public final class IndexMetadata {
             .setIsHashing(isHashing)
             .setShownLogSize(shownLogSize);
     if (rootIdentity != null) {
-      metadata.setRootIdentity(RootIdentityProto.newBuilder().setInode(rootIdentity.inode()).setChangeNanos(rootIdentity.changeNanos()).setBirthNanos(rootIdentity.birthNanos()));
+      metadata.setRootIdentity(
+          RootIdentityProto.newBuilder()
+              .setInode(rootIdentity.inode())
+              .setChangeNanos(rootIdentity.changeNanos())
+              .setBirthNanos(rootIdentity.birthNanos()));
     }
     COUNTERS.forEach(counter -> metadata.putCounters(counter.name(), getCount(counter)));
     store.putValue(Table.METADATA.getStartKey(), metadata.build().toByteArray());

@@ -10,6 +10,7 @@ public record RootIdentity(long inode, long changeNanos, long birthNanos) {
     if (birthNanos == 0 || original.birthNanos == 0) {
       return changeNanos != original.changeNanos;
     }
-    return birthNanos != original.birthNanos || (inode != original.inode && changeNanos != original.changeNanos);
+    return birthNanos != original.birthNanos
+        || (inode != original.inode && changeNanos != original.changeNanos);
   }
 }

@@ -1,6 +1,5 @@
 package no.flette.device.publish;
 
-import no.flette.device.recovery.RestoreBurst;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +12,7 @@ import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.SpooledFile;
+import no.flette.device.recovery.RestoreBurst;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Lane;
@@ -56,7 +56,7 @@ final class Capturer {
   private final ChangeTable table;
   private final RenamePairs renamePairs;
   private final Spool spool;
- private final RestoreBurst restoreBurst;
+  private final RestoreBurst restoreBurst;
   private final ChangeQueue.Listener listener;
 
   Capturer(
@@ -72,7 +72,7 @@ final class Capturer {
     this.table = table;
     this.renamePairs = renamePairs;
     this.spool = spool;
- this.restoreBurst = new RestoreBurst(context.environment().clock());
+    this.restoreBurst = new RestoreBurst(context.environment().clock());
     this.listener = listener;
   }
 
@@ -264,7 +264,8 @@ final class Capturer {
       index.setLocal(
           change.path, local.withSnapshot(present.toSnapshot()).withDiskName(change.diskName));
     } else if (listener.getAdoptionPhase(change.path) == Adoption.Phase.HASHING
-        && (local == null || local.base().isEmpty()) && !hasSpooledPredecessor(change.path)) {
+        && (local == null || local.base().isEmpty())
+        && !hasSpooledPredecessor(change.path)) {
       index.setLocal(change.path, LocalFile.ofUnpublished(present.toSnapshot(), change.diskName));
 
     } else if (context.filter().isAwaitingRules()
@@ -272,12 +273,12 @@ final class Capturer {
         && !change.path.equals(PathFilter.IGNORE_FILE_PATH)) {
       queue.delayChange(change, RULES_POLL_INTERVAL);
       return false;
-    
+
     } else if (restoreDelay.isPositive()) {
- awaitSettling(change, restoreDelay);
- return false;
- } else {
- change.modification = present.withoutBytes();
+      awaitSettling(change, restoreDelay);
+      return false;
+    } else {
+      change.modification = present.withoutBytes();
 
       if (present.stat().type() == FileStat.Type.FILE) {
         renamePairs.findRenameSource(change, present.stat());

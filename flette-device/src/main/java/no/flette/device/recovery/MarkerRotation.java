@@ -1,14 +1,15 @@
 package no.flette.device.recovery;
 
-import no.flette.platform.Environment;
-import no.flette.platform.Lane;
+import java.time.Duration;
+import java.util.List;
+import no.flette.device.disk.RootMarker;
 import no.flette.device.index.FolderIndex;
 import no.flette.grid.FolderId;
-import no.flette.platform.Workers;
-import java.util.List;
-import java.time.Duration;
-import no.flette.device.disk.RootMarker;
+import no.flette.platform.Environment;
+import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
+import no.flette.platform.Workers;
+
 /**
  * Renames the {@link RootMarker} after the index changes, so that older copies of either no longer
  * match the other. No save or install waits for it.
@@ -34,7 +35,8 @@ public final class MarkerRotation {
   private boolean isRequested;
   private boolean isRunning;
 
-  public MarkerRotation(Environment environment, FolderId folderId, FolderIndex index, RootMarker marker) {
+  public MarkerRotation(
+      Environment environment, FolderId folderId, FolderIndex index, RootMarker marker) {
     this.environment = environment;
     this.scheduler = environment.scheduler();
     this.folderId = folderId;
@@ -48,10 +50,12 @@ public final class MarkerRotation {
   }
 
   private void scheduleIdleRotation() {
-    scheduler.scheduleTask(IDLE_INTERVAL, () -> {
-      requestRotation();
-      scheduleIdleRotation();
-    });
+    scheduler.scheduleTask(
+        IDLE_INTERVAL,
+        () -> {
+          requestRotation();
+          scheduleIdleRotation();
+        });
   }
 
   private void requestRotation() {
@@ -64,7 +68,8 @@ public final class MarkerRotation {
 
   private void scheduleAttempt(Runnable attempt) {
     long nowNanos = environment.clock().getMonotonicNanos();
-    earliestStartNanos = Math.max(earliestStartNanos, nowNanos - BURST_COUNT * INTERVAL_NANOS) + INTERVAL_NANOS;
+    earliestStartNanos =
+        Math.max(earliestStartNanos, nowNanos - BURST_COUNT * INTERVAL_NANOS) + INTERVAL_NANOS;
     scheduler.scheduleTask(Duration.ofNanos(Math.max(0, earliestStartNanos - nowNanos)), attempt);
   }
 
@@ -92,6 +97,7 @@ public final class MarkerRotation {
 
   private void storeNames(List<String> names, Runnable onDurable) {
     index.getMetadata().setRootMarkers(names);
-    scheduler.observeFuture(index.getTransactions().syncStore(Lane.INTERACTIVE), _ -> onDurable.run());
+    scheduler.observeFuture(
+        index.getTransactions().syncStore(Lane.INTERACTIVE), _ -> onDurable.run());
   }
 }

@@ -1,12 +1,13 @@
 package no.flette.device.recovery;
 
-import no.flette.platform.Clock;
-import no.flette.device.index.Snapshot;
-import no.flette.platform.fs.FileStat;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
-import no.flette.core.Hash;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import no.flette.core.Hash;
+import no.flette.device.index.Snapshot;
+import no.flette.platform.Clock;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Delays the changes that may be the first part of a restore into a running folder, until the
  * restore has reached {@code .flette} or has ended without doing so. It never decides what an edit
@@ -42,11 +43,14 @@ public final class RestoreBurst {
     if (latestChangeNanos > getWallNanos() + QUIET_NANOS) {
       latestChangeNanos = 0;
     }
-    boolean isNewWrite = stat.changeNanos() > latestChangeNanos
-        && stat.changeNanos() <= getWallNanos() + QUIET_NANOS
-        && stat.changeNanos() >= getWallNanos() - MAX_SAVE_HOLD_NANOS;
-    if (!indexed.isFile() || indexed.matchesStat(stat)
-        || (stat.modifiedNanos() >= indexed.stat().modifiedNanos() && !indexed.hash().equals(hash))) {
+    boolean isNewWrite =
+        stat.changeNanos() > latestChangeNanos
+            && stat.changeNanos() <= getWallNanos() + QUIET_NANOS
+            && stat.changeNanos() >= getWallNanos() - MAX_SAVE_HOLD_NANOS;
+    if (!indexed.isFile()
+        || indexed.matchesStat(stat)
+        || (stat.modifiedNanos() >= indexed.stat().modifiedNanos()
+            && !indexed.hash().equals(hash))) {
       return;
     }
     long nowNanos = clock.getMonotonicNanos();
@@ -66,7 +70,9 @@ public final class RestoreBurst {
   public Duration getHoldDelay(FileStat stat) {
     long nowNanos = clock.getMonotonicNanos();
     boolean isBackdated = stat.modifiedNanos() < stat.changeNanos() - QUIET_NANOS;
-    boolean isHeld = nowNanos < endNanos && (isBackdated || (hasSeveralPaths && nowNanos - startNanos < MAX_SAVE_HOLD_NANOS));
+    boolean isHeld =
+        nowNanos < endNanos
+            && (isBackdated || (hasSeveralPaths && nowNanos - startNanos < MAX_SAVE_HOLD_NANOS));
     return isHeld ? Duration.ofNanos(endNanos - nowNanos) : Duration.ZERO;
   }
 

@@ -1,20 +1,21 @@
 package no.flette.device.recovery;
 
-import no.flette.platform.fs.FileStat;
-import java.time.Duration;
-import java.util.List;
-import no.flette.platform.fs.FileSystem;
-import no.flette.platform.fs.DirectoryEntry;
-import no.flette.platform.Scheduler;
-import java.util.concurrent.CompletableFuture;
-import no.flette.platform.Environment;
-import org.jspecify.annotations.Nullable;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import java.util.concurrent.TimeUnit;
 import java.io.IOException;
-import no.flette.platform.Lane;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import no.flette.core.PathKeys;
+import no.flette.platform.Environment;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.DirectoryEntry;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Waits until a restore has stopped writing. A file that it overwrote after the adoption had hashed
  * it would look like an edit.
@@ -55,10 +56,12 @@ public final class RestoreCompletion {
         scheduler.offloadWork(Lane.BULK, this::computeDigest),
         digest -> {
           boolean hasSamePaths = previous != null && digest.pathSum() == previous.pathSum();
-          if (digest.equals(previous) || (hasSamePaths && rewritePeriodCount == MAX_REWRITE_PERIOD_COUNT)) {
+          if (digest.equals(previous)
+              || (hasSamePaths && rewritePeriodCount == MAX_REWRITE_PERIOD_COUNT)) {
             completed.complete(null);
           } else {
-            scheduler.scheduleTask(QUIET_PERIOD, () -> compareTree(digest, hasSamePaths ? rewritePeriodCount + 1 : 0));
+            scheduler.scheduleTask(
+                QUIET_PERIOD, () -> compareTree(digest, hasSamePaths ? rewritePeriodCount + 1 : 0));
           }
         });
   }

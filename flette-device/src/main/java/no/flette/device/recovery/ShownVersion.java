@@ -47,7 +47,10 @@ record ShownVersion(String path, @Nullable Dot dot, @Nullable Snapshot snapshot)
     long tag = records.getLong(offset + 20);
     // Release 0.1.0 included the modification time, which a copy of the working copy can lose.
     long legacySeconds = TimeUnit.NANOSECONDS.toSeconds(snapshot.stat().modifiedNanos());
-    return tag == computeTag(path, dot, snapshot, 0) || tag == computeTag(path, dot, snapshot, legacySeconds) ? dot : null;
+    return tag == computeTag(path, dot, snapshot, 0)
+            || tag == computeTag(path, dot, snapshot, legacySeconds)
+        ? dot
+        : null;
   }
 
   /** Returns whether both have the same record, without hashing. */
@@ -55,9 +58,7 @@ record ShownVersion(String path, @Nullable Dot dot, @Nullable Snapshot snapshot)
     if (dot == null || snapshot == null || other.snapshot == null) {
       return dot == null && other.dot == null;
     }
-    return dot.equals(other.dot)
-        && snapshot.hasContentOf(other.snapshot)
-        ;
+    return dot.equals(other.dot) && snapshot.hasContentOf(other.snapshot);
   }
 
   void writeRecord(ByteBuffer output) {
@@ -82,6 +83,4 @@ record ShownVersion(String path, @Nullable Dot dot, @Nullable Snapshot snapshot)
                 .array())
         .word0();
   }
-
-  
 }

@@ -62,7 +62,8 @@ public final class ChangeMonitor implements Closeable {
     this.onIgnoreFileChange = onIgnoreFileChange;
     this.context = context;
     this.onDirectoryActivity = onDirectoryActivity;
-    FileStat marker = context.getFileSystem().statPath(context.workingCopy().marker().getIdentityPath());
+    FileStat marker =
+        context.getFileSystem().statPath(context.workingCopy().marker().getIdentityPath());
     this.hasChangeTime = marker != null && marker.changeNanos() != 0;
     this.watcher =
         context

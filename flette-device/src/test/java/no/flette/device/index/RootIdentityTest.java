@@ -1,8 +1,9 @@
 package no.flette.device.index;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RootIdentityTest {
   @ParameterizedTest
@@ -15,7 +16,17 @@ class RootIdentityTest {
     "copy that keeps the birth time, 3, 9, 9, 3, true",
     "copy that reuses the inode without a birth time, 0, 1, 9, 0, true",
   })
-  void recognizesCopies(String event, long originalBirthNanos, long inode, long changeNanos, long birthNanos, boolean isCopy) {
-    assertThat(new RootIdentity(inode, changeNanos, birthNanos).isCopyOf(new RootIdentity(1, 2, originalBirthNanos))).as(event).isEqualTo(isCopy);
+  void recognizesCopies(
+      String event,
+      long originalBirthNanos,
+      long inode,
+      long changeNanos,
+      long birthNanos,
+      boolean isCopy) {
+    assertThat(
+            new RootIdentity(inode, changeNanos, birthNanos)
+                .isCopyOf(new RootIdentity(1, 2, originalBirthNanos)))
+        .as(event)
+        .isEqualTo(isCopy);
   }
 }

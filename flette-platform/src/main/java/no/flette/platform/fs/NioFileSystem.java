@@ -1,8 +1,5 @@
 package no.flette.platform.fs;
 
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.concurrent.TimeUnit;
-import java.nio.file.LinkOption;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
@@ -17,13 +14,16 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import no.flette.core.Permissions;
 import no.flette.platform.Scheduler;
@@ -199,7 +199,10 @@ final class NioFileSystem implements FileSystem {
 
   @Override
   public long readBirthNanos(String path) throws IOException {
-    return Files.readAttributes(resolveEntry(path), BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS).creationTime().to(TimeUnit.NANOSECONDS);
+    return Files.readAttributes(
+            resolveEntry(path), BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS)
+        .creationTime()
+        .to(TimeUnit.NANOSECONDS);
   }
 
   @Override

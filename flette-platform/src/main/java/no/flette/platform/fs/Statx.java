@@ -11,7 +11,7 @@ record Statx(
     int groupId,
     long inode,
     long size,
- long birthNanos,
+    long birthNanos,
     long changeNanos,
     long modifiedNanos,
     long device,
@@ -92,8 +92,10 @@ record Statx(
         /* groupId= */ (int) words[3],
         /* inode= */ words[4],
         /* size= */ words[5],
-        /* birthNanos= */ (words[0] & STATX_BTIME) == 0 ? 0 : decodeTime(words[10], (int) words[11]),
- /* changeNanos= */ decodeTime(words[12], (int) words[13]),
+        /* birthNanos= */ (words[0] & STATX_BTIME) == 0
+            ? 0
+            : decodeTime(words[10], (int) words[11]),
+        /* changeNanos= */ decodeTime(words[12], (int) words[13]),
         /* modifiedNanos= */ decodeTime(words[14], (int) words[15]),
         /* device= */ words[17],
         /* mountId= */ words[18]);

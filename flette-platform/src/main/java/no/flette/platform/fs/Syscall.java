@@ -21,7 +21,7 @@ enum Syscall {
   IOCTL(16, 29),
   PREAD64(17, 67),
   PWRITE64(18, 68),
-  
+
   FCNTL(72, 25),
   FSYNC(74, 82),
   FTRUNCATE(77, 46),

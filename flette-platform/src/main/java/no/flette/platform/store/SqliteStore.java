@@ -1,7 +1,5 @@
 package no.flette.platform.store;
 
-import no.flette.platform.fs.NoSpaceException;
-import org.sqlite.SQLiteErrorCode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,8 +11,10 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import no.flette.platform.Errors;
+import no.flette.platform.fs.NoSpaceException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import org.sqlite.SQLiteErrorCode;
 
 /**
  * The production {@link KeyValueStore}: a SQLite database behind a write buffer and a commit log.
@@ -301,7 +301,8 @@ public final class SqliteStore implements KeyValueStore {
       return new StoreDamagedException(
           "store " + path + " is damaged: " + cause.getMessage(), cause);
     }
-    if (cause instanceof SQLException error && error.getErrorCode() == SQLiteErrorCode.SQLITE_FULL.code) {
+    if (cause instanceof SQLException error
+        && error.getErrorCode() == SQLiteErrorCode.SQLITE_FULL.code) {
       return new NoSpaceException(path.toString(), null, "No space left on device");
     }
     return new IOException("store " + path + " failed: " + cause, cause);

@@ -1,9 +1,9 @@
 package no.flette.testkit.simulator;
 
-import java.io.UncheckedIOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,13 +29,16 @@ public final class SimulatedDevice extends SimulatedHost<Device> {
   SimulatedDevice(SimulatedCluster cluster, String nodeName, String deviceName) {
     super(cluster, nodeName, ClusterKeys.getIdentity(deviceName));
     this.deviceName = deviceName;
-    getNode().setRestartPolicy(Device::isResolvedByRestart, () -> {
-      try {
-        startProcess();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    });
+    getNode()
+        .setRestartPolicy(
+            Device::isResolvedByRestart,
+            () -> {
+              try {
+                startProcess();
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
   }
 
   /** Returns the name in the membership, which a clone shares with its original. */

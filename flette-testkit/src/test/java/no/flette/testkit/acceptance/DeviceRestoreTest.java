@@ -1,21 +1,22 @@
 package no.flette.testkit.acceptance;
 
-import java.io.IOException;
-import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.nio.file.Files;
-import java.util.Collections;
-import no.flette.testkit.process.CommandResult;
-import java.nio.file.Path;
-import no.flette.testkit.process.TreeSnapshot;
-import no.flette.testkit.process.ClusterDevice;
-import no.flette.testkit.process.ProcessCluster;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 import static no.flette.testkit.acceptance.SharedClusterTest.FOLDER;
 import static no.flette.testkit.acceptance.SharedClusterTest.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import no.flette.testkit.process.ClusterDevice;
+import no.flette.testkit.process.CommandResult;
+import no.flette.testkit.process.ProcessCluster;
+import no.flette.testkit.process.TreeSnapshot;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Real tools restore a backup into a running daemon, which restarts within its process. */
 @EnabledOnOs(OS.LINUX)
@@ -24,7 +25,8 @@ class DeviceRestoreTest {
 
   @Test
   void runningDaemonCatchesUpAfterEachRestore() throws IOException {
-    try (ProcessCluster cluster = ProcessCluster.createCluster(directory.resolve("cluster"), 10, 2, FOLDER)) {
+    try (ProcessCluster cluster =
+        ProcessCluster.createCluster(directory.resolve("cluster"), 10, 2, FOLDER)) {
       cluster.startAll();
       ClusterDevice device = cluster.getDevice(0);
       Path authorRoot = cluster.getDevice(1).getRoot(FOLDER);
@@ -51,7 +53,9 @@ class DeviceRestoreTest {
   }
 
   private void runTar(ClusterDevice device, String mode, String... members) throws IOException {
-    ProcessBuilder tar = new ProcessBuilder("tar", "-C", device.getHome().toString(), mode, directory + "/backup.tar");
+    ProcessBuilder tar =
+        new ProcessBuilder(
+            "tar", "-C", device.getHome().toString(), mode, directory + "/backup.tar");
     Collections.addAll(tar.command(), members);
     CommandResult.runCommand(tar).requireSuccess();
   }

@@ -1,6 +1,5 @@
 package no.flette.testkit.acceptance;
 
-import no.flette.testkit.process.TestFiles;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -13,11 +12,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import no.flette.cli.home.DaemonInfo;
-import no.flette.cli.home.HomeLock;
 import no.flette.testkit.process.ClusterDevice;
 import no.flette.testkit.process.CommandResult;
 import no.flette.testkit.process.ProcessCluster;
+import no.flette.testkit.process.TestFiles;
 import no.flette.testkit.process.TreeSnapshot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,7 +41,7 @@ class FullDiskTest {
       runCommand("cp", "-a", original + "/.", home).requireSuccess();
       cluster.startAll();
       assertRecoveryFromFullDisk(cluster);
- assertCommandsWorkOnFullDisk(cluster);
+      assertCommandsWorkOnFullDisk(cluster);
     } finally {
       runCommand("umount", home).requireSuccess();
     }
@@ -93,7 +91,9 @@ class FullDiskTest {
     device.runFlette("resume").requireSuccess();
 
     fillDisk(filler);
-    device.runFlette("folder", "join", FOLDER, root.toString(), "--exclude", "Archive").requireSuccess();
+    device
+        .runFlette("folder", "join", FOLDER, root.toString(), "--exclude", "Archive")
+        .requireSuccess();
     cluster.waitUntil("the excluded file is evicted", TIMEOUT, () -> !Files.exists(archived));
 
     fillDisk(filler);
@@ -108,7 +108,11 @@ class FullDiskTest {
     cluster.waitUntil(
         "the device waits for disk space",
         TIMEOUT,
-        () -> device.runFlette("status").toString().contains("is full; syncing resumes when 16 MiB are free"));
+        () ->
+            device
+                .runFlette("status")
+                .toString()
+                .contains("is full; syncing resumes when 16 MiB are free"));
     fillDisk(filler);
     assertThat(device.runFlette("health").exitCode()).isOne();
     assertThat(device.runFlette("status").requireSuccess().toString()).contains("is full");
@@ -117,10 +121,10 @@ class FullDiskTest {
   private static void fillDisk(Path filler) {
     assertThatIOException()
         .isThrownBy(() -> {
- for (int size = 0; size <= DISK_BYTES; size += 1 << 20) {
- Files.write(filler, new byte[1 << 20], CREATE, APPEND);
- }
- });
+          for (int size = 0; size <= DISK_BYTES; size += 1 << 20) {
+            Files.write(filler, new byte[1 << 20], CREATE, APPEND);
+          }
+        });
   }
 
   private static CommandResult runCommand(String... command) throws IOException {

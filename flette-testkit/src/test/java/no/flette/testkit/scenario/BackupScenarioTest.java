@@ -1,31 +1,38 @@
 package no.flette.testkit.scenario;
 
-import no.flette.platform.fs.FileHandle;
-import org.junit.jupiter.params.provider.ValueSource;
-import no.flette.simulation.SimulatedDisk;
-import no.flette.platform.fs.FileStat;
-import java.util.List;
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
-import no.flette.simulation.OperationHook;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import no.flette.device.history.HistoryApi;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+import no.flette.simulation.OperationHook;
+import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.simulator.SimulatedCluster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import no.flette.device.history.HistoryApi;
-import no.flette.platform.fs.FileSystem;
-import no.flette.testkit.simulator.SimulatedCluster;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restored backups and damaged indexes are never taken for a user's changes (I10). */
 class BackupScenarioTest extends BaseScenarioTest {
-  private static final Map<String, String> CURRENT = Map.of("plan", "version 2", "new", "new", "same", "same");
+  private static final Map<String, String> CURRENT =
+      Map.of("plan", "version 2", "new", "new", "same", "same");
 
   /** How the working copy of {@code beta} comes back. */
-  enum Restore { ROLLBACK, COPY, OVERWRITE, ADD_MISSING }
+  enum Restore {
+    ROLLBACK,
+    COPY,
+    OVERWRITE,
+    ADD_MISSING
+  }
 
   private SimulatedNode.Snapshot nodeImage;
   private SimulatedDisk.Snapshot diskImage;
@@ -60,9 +67,11 @@ class BackupScenarioTest extends BaseScenarioTest {
   @EnumSource
   void runningDeviceCatchesUpAndThenKeepsItsIndex(Restore restore) throws IOException {
     restoreWorkingCopy(restore);
-    beta.getEnvironment().scheduler().execute(() -> {
-      var _ = beta.getProgram().awaitSynced();
-    });
+    beta.getEnvironment()
+        .scheduler()
+        .execute(() -> {
+          var _ = beta.getProgram().awaitSynced();
+        });
     runFor(20);
     assertEverywhere(CURRENT);
     assertOfflineDeleteIsPublished("same");
@@ -128,7 +137,9 @@ class BackupScenarioTest extends BaseScenarioTest {
   void markerOfAnotherFolderIsNoRestore() throws IOException {
     beta.getDisk().writeFile(".flette/root-v1-0-0", new byte[0]);
     assertOfflineDeleteIsPublished("same");
-    assertThat(beta.getDisk().listNames(".flette")).filteredOn(name -> name.startsWith("root-")).hasSize(1);
+    assertThat(beta.getDisk().listNames(".flette"))
+        .filteredOn(name -> name.startsWith("root-"))
+        .hasSize(1);
   }
 
   @Test
@@ -165,9 +176,15 @@ class BackupScenarioTest extends BaseScenarioTest {
 
     setPaused(beta, false);
 
-    assertEverywhere(Map.of("plan", "version 3", "same", "same", "own", "second", "other", "other"));
-    assertThat(alpha.awaitResult(() -> alpha.getProgram().getHistory(SimulatedCluster.FOLDER).readHistory("own", 10)).versions())
-        .extracting(HistoryApi.HistoryEntry::size).containsExactly(6L, 5L);
+    assertEverywhere(
+        Map.of("plan", "version 3", "same", "same", "own", "second", "other", "other"));
+    assertThat(
+            alpha
+                .awaitResult(() ->
+                    alpha.getProgram().getHistory(SimulatedCluster.FOLDER).readHistory("own", 10))
+                .versions())
+        .extracting(HistoryApi.HistoryEntry::size)
+        .containsExactly(6L, 5L);
   }
 
   private void writeAndAcknowledge(String text) throws IOException {

@@ -111,7 +111,7 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void saveOfTheSameBytesSurvivesACollectedDelete() throws IOException {
+  void copyWithoutItsTimestampLosesToACollectedDelete() throws IOException {
     alpha.writeText("file", "text");
     loseIndex();
     alpha.getDisk().deleteFile("file");
@@ -120,7 +120,7 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
 
     gamma.startProcess();
 
-    assertEverywhere(Map.of("file", "text"));
+    assertEverywhere(Map.of());
   }
 
   @Test
