@@ -169,18 +169,29 @@ class FilterScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void newFilesWaitForTheDownloadOfAMergedIgnoreFile() throws IOException {
+    mergeRuleOnFullDisk();
+    beta.setIsolated(true);
+    beta.restartProcess();
+    beta.getDisk().setUsableBytes(1L << 40);
+    beta.writeText("secret", "secret");
+    beta.writeText("public", "public");
+    runFor(120);
+    beta.setIsolated(false);
+    cluster.awaitSynced();
+    assertThat(alpha.readAllTexts()).containsKey("public");
+    assertThat(alpha.getFolderStatus().fileCount()).isEqualTo(FILES.size() + 2);
+  }
+
+  @Test
   void versionOfTheIgnoreFileAppliesWhileItCannotBeInstalled() throws IOException {
-    writeAndSync(alpha, ".fletteignore", "*.log\n");
-    beta.getDisk().setUsableBytes(0);
-    alpha.writeText(".fletteignore", "*.log\nsecret\n");
-    alpha.awaitAcknowledged();
-    runFor(5);
+    mergeRuleOnFullDisk();
     beta.getDisk().runWithUnlimitedSpace(() -> beta.writeText("secret", "secret"));
     beta.getDisk().runWithUnlimitedSpace(() -> beta.writeText("public", "public"));
     waitUntil(() -> containsText(alpha, "public"));
     runFor(10);
     assertThat(beta.readText(".fletteignore")).isEqualTo("*.log\n");
-    assertThat(alpha.readAllTexts()).doesNotContainKey("secret");
+    assertThat(alpha.getFolderStatus().fileCount()).isEqualTo(FILES.size() + 2);
   }
 
   @Test
@@ -218,6 +229,15 @@ class FilterScenarioTest extends BaseScenarioTest {
     assertThat(beta.getFolderStatus().warnings())
         .extracting(PathWarning::path)
         .containsExactly("Typo");
+  }
+
+  /** Makes {@code beta} merge a rule for "secret" that it cannot install. */
+  private void mergeRuleOnFullDisk() throws IOException {
+    writeAndSync(alpha, ".fletteignore", "*.log\n");
+    beta.getDisk().setUsableBytes(0);
+    alpha.writeText(".fletteignore", "*.log\nsecret\n");
+    alpha.awaitAcknowledged();
+    runFor(5);
   }
 
   private void createIgnoreFileConflict(String alphaRules, String betaRules) throws IOException {
