@@ -21,6 +21,7 @@ import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.QueueBudgets;
 import no.flette.grid.FolderId;
 import no.flette.grid.client.GridClient;
+import no.flette.grid.content.FolderContent;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.Environment;
@@ -86,8 +87,8 @@ public final class Device implements DeviceApi, Closeable {
             environment,
             deviceName,
             grid,
-            new TransferSlots(scheduler),
-            new TransferSlots(scheduler),
+            new TransferSlots(scheduler, grid::getUploadBatchBytes),
+            new TransferSlots(scheduler, () -> FolderContent.MAX_BATCH_BYTES),
             QueueBudgets.createDefault());
     KeyValueStore settings =
         DamagedStores.openStore(

@@ -201,6 +201,9 @@ final class Folder implements Closeable {
             sync.createRestorations(),
             massDeletes,
             sync.getWaits()::awaitReadableSynced);
+    if (index.getCount(Counter.UNSETTLED) + index.getCount(Counter.CONFLICTS) == 0) {
+      context.transfers().getStager().forgetIdleDownloads();
+    }
     sync.startSync();
     started.complete(sync.getWaits());
   }

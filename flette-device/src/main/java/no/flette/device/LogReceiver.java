@@ -51,7 +51,7 @@ final class LogReceiver implements FolderLog.Listener {
     if (merger.isApplying(segment.getDots())) {
       return;
     }
-    boolean isSave = segment.records().size() <= FolderLog.MAX_SAVE_RECORD_COUNT;
+    boolean isSave = !committed.isImport();
     boolean isUrgent = isSave && (isLive || installer.hasSpareInteractiveCapacity());
     adoption.matchSegment(committed, isSave ? Lane.INTERACTIVE : Lane.BULK, isLive);
     if (!isSave && !isLive && postponed.tryPostpone(segment)) {

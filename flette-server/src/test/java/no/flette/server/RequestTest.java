@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
+import no.flette.grid.Priority;
 import no.flette.grid.format.ShareMessages;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.inspect.GridStatus;
@@ -183,6 +184,7 @@ class RequestTest {
             createGetShares(range.toBuilder().setPackId(garbage)),
             segment
                 .createRequest()
+                .setPriority(Priority.SMALL_SAVE.toProto())
                 .setReplicate(Replicate.newBuilder().addRanges(range).setSourceServers(garbage)),
             segment.createRequest().setPrepare(Prepare.newBuilder().setHeader(garbage)),
             segment
@@ -256,6 +258,7 @@ class RequestTest {
   private static Request.Builder createReplicate(TestSegment source) {
     return source
         .createRequest()
+        .setPriority(Priority.SMALL_SAVE.toProto())
         .setReplicate(
             Replicate.newBuilder()
                 .addRanges(WireTypes.toProto(source.range()))

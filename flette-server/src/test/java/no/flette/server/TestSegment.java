@@ -62,7 +62,8 @@ record TestSegment(
             List.of(body),
             null,
             new ServerSet(holders),
-            ByteString.EMPTY);
+            ByteString.EMPTY,
+            /* isImport= */ false);
     return new TestSegment(Commits.signCommit(identity, draft), header, range, List.of(fragments));
   }
 

@@ -169,7 +169,7 @@ final class SimulatedConnection implements Connection, SimulatedProcess.Resource
     long delayNanos =
         Math.max(
             packet.earliestArrivalNanos - world.getNanos(),
-            network.reserveUplink(peer.getNode(), length)
+            network.reserveLinks(peer.getNode(), getNode(), length)
                 + network.getTransferNanos(getNode(), length));
     world.scheduleNanos(delayNanos, () -> receiveSegment(packet, length));
   }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import no.flette.platform.net.Address;
+import org.jspecify.annotations.Nullable;
 
 /** The links between all nodes, and the faults that can be injected into them. */
 public final class SimulatedNetwork {
@@ -37,11 +38,11 @@ public final class SimulatedNetwork {
 
   private record Link(SimulatedNode sender, SimulatedNode receiver) {}
 
-  private static final class Uplink {
+  private static final class Bottleneck {
     final long bytesPerSecond;
     long idleAtNanos;
 
-    Uplink(long bytesPerSecond) {
+    Bottleneck(long bytesPerSecond) {
       this.bytesPerSecond = bytesPerSecond;
     }
   }
@@ -55,7 +56,8 @@ public final class SimulatedNetwork {
   private final SimulatedWorld world;
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Set<SimulatedNode> isolatedNodes = new HashSet<>();
-  private final Map<SimulatedNode, Uplink> uplinks = new HashMap<>();
+  private final Map<SimulatedNode, Bottleneck> uplinks = new HashMap<>();
+  private final Map<SimulatedNode, Bottleneck> downlinks = new HashMap<>();
   private final Map<SimulatedNode, Long> connectionRates = new HashMap<>();
   private DelayRange latency = DEFAULT_LATENCY;
   private long sentBytes;
@@ -80,7 +82,12 @@ public final class SimulatedNetwork {
 
   /** Limits what {@code node} sends. Its connections share the capacity equally. */
   public void limitUplink(SimulatedNode node, long bytesPerSecond) {
-    uplinks.put(node, new Uplink(bytesPerSecond));
+    uplinks.put(node, new Bottleneck(bytesPerSecond));
+  }
+
+  /** Limits what {@code node} receives. Its connections share the capacity equally. */
+  public void limitDownlink(SimulatedNode node, long bytesPerSecond) {
+    downlinks.put(node, new Bottleneck(bytesPerSecond));
   }
 
   /** Limits what {@code node} receives on each connection, as a small TCP window does. */
@@ -119,6 +126,7 @@ public final class SimulatedNetwork {
     blockedLinks.clear();
     isolatedNodes.clear();
     uplinks.clear();
+    downlinks.clear();
     connectionRates.clear();
     resumeTransmission();
   }
@@ -159,15 +167,19 @@ public final class SimulatedNetwork {
     return bytesPerSecond == null ? 0 : length * 1_000_000_000L / bytesPerSecond;
   }
 
-  /** Queues {@code length} bytes on the uplink of {@code sender}; returns the delay until sent. */
-  long reserveUplink(SimulatedNode sender, int length) {
-    Uplink uplink = uplinks.get(sender);
-    if (uplink == null) {
+  /** Queues {@code length} bytes on the links of both nodes; returns the delay until they pass. */
+  long reserveLinks(SimulatedNode sender, SimulatedNode receiver, int length) {
+    return Math.max(
+        reserveLink(uplinks.get(sender), length), reserveLink(downlinks.get(receiver), length));
+  }
+
+  private long reserveLink(@Nullable Bottleneck link, int length) {
+    if (link == null) {
       return 0;
     }
-    long durationNanos = length * 1_000_000_000L / uplink.bytesPerSecond;
-    uplink.idleAtNanos = Math.max(uplink.idleAtNanos, world.getNanos()) + durationNanos;
-    return uplink.idleAtNanos - world.getNanos();
+    long durationNanos = length * 1_000_000_000L / link.bytesPerSecond;
+    link.idleAtNanos = Math.max(link.idleAtNanos, world.getNanos()) + durationNanos;
+    return link.idleAtNanos - world.getNanos();
   }
 
   private List<SimulatedConnection> selectConnections(SimulatedNode node, double probability) {

@@ -19,6 +19,7 @@ import no.flette.device.index.Entry;
 import no.flette.device.work.BatchQueue;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.Priority;
+import no.flette.grid.content.FileTransfer;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Permits;
@@ -131,7 +132,12 @@ final class OutputDestination implements Destination {
             file ->
                 context
                     .content()
-                    .downloadFile(download.version(), file, null)
+                    .downloadFile(
+                        download.version(),
+                        FileTransfer.of(
+                            file,
+                            Priority.of(download.lane(), download.version().item().getFileSize())),
+                        List.of())
                     .thenCompose(
                         _ -> runOnWorker(download.lane(), () -> setAttributes(download, file)))));
   }

@@ -206,6 +206,7 @@ final class TaskTable {
   void removeTask(Task task) {
     setState(task, Task.State.WAITING);
     tasksByPath.remove(task.path);
+    context.transfers().getStager().forgetDownload(task.path);
     if (tasksByPath.isEmpty() && bulkQueue.isEmpty()) {
       // Their arrays never shrink.
       tasksByPath = new LinkedHashMap<>();

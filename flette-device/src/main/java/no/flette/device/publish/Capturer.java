@@ -33,7 +33,7 @@ final class Capturer {
   private static final Duration RULES_POLL_INTERVAL = Duration.ofSeconds(1);
 
   /** A file that is written continuously is still captured after this long. */
-  private static final Duration MAX_WRITER_WAIT = Duration.ofSeconds(40);
+  static final Duration MAX_WRITER_WAIT = Duration.ofSeconds(40);
 
   /**
    * A file that stays open for writing is captured once it has not changed for this long. The time

@@ -310,6 +310,7 @@ public final class ChangeQueue {
 
   /** Ends a change, once the index describes what was captured. */
   void finishChange(Change change) {
+    context.transfers().getUploader().forgetUpload(change.path);
     renamePairs.splitRename(change);
     if (spool.findOldest(change.path) != null) {
       // An orphan was queued after the capture.

@@ -23,6 +23,7 @@ import no.flette.device.index.SpooledFile;
 import no.flette.device.transfer.LargeFileUploader;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
+import no.flette.device.work.WorkToken;
 import no.flette.grid.Priority;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.content.Upload;
@@ -189,7 +190,8 @@ final class UploadBatch {
             change.path,
             source.diskPath(),
             capture.stat(),
-            !capture.isRacy() || source.spooled() != null,
+            !context.hasElapsed(change.createdNanos, Capturer.MAX_WRITER_WAIT)
+                || source.spooled() != null,
             findPredecessor(change),
             Priority.of(change.lane, capture.stat().size()));
     return FolderContext.recoverFromFailure(
@@ -201,6 +203,10 @@ final class UploadBatch {
                 synced,
                 (result, _) -> {
                   Snapshot snapshot = result.snapshot();
+                  if (result.isOutdated()) {
+                    change.rescanToken =
+                        WorkToken.mergeTokens(change.rescanToken, change.forkToken());
+                  }
                   Capture.Present uploaded =
                       new Capture.Present(
                           snapshot.stat(), snapshot.hash(), snapshot.isRacy(), null);

@@ -12,7 +12,6 @@ import java.util.function.Predicate;
 import no.flette.core.Content;
 import no.flette.core.Item;
 import no.flette.core.Version;
-import no.flette.device.disk.OpenFiles;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.Snapshot;
@@ -41,6 +40,10 @@ public final class FileStager {
   public record Request(String path, Version version, @Nullable LocalSource source) {
     long getSize() {
       return version.item().getFileSize();
+    }
+
+    boolean isLarge() {
+      return getSize() > Content.MAX_CHUNK_BYTES;
     }
 
     boolean hasIdenticalSource() {
@@ -108,18 +111,22 @@ public final class FileStager {
   private final PrivateArea privateArea;
   private final FolderContent content;
   private final DiskReserve reserve;
+  private final LargeFileDownloader downloader;
 
   FileStager(
       Scheduler scheduler,
       WorkingCopy workingCopy,
       PrivateArea privateArea,
-      FolderContent content) {
+      FolderContent content,
+      DiskReserve reserve,
+      LargeFileDownloader downloader) {
     this.scheduler = scheduler;
     this.workingCopy = workingCopy;
     this.fileSystem = workingCopy.fileSystem();
     this.privateArea = privateArea;
     this.content = content;
-    this.reserve = new DiskReserve(fileSystem);
+    this.reserve = reserve;
+    this.downloader = downloader;
   }
 
   /** Stages a batch of a {@link TransferQueue}. Returns one result per request, and never fails. */
@@ -134,21 +141,32 @@ public final class FileStager {
             lane,
             listPending(slots, request -> request.getSize() == 0 || request.hasIdenticalSource()),
             this::stageLocally)
+        // On a full disk, each retry would otherwise download its small files again.
+        .thenCompose(_ ->
+            runOnWorker(
+                lane,
+                listPending(slots, request -> reserve.isLow() && !request.isLarge()),
+                slot -> reserve.claimSpace(slot.request.path(), slot.request.getSize()).close()))
         .thenCompose(_ -> {
           List<CompletableFuture<Void>> downloads = new ArrayList<>();
           downloads.add(
-              downloadSmallFiles(
-                  priority,
-                  listPending(slots, request -> request.getSize() <= Content.MAX_CHUNK_BYTES)));
-          listPending(slots, request -> request.getSize() > Content.MAX_CHUNK_BYTES)
-              .forEach(slot -> downloads.add(downloadLargeFile(slot)));
+              downloadSmallFiles(priority, listPending(slots, request -> !request.isLarge())));
+          listPending(slots, Request::isLarge)
+              .forEach(slot -> downloads.add(downloadLargeFile(priority, slot)));
           return Futures.awaitAll(downloads);
         })
         .thenApply(_ -> slots.stream().map(slot -> Objects.requireNonNull(slot.result)).toList());
   }
 
   /** Stops the downloads for {@code path} and deletes their bytes, once it needs no content. */
-  public void forgetDownload(String path) {}
+  public void forgetDownload(String path) {
+    downloader.forgetDownload(path);
+  }
+
+  /** Deletes the bytes of all downloads that are not running, once no path needs content. */
+  public void forgetIdleDownloads() {
+    downloader.forgetIdleDownloads();
+  }
 
   private static List<Slot> listPending(List<Slot> slots, Predicate<Request> filter) {
     return slots.stream().filter(slot -> slot.result == null && filter.test(slot.request)).toList();
@@ -172,47 +190,12 @@ public final class FileStager {
             runOnWorker(priority.getLane(), listPending(slots, _ -> true), this::writeDownload));
   }
 
-  private CompletableFuture<Void> downloadLargeFile(Slot slot) {
-    Request request = slot.request;
-    CompletableFuture<Void> written =
-        OpenFiles.useFile(
-            scheduler,
-            () -> reserve.claimSpace(request.path(), request.getSize()),
-            _ ->
-                OpenFiles.useFile(
-                    scheduler,
-                    () -> fileSystem.openFile(slot.path, FileSystem.OpenMode.CREATE_NEW),
-                    target ->
-                        downloadWithSource(request, target)
-                            .thenCompose(_ ->
-                                Workers.runAction(
-                                    scheduler,
-                                    Lane.BULK,
-                                    () -> {
-                                      finishFile(slot, target);
-                                      // Synced here, so that the batch that swaps it in does not
-                                      // wait for this much data.
-                                      target.syncFile();
-                                    }))));
-    return recordFailure(slot, written)
-        .thenCompose(_ ->
-            slot.result instanceof Failed
-                ? Workers.runAction(
-                    scheduler, Lane.BULK, () -> workingCopy.discardFiles(List.of(slot.path)))
-                : CompletableFuture.completedFuture(null));
-  }
-
-  private CompletableFuture<Void> downloadWithSource(Request request, FileHandle target) {
-    LocalSource source = request.source();
-    if (source == null) {
-      return content.downloadFile(request.version(), target, null);
-    }
-    return OpenFiles.useFile(
-        scheduler,
-        () -> fileSystem.openFile(source.diskPath(), FileSystem.OpenMode.READ),
-        file ->
-            content.downloadFile(
-                request.version(), target, new FolderContent.LocalCopy(file, source.version())));
+  private CompletableFuture<Void> downloadLargeFile(Priority priority, Slot slot) {
+    return recordFailure(
+        slot,
+        downloader
+            .downloadFile(priority, slot.request, slot.path)
+            .thenCompose(_ -> runOnWorker(Lane.BULK, List.of(slot), this::reopenAndFinishFile)));
   }
 
   private static CompletableFuture<Void> recordFailure(Slot slot, CompletableFuture<Void> step) {
@@ -256,9 +239,7 @@ public final class FileStager {
     } else if (slot.request.getSize() == 0) {
       writeFile(slot, new byte[0]);
     } else if (copySource(slot)) {
-      try (FileHandle file = fileSystem.openFile(slot.path, FileSystem.OpenMode.READ_WRITE)) {
-        finishFile(slot, file);
-      }
+      reopenAndFinishFile(slot);
     } else {
       FileOperations.deleteIfExists(fileSystem, slot.path);
     }
@@ -286,6 +267,12 @@ public final class FileStager {
   private void writeFile(Slot slot, byte[] bytes) throws IOException {
     try (FileHandle file = fileSystem.openFile(slot.path, FileSystem.OpenMode.CREATE_NEW)) {
       file.writeBytes(0, ByteBuffer.wrap(bytes));
+      finishFile(slot, file);
+    }
+  }
+
+  private void reopenAndFinishFile(Slot slot) throws IOException {
+    try (FileHandle file = fileSystem.openFile(slot.path, FileSystem.OpenMode.READ_WRITE)) {
       finishFile(slot, file);
     }
   }

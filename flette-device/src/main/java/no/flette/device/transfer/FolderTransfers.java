@@ -1,5 +1,7 @@
 package no.flette.device.transfer;
 
+import java.util.List;
+import java.util.stream.Stream;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.grid.content.FolderContent;
@@ -8,6 +10,7 @@ import no.flette.platform.Environment;
 /** The executors that move one folder's content between its disk and the grid. */
 public final class FolderTransfers {
   private final LargeFileUploader uploader;
+  private final LargeFileDownloader downloader;
   private final FileStager stager;
 
   public FolderTransfers(
@@ -15,8 +18,12 @@ public final class FolderTransfers {
       WorkingCopy workingCopy,
       PrivateArea privateArea,
       FolderContent content) {
-    uploader = new LargeFileUploader(environment.scheduler(), workingCopy, content);
-    stager = new FileStager(environment.scheduler(), workingCopy, privateArea, content);
+    DiskReserve reserve = new DiskReserve(workingCopy.fileSystem());
+    uploader = new LargeFileUploader(environment, workingCopy, content, reserve);
+    downloader = new LargeFileDownloader(environment, workingCopy, content, reserve);
+    stager =
+        new FileStager(
+            environment.scheduler(), workingCopy, privateArea, content, reserve, downloader);
   }
 
   public LargeFileUploader getUploader() {
@@ -25,5 +32,11 @@ public final class FolderTransfers {
 
   public FileStager getStager() {
     return stager;
+  }
+
+  /** Returns the running transfers of files larger than one chunk. */
+  public List<TransferProgress> listProgress() {
+    return Stream.concat(uploader.running.streamProgress(), downloader.running.streamProgress())
+        .toList();
   }
 }

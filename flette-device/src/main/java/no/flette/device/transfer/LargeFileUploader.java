@@ -1,6 +1,13 @@
 package no.flette.device.transfer;
 
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.Hash;
 import no.flette.core.Version;
@@ -10,15 +17,23 @@ import no.flette.device.index.Snapshot;
 import no.flette.grid.Priority;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.content.Upload;
+import no.flette.grid.pool.Direction;
+import no.flette.platform.Environment;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.NoSpaceException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Uploads one folder's files that are larger than one chunk. Confined to the event loop. At most
- * one upload per path may run at a time.
+ * Uploads one folder's files that are larger than one chunk. Confined to the event loop.
+ *
+ * <p>A file is read in place until it changes during an upload. The next attempt then reads a
+ * private copy, which no save can interrupt. Every attempt reuses the chunks of the earlier ones.
  */
 public final class LargeFileUploader {
   /**
@@ -48,56 +63,252 @@ public final class LargeFileUploader {
    */
   public record Result(Upload upload, Snapshot snapshot, boolean isOutdated) {}
 
+  /** After this many changes, a file is not expected to stay unchanged even while it is copied. */
+  private static final int MAX_SETTLED_CHANGE_COUNT = 2;
+
+  /** A private copy of the state {@code stat}, which was made for {@code request}. */
+  private record Copy(String path, Request request, FileStat stat) {}
+
+  /** What the attempts for one path have left. */
+  private static final class Session {
+    final String key;
+    @Nullable UploadJournal journal;
+    @Nullable Request lastRequest;
+    @Nullable Copy copy;
+    int changeCount;
+
+    Session(String key) {
+      this.key = key;
+    }
+
+    UploadJournal getJournal() {
+      return Objects.requireNonNull(journal);
+    }
+
+    boolean acceptsLaterState(Request request) {
+      return !request.isSettled() || changeCount > MAX_SETTLED_CHANGE_COUNT;
+    }
+  }
+
+  final RunningTransfers running;
+  private final Environment environment;
   private final Scheduler scheduler;
   private final FileSystem fileSystem;
   private final FolderContent content;
+  private final DiskReserve reserve;
+  private final SessionFiles files;
+  private final Map<String, Session> sessionsByKey = new HashMap<>();
 
-  LargeFileUploader(Scheduler scheduler, WorkingCopy workingCopy, FolderContent content) {
-    this.scheduler = scheduler;
+  LargeFileUploader(
+      Environment environment,
+      WorkingCopy workingCopy,
+      FolderContent content,
+      DiskReserve reserve) {
+    this.running = new RunningTransfers(environment.clock(), Direction.UPLOAD);
+    this.environment = environment;
+    this.scheduler = environment.scheduler();
     this.fileSystem = workingCopy.fileSystem();
     this.content = content;
+    this.reserve = reserve;
+    this.files = new SessionFiles(environment, workingCopy, "uploads", sessionsByKey::remove);
   }
 
   /**
    * Uploads a file. The caller syncs the captured state to disk. Fails with {@link
-   * FileChangedException}, with a {@link java.nio.file.FileSystemException} if the file cannot be
-   * read, or with another {@link IOException} if the grid cannot store it.
+   * FileChangedException}, with a {@link FileSystemException} if the file cannot be read, or with
+   * another {@link IOException} if the grid cannot store it.
    */
   public CompletableFuture<Result> uploadFile(Request request) {
+    Session session =
+        sessionsByKey.computeIfAbsent(SessionFiles.computeKey(request.path()), Session::new);
+    return running.runTransfer(
+        request.path(),
+        request.priority(),
+        request.stat().size(),
+        transfer ->
+            files.runExclusively(
+                session.key,
+                () ->
+                    prepareSession(session, request)
+                        .thenCompose(_ ->
+                            runAttempt(session, request, transfer)
+                                .thenCompose(result -> finishAttempt(session, result))
+                                .exceptionallyCompose(error ->
+                                    failAttempt(
+                                        session, request, Futures.requireIoException(error))))));
+  }
+
+  /** Ends the session of {@code path}, once its change is committed or no longer exists. */
+  public void forgetUpload(String path) {
+    if (!files.isEmpty()) {
+      String key = SessionFiles.computeKey(path);
+      running.cancelTransfers(path);
+      sessionsByKey.remove(key);
+      files.deleteSession(key);
+    }
+  }
+
+  private CompletableFuture<Void> prepareSession(Session session, Request request) {
+    Request last = session.lastRequest;
+    session.lastRequest = request;
+    if (last == null) {
+      String path = files.registerFile(session.key, "packs-v1");
+      return scheduler
+          .offloadWork(
+              Lane.BULK, () -> new UploadJournal(environment, files, path, readJournal(path)))
+          .thenAccept(journal -> session.journal = journal);
+    }
+    // A copy may be published only as the successor of the version that it was made after.
+    if (!last.diskPath().equals(request.diskPath())
+        || !Objects.equals(last.predecessor(), request.predecessor())) {
+      session.changeCount = 0;
+      return deleteCopy(session);
+    }
+    if (!last.stat().equals(request.stat())) {
+      session.changeCount = Math.max(1, session.changeCount);
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private byte[] readJournal(String path) {
+    try {
+      return fileSystem.statPath(path) == null
+          ? new byte[0]
+          : FileOperations.readAll(fileSystem, path);
+    } catch (IOException _) {
+      return new byte[0]; // The chunks are sent again.
+    }
+  }
+
+  private CompletableFuture<Result> runAttempt(
+      Session session, Request request, RunningTransfers.Transfer transfer) {
+    if (session.copy != null) {
+      return uploadCopy(session, request, transfer, session.copy);
+    }
     return OpenFiles.useFile(
         scheduler,
         () -> fileSystem.openFile(request.diskPath(), FileSystem.OpenMode.READ),
-        file ->
+        file -> {
+          ChangingFile source =
+              new ChangingFile(fileSystem, request.diskPath(), file, request.stat());
+          if (session.changeCount == 0) {
+            return uploadInPlace(session, request, transfer, source);
+          }
+          String copyPath = files.registerFile(session.key, "copy");
+          boolean acceptsLaterState = session.acceptsLaterState(request);
+          return scheduler
+              .offloadWork(
+                  Lane.BULK, () -> createCopy(copyPath, request, source, acceptsLaterState))
+              .thenCompose(copy ->
+                  copy.isPresent()
+                      ? uploadCopy(session, request, transfer, copy.get())
+                      : uploadInPlace(session, request, transfer, source));
+        });
+  }
+
+  private CompletableFuture<Result> uploadInPlace(
+      Session session, Request request, RunningTransfers.Transfer transfer, ChangingFile source) {
+    if (!session.acceptsLaterState(request)) {
+      return content
+          .uploadFile(
+              transfer.attachFile(source.file(), _ -> source.requireUnchanged()),
+              request.stat().size(),
+              request.predecessor(),
+              session.getJournal())
+          .thenApply(upload ->
+              new Result(upload, new Snapshot(request.stat(), getHash(upload), false), false));
+    }
+    return scheduler
+        .offloadWork(Lane.BULK, source::hashContent)
+        .thenCompose(snapshot ->
             content
-                .uploadFile(file, request.stat().size(), request.predecessor())
+                .uploadFile(
+                    transfer.attachFile(source.file(), _ -> {}),
+                    snapshot.stat().size(),
+                    request.predecessor(),
+                    session.getJournal())
                 .thenCompose(upload ->
                     scheduler.offloadWork(
                         Lane.BULK,
                         () -> {
-                          verifyUnchanged(file.getStat(), request.stat(), request.diskPath());
-                          Hash hash = upload.getContents().getFirst().hash();
-                          return new Result(
-                              upload,
-                              new Snapshot(request.stat(), hash, !request.isSettled()),
-                              false);
+                          if (!getHash(upload).equals(snapshot.hash())) {
+                            throw new FileChangedException(request.diskPath());
+                          }
+                          syncSource(request);
+                          return new Result(upload, snapshot, false);
                         })));
   }
 
-  /** Ends the session of {@code path}, once its change is committed or no longer exists. */
-  public void forgetUpload(String path) {}
-
-  /** A save that renames the file away changes only its ctime, and leaves the bytes consistent. */
-  private void verifyUnchanged(FileStat after, FileStat before, String diskPath)
+  /** Returns nothing if a copy would leave no room to save the file again. Blocking. */
+  private Optional<Copy> createCopy(
+      String copyPath, Request request, ChangingFile source, boolean acceptsLaterState)
       throws IOException {
-    if (after.inode() == before.inode()
-        && after.size() == before.size()
-        && after.modifiedNanos() == before.modifiedNanos()) {
-      FileStat atPath =
-          after.changeNanos() == before.changeNanos() ? null : fileSystem.statPath(diskPath);
-      if (atPath == null || atPath.inode() != before.inode()) {
-        return;
-      }
+    FileOperations.deleteIfExists(fileSystem, copyPath);
+    try (var _ = reserve.claimSpace(request.path(), 2 * request.stat().size());
+        FileHandle target = files.openFile(copyPath)) {
+      FileStat stat = source.copyContent(target, acceptsLaterState);
+      syncSource(request);
+      return Optional.of(new Copy(copyPath, request, stat));
+    } catch (NoSpaceException _) {
+      FileOperations.deleteIfExists(fileSystem, copyPath);
+      return Optional.empty();
     }
-    throw new FileChangedException(diskPath);
+  }
+
+  /** The caller's sync may have preceded the writes that were read. Blocking. */
+  private void syncSource(Request request) throws IOException {
+    fileSystem.syncPaths(List.of(request.diskPath()));
+  }
+
+  private CompletableFuture<Result> uploadCopy(
+      Session session, Request request, RunningTransfers.Transfer transfer, Copy copy) {
+    session.copy = copy;
+    boolean isCurrent =
+        copy.stat().equals(request.stat()) && copy.request().stat().equals(request.stat());
+    boolean isOutdated = !copy.request().stat().equals(request.stat());
+    return OpenFiles.useFile(
+            scheduler,
+            () -> fileSystem.openFile(copy.path(), FileSystem.OpenMode.READ),
+            file ->
+                content.uploadFile(
+                    transfer.attachFile(file, _ -> {}),
+                    copy.stat().size(),
+                    request.predecessor(),
+                    session.getJournal()))
+        .thenApply(upload ->
+            new Result(
+                upload,
+                new Snapshot(
+                    copy.stat(), getHash(upload), !isCurrent || !copy.request().isSettled()),
+                isOutdated));
+  }
+
+  private CompletableFuture<Result> finishAttempt(Session session, Result result) {
+    return session.getJournal().stopWriting().thenCombine(deleteCopy(session), (_, _) -> result);
+  }
+
+  private CompletableFuture<Result> failAttempt(
+      Session session, Request request, IOException error) {
+    boolean hasChanged = error instanceof FileChangedException || error instanceof EOFException;
+    session.changeCount += hasChanged ? 1 : 0;
+    // Only a failure of the grid leaves the copy usable.
+    CompletableFuture<Void> cleaned =
+        hasChanged || error instanceof FileSystemException
+            ? deleteCopy(session)
+            : CompletableFuture.completedFuture(null);
+    return CompletableFuture.allOf(cleaned, session.getJournal().flushPacks())
+        .thenCompose(_ ->
+            CompletableFuture.failedFuture(
+                hasChanged ? new FileChangedException(request.diskPath()) : error));
+  }
+
+  private CompletableFuture<Void> deleteCopy(Session session) {
+    List<String> paths = session.copy == null ? List.of() : List.of(session.copy.path());
+    session.copy = null;
+    return files.deleteFiles(paths);
+  }
+
+  private static Hash getHash(Upload upload) {
+    return upload.getContents().getFirst().hash();
   }
 }

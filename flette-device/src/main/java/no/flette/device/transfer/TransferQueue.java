@@ -71,7 +71,7 @@ public final class TransferQueue<T> {
     long batchBytes = 0;
     while (!sizes.isEmpty() && batch.size() < category.getMaxBatchFileCount()) {
       batchBytes += sizes.firstEntry().getValue();
-      if (batchBytes > FolderContent.MAX_BATCH_BYTES && !batch.isEmpty()) {
+      if (batchBytes > slots.maxBatchBytes.getAsInt() && !batch.isEmpty()) {
         break;
       }
       batch.add(sizes.pollFirstEntry().getKey());

@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.IntSupplier;
 import no.flette.core.Content;
 import no.flette.grid.Priority;
+import no.flette.grid.content.FolderContent;
 import no.flette.platform.Permits;
 import no.flette.platform.Scheduler;
 
@@ -45,10 +47,13 @@ public final class TransferSlots {
     }
   }
 
+  final IntSupplier maxBatchBytes;
   private final Scheduler scheduler;
   private final Map<Category, Permits> permitsByCategory = new HashMap<>();
 
-  public TransferSlots(Scheduler scheduler) {
+  /** {@code maxBatchBytes} returns at most {@link FolderContent#MAX_BATCH_BYTES}. */
+  public TransferSlots(Scheduler scheduler, IntSupplier maxBatchBytes) {
+    this.maxBatchBytes = maxBatchBytes;
     this.scheduler = scheduler;
   }
 

@@ -19,6 +19,7 @@ import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.pool.GridClock;
 import no.flette.grid.pool.ServerPool;
+import no.flette.grid.pool.TransferOrder;
 import no.flette.grid.transfer.ShareTransfer;
 import no.flette.grid.trust.Checkpoints;
 import no.flette.grid.trust.FolderPermissions;
@@ -157,7 +158,9 @@ public final class CheckpointUpload {
   private CompletableFuture<Void> storePack(Pack pack) {
     return pack.getRange().length() == 0
         ? CompletableFuture.completedFuture(null)
-        : transfer.storePack(Lane.BULK, pack, holders).thenAccept(stored -> holders = stored);
+        : transfer
+            .storePack(TransferOrder.ofMetadata(Lane.BULK), pack, holders)
+            .thenAccept(stored -> holders = stored);
   }
 
   private CompletableFuture<ParsedCheckpoint> publishCheckpoint() {

@@ -21,6 +21,7 @@ import no.flette.grid.format.FormatException;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.pool.AttemptGroup;
 import no.flette.grid.pool.AttemptGroup.Attempt;
+import no.flette.grid.pool.Direction;
 import no.flette.grid.pool.GridServer;
 import no.flette.grid.pool.ServerPool;
 import no.flette.grid.proto.CommitMatches;
@@ -77,9 +78,7 @@ final class CommitListing {
     this.tokens = tokens;
     this.onProgress = onProgress;
     this.serverCount = pool.getServerCount();
-    this.attempts =
-        new AttemptGroup(
-            pool, Lane.BULK, AttemptGroup.Direction.DOWNLOAD, this::dropOverdueSources);
+    this.attempts = new AttemptGroup(pool, Lane.BULK, Direction.DOWNLOAD, this::dropOverdueSources);
     pool.listReachableServers()
         .forEach(server -> sources.put(server.getNumber(), new Source(server)));
   }

@@ -6,11 +6,12 @@ import java.util.Map;
 import java.util.Optional;
 import no.flette.core.SharedBudget;
 import no.flette.grid.FolderId;
+import no.flette.grid.content.BlockMemory;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.content.GridFolderContent;
-import no.flette.grid.content.TransferBudget;
 import no.flette.grid.history.LogSearch;
 import no.flette.grid.log.FolderLog;
+import no.flette.grid.pool.Direction;
 import no.flette.grid.pool.ServerPool;
 import no.flette.grid.reader.SegmentLoader;
 import no.flette.grid.transfer.ShareTransfer;
@@ -29,7 +30,7 @@ public final class GridClient implements Closeable {
   private final Identity identity;
   private final MembershipStore membershipStore;
   private final ServerPool pool;
-  private final TransferBudget budget;
+  private final BlockMemory memory;
   private final SharedBudget backlogBudget = SegmentLoader.createBacklogBudget();
   private final Map<FolderId, OpenFolder> folders = new LinkedHashMap<>();
 
@@ -43,13 +44,18 @@ public final class GridClient implements Closeable {
     this.identity = identity;
     this.membershipStore = membershipStore;
     this.pool = new ServerPool(environment, network, identity.getFingerprint(), membershipStore);
-    this.budget = new TransferBudget(environment, Runtime.getRuntime().maxMemory());
+    this.memory = new BlockMemory(environment, Runtime.getRuntime().maxMemory());
     pool.startLinks();
   }
 
   /** Starts or stops all network traffic. */
   public void setOnline(boolean isOnline) {
     pool.setOnline(isOnline);
+  }
+
+  /** Returns the size of a batch of small files that suits the uplink now. */
+  public int getUploadBatchBytes() {
+    return pool.getScheduler(Direction.UPLOAD).getUnitBytes();
   }
 
   public int getReachableServerCount() {
@@ -94,7 +100,7 @@ public final class GridClient implements Closeable {
     pool.addListener(log);
     return new OpenFolder(
         log,
-        new GridFolderContent(environment, transfer, budget),
+        new GridFolderContent(environment, transfer, memory),
         new GridLogSearch(pool, permissions, transfer, log),
         new OpenNotices(pool, permissions));
   }

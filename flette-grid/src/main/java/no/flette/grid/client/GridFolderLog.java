@@ -72,7 +72,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
     this.permissions = permissions;
     this.transfer = transfer;
     for (Lane lane : Lane.values()) {
-      writers.put(lane, new SegmentWriter(pool, identity, permissions, transfer));
+      writers.put(lane, new SegmentWriter(pool, identity, permissions, transfer, lane));
     }
     this.identity = identity;
     this.catalog =

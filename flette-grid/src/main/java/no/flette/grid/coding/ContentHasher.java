@@ -6,6 +6,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import no.flette.core.Content;
 import no.flette.core.Hash;
 import no.flette.platform.fs.FileHandle;
@@ -17,14 +18,25 @@ public final class ContentHasher {
   /** Hashes the first {@code size} bytes of {@code file}. Blocks; fails if the file is shorter. */
   public static Hash hashFile(FileHandle file, long size) throws IOException {
     List<Hash> chunkHashes = new ArrayList<>();
+    hashChunks(file, 0, size, (hash, _) -> chunkHashes.add(hash));
+    return combineHashes(chunkHashes);
+  }
+
+  /**
+   * Passes the hash and position of each chunk of the first {@code size} bytes of {@code file} to
+   * {@code consumer}, beginning at the chunk boundary {@code start}. Blocks.
+   */
+  public static void hashChunks(
+      FileHandle file, long start, long size, BiConsumer<Hash, Long> consumer) throws IOException {
     BufferPool pool = ContentChunker.createBlockPool();
-    for (long position = 0; position < size; ) {
+    for (long position = start; position < size; ) {
       ContentChunker.Block block = ContentChunker.readBlock(file, size, position, pool);
-      block.chunks().forEach(chunk -> chunkHashes.add(chunk.computeHash()));
+      for (ContentChunker.Chunk chunk : block.chunks()) {
+        consumer.accept(chunk.computeHash(), position + chunk.offset());
+      }
       pool.releaseBuffer(block.getBuffer());
       position = block.endPosition();
     }
-    return combineHashes(chunkHashes);
   }
 
   /** Returns the hash of the file whose chunks have {@code chunkHashes}, in order. */

@@ -2,15 +2,18 @@ package no.flette.grid.content;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
-import no.flette.grid.content.TransferWindow.Permit;
-import no.flette.platform.Scheduler;
+import no.flette.grid.pool.Direction;
+import no.flette.grid.pool.TransferOrder;
+import no.flette.platform.Futures;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the blocks of one transfer concurrently within a window. Confined to the event loop.
+ * Runs the blocks of one transfer concurrently within the device's memory. Confined to the event
+ * loop.
  *
  * <p>After a failure it starts no more blocks. It completes only once no block is running, so the
  * caller may then close the transfer's files.
@@ -30,37 +33,46 @@ final class BlockPipeline {
     CompletableFuture<StartedBlock> startNextBlock();
   }
 
-  private final Scheduler scheduler;
-  private final TransferWindow window;
+  /** One block is prepared while the other is transferred. */
+  private static final int MIN_DEPTH = 2;
+
+  private final TransferContext context;
+  private final Direction direction;
+  private final TransferOrder order;
   private final Source source;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private int depth = MIN_DEPTH;
   private int pendingBlockCount;
+  private boolean isStarting;
   private @Nullable IOException failure;
 
-  private BlockPipeline(Scheduler scheduler, TransferWindow window, Source source) {
-    this.scheduler = scheduler;
-    this.window = window;
+  private BlockPipeline(
+      TransferContext context, Direction direction, TransferOrder order, Source source) {
+    this.context = context;
+    this.direction = direction;
+    this.order = order;
     this.source = source;
   }
 
   static CompletableFuture<Void> runPipeline(
-      Scheduler scheduler, TransferWindow window, Source source) {
-    BlockPipeline pipeline = new BlockPipeline(scheduler, window, source);
-    pipeline.requestNextBlock();
-    pipeline.completeIfIdle();
+      TransferContext context, Direction direction, TransferOrder order, Source source) {
+    BlockPipeline pipeline = new BlockPipeline(context, direction, order, source);
+    pipeline.advancePipeline();
     return pipeline.result;
   }
 
   /** Applies {@code transfer} to each of {@code blocks}, which have no sequential part. */
   static <T> CompletableFuture<Void> runPipeline(
-      Scheduler scheduler,
-      TransferWindow window,
+      TransferContext context,
+      Direction direction,
+      TransferOrder order,
       List<T> blocks,
       ToIntFunction<T> getSize,
       Function<T, CompletableFuture<?>> transfer) {
     return runPipeline(
-        scheduler,
-        window,
+        context,
+        direction,
+        order,
         new Source() {
           private int index;
 
@@ -82,49 +94,36 @@ final class BlockPipeline {
         });
   }
 
-  private void requestNextBlock() {
-    if (failure == null && source.hasNextBlock()) {
+  private void advancePipeline() {
+    if (failure == null && !isStarting && pendingBlockCount < depth && source.hasNextBlock()) {
+      isStarting = true;
       pendingBlockCount++;
-      window.acquirePermit(source.getNextBlockSize(), this::startBlock);
-    }
-  }
-
-  private void startBlock(Permit permit) {
-    if (failure != null) {
-      finishBlock(permit);
-      return;
-    }
-    scheduler.observeFuture(
-        source.startNextBlock(),
-        block -> {
-          scheduler.observeFuture(
-              block.completion(), _ -> finishBlock(permit), error -> failBlock(permit, error));
-          requestNextBlock();
-        },
-        error -> failBlock(permit, error));
-  }
-
-  private void failBlock(Permit permit, IOException error) {
-    if (failure == null) {
-      failure = error;
-    }
-    finishBlock(permit);
-  }
-
-  private void finishBlock(Permit permit) {
-    window.releasePermit(permit);
-    pendingBlockCount--;
-    completeIfIdle();
-  }
-
-  private void completeIfIdle() {
-    if (pendingBlockCount > 0) {
-      return;
-    }
-    if (failure == null) {
-      result.complete(null);
-    } else {
+      context.memory().runWithMemory(direction, order, source.getNextBlockSize(), this::runBlock);
+    } else if (pendingBlockCount == 0 && failure != null) {
       result.completeExceptionally(failure);
+    } else if (pendingBlockCount == 0) {
+      result.complete(null);
     }
+  }
+
+  private CompletableFuture<?> runBlock() {
+    CompletableFuture<StartedBlock> started =
+        failure == null ? source.startNextBlock() : CompletableFuture.failedFuture(failure);
+    return started
+        .thenCompose(block -> {
+          isStarting = false;
+          advancePipeline();
+          return block.completion();
+        })
+        .handle((_, error) -> {
+          if (error != null) {
+            failure = Objects.requireNonNullElse(failure, Futures.requireIoException(error));
+          }
+          // Behind a slow link, more blocks would only hold memory that a smaller save may need.
+          depth = context.store().isSaturated(direction) ? MIN_DEPTH : depth + 1;
+          pendingBlockCount--;
+          advancePipeline();
+          return true;
+        });
   }
 }

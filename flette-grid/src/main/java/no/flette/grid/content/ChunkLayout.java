@@ -1,7 +1,5 @@
 package no.flette.grid.content;
 
-import static no.flette.grid.coding.ContentChunker.BLOCK_BYTES;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,17 +63,17 @@ final class ChunkLayout {
     return extents;
   }
 
-  /** Consecutive elements whose plaintext totals {@code size} bytes, at most one block. */
+  /** Consecutive elements whose plaintext totals {@code size} bytes. */
   record Group<T>(List<T> elements, int size) {}
 
-  static <T> List<Group<T>> groupIntoBlocks(List<T> elements, ToIntFunction<T> getSize) {
+  /** Each group has one element, or at most {@code maxSize} bytes. */
+  static <T> List<Group<T>> groupElements(List<T> elements, ToIntFunction<T> getSize, int maxSize) {
     List<Group<T>> groups = new ArrayList<>();
     for (int start = 0, end = 0; start < elements.size(); start = end) {
       int size = 0;
       do {
         size += getSize.applyAsInt(elements.get(end++));
-      } while (end < elements.size()
-          && size + getSize.applyAsInt(elements.get(end)) <= BLOCK_BYTES);
+      } while (end < elements.size() && size + getSize.applyAsInt(elements.get(end)) <= maxSize);
       groups.add(new Group<>(elements.subList(start, end), size));
     }
     return groups;

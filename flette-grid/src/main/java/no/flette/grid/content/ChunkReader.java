@@ -12,10 +12,13 @@ import no.flette.core.ChunkRef;
 import no.flette.core.Content;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
+import no.flette.grid.coding.ContentChunker;
 import no.flette.grid.content.ChunkLayout.Extent;
 import no.flette.grid.content.ChunkLayout.Group;
 import no.flette.grid.content.ChunkStore.ChunkRead;
 import no.flette.grid.format.ManifestCodec;
+import no.flette.grid.pool.Direction;
+import no.flette.grid.pool.TransferOrder;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -29,16 +32,16 @@ final class ChunkReader {
 
   private final Scheduler scheduler;
   private final ChunkStore store;
-  private final TransferBudget budget;
+  private final TransferContext context;
 
-  ChunkReader(Scheduler scheduler, ChunkStore store, TransferBudget budget) {
-    this.scheduler = scheduler;
-    this.store = store;
-    this.budget = budget;
+  ChunkReader(TransferContext context) {
+    this.scheduler = context.getScheduler();
+    this.store = context.store();
+    this.context = context;
   }
 
   /** Returns the verified bytes of each of {@code versions}. */
-  List<CompletableFuture<byte[]>> readSmallFiles(Lane lane, List<Version> versions) {
+  List<CompletableFuture<byte[]>> readSmallFiles(TransferOrder order, List<Version> versions) {
     List<CompletableFuture<byte[]>> results = new ArrayList<>(versions.size());
     List<PendingRead> reads = new ArrayList<>(versions.size());
     for (Version version : versions) {
@@ -61,17 +64,19 @@ final class ChunkReader {
     }
     scheduler.observeFuture(
         BlockPipeline.runPipeline(
-            scheduler,
-            budget.getDownloadWindow(lane),
-            ChunkLayout.groupIntoBlocks(reads, pending -> pending.read().chunk().size()),
+            context,
+            Direction.DOWNLOAD,
+            order,
+            ChunkLayout.groupElements(
+                reads, pending -> pending.read().chunk().size(), ContentChunker.BLOCK_BYTES),
             Group::size,
-            group -> readIndependently(lane, group.elements())),
+            group -> readIndependently(order, group.elements())),
         _ -> {});
     return results;
   }
 
   /** Returns the chunks of a file version in order, verified against its size and hash. */
-  CompletableFuture<List<ChunkRef>> loadChunks(Version version) {
+  CompletableFuture<List<ChunkRef>> loadChunks(TransferOrder order, Version version) {
     Content content = ChunkLayout.getContent(version);
     try {
       GridFolderContent.checkFileSize(content.size());
@@ -88,47 +93,52 @@ final class ChunkReader {
                 + content.size()
                 + " bytes");
       }
-      return loadManifest(content, new byte[(int) manifestSize], version.holders());
+      return loadManifest(order, content, new byte[(int) manifestSize], version.holders());
     } catch (IOException e) {
       return failedFuture(e);
     }
   }
 
   /** Like {@link #loadChunks}, but yields no chunks on a failure: reuse is only an optimization. */
-  CompletableFuture<List<ChunkRef>> loadReusableChunks(Version version) {
-    return loadChunks(version)
+  CompletableFuture<List<ChunkRef>> loadReusableChunks(TransferOrder order, Version version) {
+    return loadChunks(order, version)
         .exceptionally(error -> {
           var _ = Futures.requireIoException(error);
           return List.of();
         });
   }
 
-  /** Applies {@code transfer} to each block of {@code chunks}, within the bulk download window. */
+  /** Applies {@code transfer} to each block of {@code chunks}. */
   CompletableFuture<Void> transferBlocks(
-      List<ChunkRef> chunks, Function<List<Extent>, CompletableFuture<?>> transfer) {
+      TransferOrder order,
+      List<ChunkRef> chunks,
+      Function<List<Extent>, CompletableFuture<?>> transfer) {
     return BlockPipeline.runPipeline(
-        scheduler,
-        budget.getDownloadWindow(Lane.BULK),
-        ChunkLayout.groupIntoBlocks(ChunkLayout.listExtents(chunks), Extent::getSize),
+        context,
+        Direction.DOWNLOAD,
+        order,
+        ChunkLayout.groupElements(
+            ChunkLayout.listExtents(chunks), Extent::getSize, ContentChunker.BLOCK_BYTES),
         Group::size,
         group -> transfer.apply(group.elements()));
   }
 
-  /** Returns the plaintext of each of {@code extents}. The caller holds a permit for them. */
-  CompletableFuture<List<byte[]>> readExtents(List<Extent> extents, ServerSet holders) {
+  /** Returns the plaintext of each of {@code extents}. The caller has the memory for them. */
+  CompletableFuture<List<byte[]>> readExtents(
+      TransferOrder order, List<Extent> extents, ServerSet holders) {
     List<CompletableFuture<byte[]>> results =
         store.readChunks(
-            Lane.BULK,
-            extents.stream().map(extent -> new ChunkRead(extent.chunk(), holders)).toList());
+            order, extents.stream().map(extent -> new ChunkRead(extent.chunk(), holders)).toList());
     return Futures.collectResults(results);
   }
 
   private CompletableFuture<List<ChunkRef>> loadManifest(
-      Content content, byte[] manifest, ServerSet holders) {
+      TransferOrder order, Content content, byte[] manifest, ServerSet holders) {
     return transferBlocks(
+            order,
             content.chunks(),
             extents ->
-                readExtents(extents, holders)
+                readExtents(order, extents, holders)
                     .thenAccept(parts -> copyExtents(extents, parts, manifest)))
         .thenCompose(_ ->
             scheduler.offloadWork(
@@ -148,9 +158,9 @@ final class ChunkReader {
   }
 
   /** Completes each read's own result. The returned future fails only on a defect. */
-  private CompletableFuture<Void> readIndependently(Lane lane, List<PendingRead> reads) {
+  private CompletableFuture<Void> readIndependently(TransferOrder order, List<PendingRead> reads) {
     List<CompletableFuture<byte[]>> plaintexts =
-        store.readChunks(lane, reads.stream().map(PendingRead::read).toList());
+        store.readChunks(order, reads.stream().map(PendingRead::read).toList());
     CompletableFuture<?>[] completions = new CompletableFuture<?>[reads.size()];
     for (int i = 0; i < completions.length; i++) {
       CompletableFuture<byte[]> result = reads.get(i).result();

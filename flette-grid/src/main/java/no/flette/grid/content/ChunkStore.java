@@ -8,6 +8,8 @@ import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
 import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.coding.Pack;
+import no.flette.grid.pool.Direction;
+import no.flette.grid.pool.TransferOrder;
 import no.flette.platform.Lane;
 
 /**
@@ -24,6 +26,15 @@ public interface ChunkStore {
   /** Returns 10 usable servers, as many as possible from {@code preferred}, or throws. */
   ServerSet choosePlacement(ServerSet preferred) throws IOException;
 
+  /** Completes when {@code servers} are reachable, or are no longer expected to connect. */
+  CompletableFuture<Void> awaitServers(ServerSet servers);
+
+  /** Returns the plaintext size of a pack or a write, which a slow link makes less than a block. */
+  int getUnitBytes(Direction direction);
+
+  /** Returns whether requests wait for a link that one block fills. */
+  boolean isSaturated(Direction direction);
+
   /** Returns the largest share that may be sent to {@code placement} inside a Prepare request. */
   int getMaxDeferredShareBytes(ServerSet placement);
 
@@ -31,7 +42,7 @@ public interface ChunkStore {
    * Stores {@code pack} on {@code placement} or substitutes, and returns the 10 holders. May call
    * {@link Pack#releaseBuffers}.
    */
-  CompletableFuture<ServerSet> storePack(Lane lane, Pack pack, ServerSet placement);
+  CompletableFuture<ServerSet> storePack(TransferOrder order, Pack pack, ServerSet placement);
 
   /**
    * Makes {@code placement} or substitutes hold {@code ranges} without sending content, and returns
@@ -40,5 +51,5 @@ public interface ChunkStore {
   CompletableFuture<ServerSet> ensureRanges(Lane lane, List<PackRange> ranges, ServerSet placement);
 
   /** Returns the verified plaintext of each chunk, one future per read. */
-  List<CompletableFuture<byte[]>> readChunks(Lane lane, List<ChunkRead> reads);
+  List<CompletableFuture<byte[]>> readChunks(TransferOrder order, List<ChunkRead> reads);
 }

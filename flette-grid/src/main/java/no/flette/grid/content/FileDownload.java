@@ -5,71 +5,101 @@ import static no.flette.grid.coding.ContentChunker.BLOCK_BYTES;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.ChunkRef;
-import no.flette.core.Hash;
+import no.flette.core.Item;
 import no.flette.core.Version;
 import no.flette.grid.content.ChunkLayout.Extent;
 import no.flette.grid.content.FolderContent.LocalCopy;
+import no.flette.grid.pool.Direction;
+import no.flette.grid.pool.TransferOrder;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
-import no.flette.platform.fs.FileHandle;
-import org.jspecify.annotations.Nullable;
+import no.flette.platform.Workers;
+import no.flette.platform.fs.FileStat;
 
-/** Streams one file version into a file, in concurrent blocks with positional writes. */
+/**
+ * Streams one file version into a file, in concurrent blocks with positional writes. The target may
+ * have any content: a chunk that is in place and has its hash is kept, so resuming needs no state.
+ */
 final class FileDownload {
+  private final TransferContext context;
   private final Scheduler scheduler;
   private final ChunkReader reader;
   private final Version version;
-  private final FileHandle target;
+  private final FileTransfer target;
   private final long size;
+  private final TransferOrder order;
   private final ExtentWriter writer;
 
-  FileDownload(Scheduler scheduler, ChunkReader reader, Version version, FileHandle target) {
-    this.scheduler = scheduler;
+  FileDownload(TransferContext context, ChunkReader reader, Version version, FileTransfer target) {
+    this.context = context;
+    this.scheduler = context.getScheduler();
     this.reader = reader;
     this.version = version;
     this.target = target;
     this.size = ChunkLayout.getContent(version).size();
-    this.writer = new ExtentWriter(target, (int) Math.min(size, BLOCK_BYTES));
+    this.order = TransferOrder.of(target.priority(), size);
+    this.writer = new ExtentWriter(target.file(), (int) Math.min(size, BLOCK_BYTES));
   }
 
-  CompletableFuture<Void> runDownload(@Nullable LocalCopy localCopy) {
-    CompletableFuture<List<ChunkRef>> chunksFuture = reader.loadChunks(version);
-    CompletableFuture<Void> transfer =
-        localCopy == null
-            ? chunksFuture.thenCompose(
-                chunks -> reader.transferBlocks(chunks, this::downloadExtents))
-            : reader
-                .loadReusableChunks(localCopy.version())
-                .thenApply(localChunks -> new LocalChunks(localCopy.file(), localChunks))
-                .thenCompose(
-                    local -> chunksFuture.thenCompose(chunks -> copyOrDownload(chunks, local)));
-    return transfer
+  CompletableFuture<Void> runDownload(List<LocalCopy> localCopies) {
+    CompletableFuture<List<ChunkRef>> chunks = reader.loadChunks(order, version);
+    CompletableFuture<FileStat> stat = scheduler.offloadWork(Lane.BULK, target.file()::getStat);
+    CompletableFuture<List<LocalChunks>> sources =
+        Futures.collectResults(localCopies.stream().map(copy -> indexCopy(copy, chunks)).toList());
+    return CompletableFuture.allOf(chunks, stat, sources)
+        .thenCompose(_ ->
+            reader.transferBlocks(
+                order,
+                chunks.resultNow(),
+                extents -> transferBlock(extents, stat.resultNow().size(), sources.resultNow())))
         .whenComplete((_, _) -> writer.close())
-        .thenCompose(_ -> runOnWorker(() -> target.truncateFile(size)));
+        .thenCompose(
+            _ -> Workers.runAction(scheduler, Lane.BULK, () -> target.file().truncateFile(size)));
   }
 
-  private CompletableFuture<Void> copyOrDownload(List<ChunkRef> chunks, LocalChunks local) {
-    return reader.transferBlocks(
-        chunks,
-        extents ->
-            scheduler
-                .offloadWork(Lane.BULK, () -> copyExtents(extents, local))
-                .thenCompose(this::downloadExtents));
+  /** A copy is scanned only after {@code chunks} have shown that the grid is reachable. */
+  private CompletableFuture<LocalChunks> indexCopy(LocalCopy copy, CompletableFuture<?> chunks) {
+    Version expected = copy.version();
+    return expected != null && expected.item() instanceof Item.File
+        ? reader
+            .loadReusableChunks(order, expected)
+            .thenApply(list -> LocalChunks.of(copy.file(), list))
+        : chunks.thenCompose(
+            _ -> scheduler.offloadWork(Lane.BULK, () -> LocalChunks.scanFile(copy.file())));
   }
 
-  /** Writes the extents that {@code local} has, and returns the others. Blocks. */
-  private List<Extent> copyExtents(List<Extent> extents, LocalChunks local) throws IOException {
+  private CompletableFuture<Void> transferBlock(
+      List<Extent> extents, long initialSize, List<LocalChunks> sources) {
+    CompletableFuture<List<Extent>> copied =
+        sources.isEmpty() && extents.getFirst().position() >= initialSize
+            ? completedFuture(extents)
+            : scheduler.offloadWork(Lane.BULK, () -> copyExtents(extents, initialSize, sources));
+    return copied.thenCompose(missing -> {
+      target.onProgress().accept(sumSizes(extents) - sumSizes(missing));
+      int unitBytes = context.store().getUnitBytes(Direction.DOWNLOAD);
+      return Futures.awaitAll(
+          ChunkLayout.groupElements(missing, Extent::getSize, unitBytes).stream()
+              .map(group -> downloadExtents(group.elements()))
+              .toList());
+    });
+  }
+
+  /** Writes the extents that {@code sources} have, and returns those still missing. Blocks. */
+  private List<Extent> copyExtents(
+      List<Extent> extents, long initialSize, List<LocalChunks> sources) throws IOException {
     List<Extent> missing = new ArrayList<>();
     List<Extent> found = new ArrayList<>();
     List<byte[]> plaintexts = new ArrayList<>();
     for (Extent extent : extents) {
       byte[] buffer = new byte[extent.getSize()];
-      if (local.tryRead(extent.chunk(), buffer)) {
+      if (extent.getEnd() <= initialSize && LocalChunks.tryRead(target.file(), extent, buffer)) {
+        continue;
+      }
+      if (sources.stream().anyMatch(source -> source.tryRead(extent.chunk(), buffer))) {
         found.add(extent);
         plaintexts.add(buffer);
       } else {
@@ -77,55 +107,25 @@ final class FileDownload {
       }
     }
     if (!found.isEmpty()) {
-      writer.writeExtents(found, plaintexts);
+      writeExtents(found, plaintexts);
     }
     return missing;
   }
 
   private CompletableFuture<Void> downloadExtents(List<Extent> extents) {
-    if (extents.isEmpty()) {
-      return completedFuture(null);
-    }
     return reader
-        .readExtents(extents, version.holders())
-        .thenCompose(plaintexts -> runOnWorker(() -> writer.writeExtents(extents, plaintexts)));
+        .readExtents(order, extents, version.holders())
+        .thenCompose(plaintexts ->
+            Workers.runAction(scheduler, Lane.BULK, () -> writeExtents(extents, plaintexts)))
+        .thenRun(() -> target.onProgress().accept(sumSizes(extents)));
   }
 
-  private interface FileOperation {
-    void run() throws IOException;
+  private void writeExtents(List<Extent> extents, List<byte[]> plaintexts) throws IOException {
+    target.guard().checkAccess(sumSizes(extents));
+    writer.writeExtents(extents, plaintexts);
   }
 
-  private CompletableFuture<Void> runOnWorker(FileOperation operation) {
-    return scheduler.offloadWork(
-        Lane.BULK,
-        () -> {
-          operation.run();
-          return null;
-        });
-  }
-
-  /** The positions at which a local file is expected to have chunks. Thread-safe. */
-  private static final class LocalChunks {
-    private final FileHandle file;
-    private final Map<Hash, Long> positionsByHash = new HashMap<>();
-
-    LocalChunks(FileHandle file, List<ChunkRef> chunks) {
-      this.file = file;
-      for (Extent extent : ChunkLayout.listExtents(chunks)) {
-        positionsByHash.putIfAbsent(extent.chunk().hash(), extent.position());
-      }
-    }
-
-    /** Returns whether {@code buffer} now starts with the verified plaintext of {@code chunk}. */
-    boolean tryRead(ChunkRef chunk, byte[] buffer) {
-      Long position = positionsByHash.get(chunk.hash());
-      try {
-        return position != null
-            && file.readBytes(position, buffer, 0, chunk.size()) == chunk.size()
-            && Hash.computeHash(buffer, 0, chunk.size()).equals(chunk.hash());
-      } catch (IOException e) {
-        return false; // The grid has the chunk too.
-      }
-    }
+  private static int sumSizes(List<Extent> extents) {
+    return extents.stream().mapToInt(Extent::getSize).sum();
   }
 }

@@ -14,12 +14,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import no.flette.core.ChunkRef;
 import no.flette.core.Content;
 import no.flette.core.Hash;
+import no.flette.core.PackId;
 import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
-import no.flette.grid.coding.BufferPool;
+import no.flette.grid.Priority;
 import no.flette.grid.coding.ContentChunker;
 import no.flette.grid.coding.ContentChunker.Block;
 import no.flette.grid.coding.ContentChunker.Chunk;
@@ -28,18 +31,21 @@ import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.coding.Pack;
 import no.flette.grid.coding.PackBuilder;
 import no.flette.grid.content.BlockPipeline.StartedBlock;
+import no.flette.grid.content.UploadSession.StoredPack;
 import no.flette.grid.format.ManifestCodec;
 import no.flette.grid.format.PackRanges;
+import no.flette.grid.pool.Direction;
+import no.flette.grid.pool.TransferOrder;
 import no.flette.platform.Environment;
+import no.flette.platform.Errors;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
-import no.flette.platform.fs.FileHandle;
 
 /**
  * One attempt to stream a file to the grid. Confined to the event loop.
  *
  * <p>Blocks are read and split in order, because each starts at the last boundary of the previous
- * one. Each then becomes one pack, concurrently with the others.
+ * one. Each then becomes one pack, or several on a slow link, concurrently with the others.
  */
 final class FileUpload implements BlockPipeline.Source {
   /** Longer chunk lists go into a manifest, which keeps records and indexes small. */
@@ -48,58 +54,73 @@ final class FileUpload implements BlockPipeline.Source {
   /** Keeps a record and its segment header under 2 MiB. Only reuse fragments a file this much. */
   private static final int MAX_RANGE_COUNT = 1 << 16;
 
+  /** A file's record has one range per pack, so packs are not smaller than this part of it. */
+  private static final int MAX_SMALL_PACK_COUNT = 512;
+
   /** Reused chunks cannot be referenced. An attempt without reuse may succeed. */
   static final class ReuseException extends IOException {
     private static final long serialVersionUID = 1;
 
-    ReuseException(String message) {
+    private final transient Set<PackId> packIds;
+
+    ReuseException(String message, List<PackRange> ranges) {
       super(message);
+      packIds = ranges.stream().map(PackRange::packId).collect(Collectors.toSet());
+    }
+
+    boolean isCausedBy(List<StoredPack> packs) {
+      return packs.stream()
+          .flatMap(pack -> pack.chunks().stream())
+          .anyMatch(chunk -> packIds.contains(chunk.range().packId()));
     }
   }
 
-  private record EncodedBlock(Pack pack, List<ChunkRef> chunks, boolean hasReusedChunks) {}
+  /** Consecutive {@code chunks}, of which those that are not reused are in {@code pack}. */
+  private record Part(Pack pack, List<ChunkRef> chunks) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Manifest(byte[] bytes, Hash fileHash, List<PackRange> ranges) {}
 
   private final Environment environment;
   private final ChunkStore store;
-  private final TransferWindow window;
+  private final TransferContext context;
+  private final TransferOrder order;
+  private final UploadSession session;
   private final FolderKeys keys;
-  private final FileHandle source;
+  private final FileTransfer source;
   private final long size;
   private final Map<Hash, ChunkRef> reusableChunks = new HashMap<>();
   private final List<CompletableFuture<List<ChunkRef>>> chunksByBlock = new ArrayList<>();
   private final Set<ServerSet> packHolders = new HashSet<>();
-  private final BufferPool blockPool;
-  private final BufferPool sharePool;
+
   private ServerSet placement;
   private long position;
   private boolean hasReusedChunks;
 
   FileUpload(
-      Environment environment,
-      ChunkStore store,
-      TransferBudget budget,
-      FileHandle source,
+      TransferContext context,
+      FileTransfer source,
       long size,
-      ServerSet preferredHolders)
+      ServerSet preferredHolders,
+      UploadSession session)
       throws IOException {
-    this.environment = environment;
-    this.store = store;
-    this.window = budget.getUploadWindow(Lane.BULK);
-    this.blockPool = budget.getBlockPool();
-    this.sharePool = budget.getSharePool();
+    this.context = context;
+    this.environment = context.environment();
+    this.store = context.store();
+    this.order = TransferOrder.of(source.priority(), size);
+    this.session = session;
     this.keys = store.getKeys();
     this.source = source;
     this.size = size;
     this.placement = store.choosePlacement(preferredHolders);
   }
 
-  /** Sends the chunks that are not among {@code storedChunks}. Called once. */
-  CompletableFuture<Upload> runUpload(List<ChunkRef> storedChunks) {
-    storedChunks.forEach(chunk -> reusableChunks.putIfAbsent(chunk.hash(), chunk));
-    return BlockPipeline.runPipeline(environment.scheduler(), window, this)
+  /** Sends the chunks that are not in {@code reusable}. Called once. */
+  CompletableFuture<Upload> runUpload(List<StoredPack> reusable) {
+    reusable.stream()
+        .flatMap(pack -> pack.chunks().stream())
+        .forEach(chunk -> reusableChunks.putIfAbsent(chunk.hash(), chunk));
+    return BlockPipeline.runPipeline(context, Direction.UPLOAD, order, this)
         .thenCompose(_ -> describeContent(takeStoredChunks()))
         .thenCompose(content ->
             alignHolders(content)
@@ -121,68 +142,102 @@ final class FileUpload implements BlockPipeline.Source {
     long start = position;
     return environment
         .scheduler()
-        .offloadWork(Lane.BULK, () -> ContentChunker.readBlock(source, size, start, blockPool))
+        .offloadWork(Lane.BULK, () -> readBlock(start))
         .thenApply(block -> {
           position = block.endPosition();
-          return new StartedBlock(storeBlock(() -> encodeBlock(block)));
+          int partBytes =
+              (int) Math.max(store.getUnitBytes(Direction.UPLOAD), size / MAX_SMALL_PACK_COUNT);
+          return new StartedBlock(
+              storeBlock(() -> encodeBlock(block, partBytes), source.onProgress()));
         });
   }
 
+  /** Runs on a worker. The guard also runs after a failed read, which it may explain. */
+  private Block readBlock(long start) throws IOException {
+    try {
+      return ContentChunker.readBlock(source.file(), size, start, context.memory().blockPool);
+    } finally {
+      source.guard().checkAccess((int) Math.min(BLOCK_BYTES, size - start));
+    }
+  }
+
   /** Runs on a worker. */
-  private EncodedBlock encodeBlock(Block block) throws IOException {
-    PackBuilder builder = new PackBuilder(environment.random(), keys, sharePool);
-    List<Hash> hashes = block.chunks().stream().map(Chunk::computeHash).toList();
+  private List<Part> encodeBlock(Block block, int partBytes) throws IOException {
+    List<Part> parts = new ArrayList<>();
+    for (var group : ChunkLayout.groupElements(block.chunks(), Chunk::length, partBytes)) {
+      parts.add(encodePart(group.elements()));
+    }
+    context.memory().blockPool.releaseBuffer(block.getBuffer());
+    return parts;
+  }
+
+  private Part encodePart(List<Chunk> plaintexts) throws IOException {
+    PackBuilder builder = new PackBuilder(environment.random(), keys, context.memory().sharePool);
+    List<Hash> hashes = plaintexts.stream().map(Chunk::computeHash).toList();
     int newChunkCount = 0;
     int newByteCount = 0;
     for (int i = 0; i < hashes.size(); i++) {
       if (!reusableChunks.containsKey(hashes.get(i))) {
         newChunkCount++;
-        newByteCount += block.chunks().get(i).length();
+        newByteCount += plaintexts.get(i).length();
       }
     }
     builder.reserveCapacity(newChunkCount, newByteCount);
     List<ChunkRef> chunks = new ArrayList<>(hashes.size());
     for (int i = 0; i < hashes.size(); i++) {
-      Chunk chunk = block.chunks().get(i);
+      Chunk chunk = plaintexts.get(i);
       ChunkRef reused = reusableChunks.get(hashes.get(i));
       chunks.add(
           reused != null
               ? reused
               : builder.appendChunk(chunk.buffer(), chunk.offset(), chunk.length(), hashes.get(i)));
     }
-    blockPool.releaseBuffer(block.getBuffer());
-    return new EncodedBlock(builder.buildPack(), chunks, newChunkCount < chunks.size());
+    return new Part(builder.buildPack(), chunks);
   }
 
   /** Runs on a worker. */
-  private EncodedBlock encodeManifestBlock(byte[] manifest, int start) throws IOException {
+  private List<Part> encodeManifestBlock(byte[] manifest, int start) throws IOException {
     PackBuilder builder = new PackBuilder(environment.random(), keys);
     int end = Math.min(manifest.length, start + BLOCK_BYTES);
     List<ChunkRef> chunks = builder.appendSplit(Arrays.copyOfRange(manifest, start, end));
-    return new EncodedBlock(builder.buildPack(), chunks, false);
+    return List.of(new Part(builder.buildPack(), chunks));
   }
 
-  private CompletableFuture<List<ChunkRef>> storeBlock(Callable<EncodedBlock> encode) {
+  private CompletableFuture<List<ChunkRef>> storeBlock(
+      Callable<List<Part>> encode, IntConsumer onProgress) {
     CompletableFuture<List<ChunkRef>> result =
         environment
             .scheduler()
             .offloadWork(Lane.BULK, encode)
-            .thenCompose(encoded -> {
-              hasReusedChunks |= encoded.hasReusedChunks();
-              List<ChunkRef> chunks = encoded.chunks();
-              return encoded.pack().getRange().length() == 0
-                  ? completedFuture(chunks)
-                  : storePack(encoded.pack()).thenApply(_ -> chunks);
-            });
+            .thenCompose(parts ->
+                Futures.collectResults(
+                    parts.stream().map(part -> storePart(part, onProgress)).toList()))
+            .thenApply(parts -> parts.stream().flatMap(List::stream).toList());
     chunksByBlock.add(result);
     return result;
   }
 
-  private CompletableFuture<Void> storePack(Pack pack) {
+  private CompletableFuture<List<ChunkRef>> storePart(Part part, IntConsumer onProgress) {
+    List<ChunkRef> chunks = part.chunks();
+    List<ChunkRef> newChunks =
+        chunks.stream()
+            .filter(chunk -> chunk.range().packId().equals(part.pack().getId()))
+            .toList();
+    hasReusedChunks |= newChunks.size() < chunks.size();
+    CompletableFuture<Void> stored =
+        newChunks.isEmpty() ? completedFuture(null) : storePack(part.pack(), newChunks);
+    return stored.thenApply(_ -> {
+      onProgress.accept(chunks.stream().mapToInt(ChunkRef::size).sum());
+      return chunks;
+    });
+  }
+
+  private CompletableFuture<Void> storePack(Pack pack, List<ChunkRef> chunks) {
     ServerSet requested = placement;
     return store
-        .storePack(Lane.BULK, pack, requested)
+        .storePack(order, pack, requested)
         .thenAccept(holders -> {
+          session.addPack(new StoredPack(holders, chunks));
           packHolders.add(holders);
           if (!holders.equals(requested)) {
             placement = holders;
@@ -218,7 +273,8 @@ final class FileUpload implements BlockPipeline.Source {
     if (manifest.ranges().size() > MAX_RANGE_COUNT) {
       return failedFuture(
           new ReuseException(
-              "reuse would split the file into " + manifest.ranges().size() + " ranges"));
+              "reuse would split the file into " + manifest.ranges().size() + " ranges",
+              manifest.ranges()));
     }
     byte[] bytes = manifest.bytes();
     List<Integer> starts = new ArrayList<>();
@@ -226,11 +282,12 @@ final class FileUpload implements BlockPipeline.Source {
       starts.add(start);
     }
     return BlockPipeline.runPipeline(
-            environment.scheduler(),
-            window,
+            context,
+            Direction.UPLOAD,
+            order,
             starts,
             start -> Math.min(BLOCK_BYTES, bytes.length - start),
-            start -> storeBlock(() -> encodeManifestBlock(bytes, start)))
+            start -> storeBlock(() -> encodeManifestBlock(bytes, start), _ -> {}))
         .thenApply(
             _ -> new Content(size, manifest.fileHash(), takeStoredChunks(), manifest.ranges()));
   }
@@ -241,10 +298,16 @@ final class FileUpload implements BlockPipeline.Source {
       return completedFuture(placement);
     }
     return store
-        .ensureRanges(Lane.BULK, content.listRanges(), placement)
+        .ensureRanges(
+            order.priority() == Priority.IMPORT ? Lane.BULK : Lane.INTERACTIVE,
+            content.listRanges(),
+            placement)
         .exceptionallyCompose(error -> {
           IOException cause = Futures.requireIoException(error);
-          return failedFuture(hasReusedChunks ? new ReuseException(cause.toString()) : cause);
+          return failedFuture(
+              cause instanceof MissingRangesException lost
+                  ? new ReuseException(Errors.describeError(lost), lost.getRanges())
+                  : cause);
         });
   }
 

@@ -29,8 +29,12 @@ public interface FolderContent {
   @SuppressWarnings("ArrayRecordComponent") // Compared by hash.
   record SmallFile(byte[] bytes, Hash hash) {}
 
-  /** A local file that probably still has the bytes of {@code version}. Verified chunk by chunk. */
-  record LocalCopy(FileHandle file, Version version) {}
+  /**
+   * A local file that probably has chunks of a download. Each is verified before use.
+   *
+   * @param version what the file is expected to hold; if null, the whole file is read to find out
+   */
+  record LocalCopy(FileHandle file, @Nullable Version version) {}
 
   /**
    * Packs and stores a batch. A small interactive batch is not sent yet: it is sent with the
@@ -40,10 +44,11 @@ public interface FolderContent {
 
   /**
    * Streams the first {@code size} bytes of {@code source} to the grid. Chunks that {@code
-   * predecessor} also has are reused if 10 servers can be made to hold them, and are sent again
-   * otherwise. The caller checks afterwards that the file did not change.
+   * predecessor} or {@code session} has are reused if 10 servers can be made to hold them, and are
+   * sent again otherwise.
    */
-  CompletableFuture<Upload> uploadFile(FileHandle source, long size, @Nullable Version predecessor);
+  CompletableFuture<Upload> uploadFile(
+      FileTransfer source, long size, @Nullable Version predecessor, UploadSession session);
 
   /**
    * Makes 10 reachable servers hold already stored {@code contents}, preferring {@code holders},
@@ -58,9 +63,9 @@ public interface FolderContent {
   List<CompletableFuture<byte[]>> downloadBatch(Priority priority, List<Version> versions);
 
   /**
-   * Streams and verifies a file version into {@code target}, reading only chunks not in {@code
-   * localCopy}.
+   * Streams and verifies a file version into {@code target}. It downloads only the chunks that are
+   * neither in place already nor in one of {@code localCopies}.
    */
   CompletableFuture<Void> downloadFile(
-      Version version, FileHandle target, @Nullable LocalCopy localCopy);
+      Version version, FileTransfer target, List<LocalCopy> localCopies);
 }

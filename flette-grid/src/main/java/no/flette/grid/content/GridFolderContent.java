@@ -6,10 +6,11 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import no.flette.core.ChunkRef;
+import java.util.stream.Stream;
 import no.flette.core.Content;
 import no.flette.core.Hash;
 import no.flette.core.Item;
@@ -20,11 +21,13 @@ import no.flette.grid.Priority;
 import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.coding.Pack;
 import no.flette.grid.coding.PackBuilder;
+import no.flette.grid.content.UploadSession.StoredPack;
+import no.flette.grid.pool.Direction;
+import no.flette.grid.pool.TransferOrder;
 import no.flette.platform.Environment;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
-import no.flette.platform.fs.FileHandle;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link FolderContent} on a {@link ChunkStore}. */
@@ -37,16 +40,16 @@ public final class GridFolderContent implements FolderContent {
   private final Environment environment;
   private final Scheduler scheduler;
   private final ChunkStore store;
-  private final TransferBudget budget;
+  private final TransferContext context;
   private final ChunkReader reader;
 
-  /** All folders of a device pass the same {@code budget}. */
-  public GridFolderContent(Environment environment, ChunkStore store, TransferBudget budget) {
+  /** All folders of a device pass the same {@code memory}. */
+  public GridFolderContent(Environment environment, ChunkStore store, BlockMemory memory) {
     this.environment = environment;
     this.scheduler = environment.scheduler();
     this.store = store;
-    this.budget = budget;
-    this.reader = new ChunkReader(scheduler, store, budget);
+    this.context = new TransferContext(environment, store, memory);
+    this.reader = new ChunkReader(context);
   }
 
   @Override
@@ -57,32 +60,32 @@ public final class GridFolderContent implements FolderContent {
           "the batch has " + totalSize + " bytes; the limit is " + MAX_BATCH_BYTES);
     }
     CompletableFuture<Upload> result = new CompletableFuture<>();
-    Lane lane = priority.getLane();
-    TransferWindow window = budget.getUploadWindow(lane);
-    window.acquirePermit(
-        (int) totalSize,
-        permit ->
-            scheduler.observeFuture(
-                encodeAndStoreBatch(lane, files, (int) totalSize)
-                    .whenComplete((_, _) -> window.releasePermit(permit)),
-                result::complete,
-                result::completeExceptionally));
+    TransferOrder order = TransferOrder.of(priority, totalSize);
+    context
+        .memory()
+        .runWithMemory(
+            Direction.UPLOAD,
+            order,
+            (int) totalSize,
+            () -> {
+              CompletableFuture<Upload> stored = encodeAndStoreBatch(order, files, (int) totalSize);
+              scheduler.observeFuture(stored, result::complete, result::completeExceptionally);
+              return Futures.ignoreIoFailure(stored);
+            });
     return result;
   }
 
   @Override
   public CompletableFuture<Upload> uploadFile(
-      FileHandle source, long size, @Nullable Version predecessor) {
+      FileTransfer source, long size, @Nullable Version predecessor, UploadSession session) {
     if (predecessor == null || !(predecessor.item() instanceof Item.File)) {
-      return attemptUpload(source, size, ServerSet.EMPTY, List.of());
+      return attemptUpload(source, size, List.of(), session);
     }
     return reader
-        .loadReusableChunks(predecessor)
-        .thenCompose(chunks -> attemptUpload(source, size, predecessor.holders(), chunks))
-        .exceptionallyCompose(error ->
-            Futures.requireIoException(error) instanceof FileUpload.ReuseException
-                ? attemptUpload(source, size, ServerSet.EMPTY, List.of())
-                : failedFuture(error));
+        .loadReusableChunks(TransferOrder.of(source.priority(), size), predecessor)
+        .thenCompose(chunks ->
+            attemptUpload(
+                source, size, List.of(new StoredPack(predecessor.holders(), chunks)), session));
   }
 
   @Override
@@ -101,15 +104,13 @@ public final class GridFolderContent implements FolderContent {
 
   @Override
   public List<CompletableFuture<byte[]>> downloadBatch(Priority priority, List<Version> versions) {
-    return reader.readSmallFiles(priority.getLane(), versions);
+    return reader.readSmallFiles(TransferOrder.of(priority, 0), versions);
   }
 
   @Override
   public CompletableFuture<Void> downloadFile(
-      Version version, FileHandle target, @Nullable LocalCopy localCopy) {
-    boolean isReusable = localCopy != null && localCopy.version().item() instanceof Item.File;
-    return new FileDownload(scheduler, reader, version, target)
-        .runDownload(isReusable ? localCopy : null);
+      Version version, FileTransfer target, List<LocalCopy> localCopies) {
+    return new FileDownload(context, reader, version, target).runDownload(localCopies);
   }
 
   static void checkFileSize(long size) throws IOException {
@@ -119,27 +120,55 @@ public final class GridFolderContent implements FolderContent {
     }
   }
 
+  /** Tries again without {@code published} or without the session if their chunks are unusable. */
   private CompletableFuture<Upload> attemptUpload(
-      FileHandle source, long size, ServerSet preferredHolders, List<ChunkRef> storedChunks) {
-    try {
-      checkFileSize(size);
+      FileTransfer source, long size, List<StoredPack> published, UploadSession session) {
+    List<StoredPack> reusable =
+        Stream.concat(session.listPacks().stream(), published.stream()).toList();
+    ServerSet holders = findMainHolders(reusable);
+    return store
+        .awaitServers(holders)
+        .thenCompose(_ -> {
+          try {
+            checkFileSize(size);
+            return new FileUpload(context, source, size, holders, session).runUpload(reusable);
+          } catch (IOException e) {
+            return failedFuture(e);
+          }
+        })
+        .exceptionallyCompose(error -> {
+          if (!(Futures.requireIoException(error) instanceof FileUpload.ReuseException failure)) {
+            return failedFuture(error);
+          }
+          if (failure.isCausedBy(published)) {
+            return attemptUpload(source, size, List.of(), session);
+          }
+          session.discardPacks();
+          return failure.isCausedBy(reusable)
+              ? attemptUpload(source, size, published, session)
+              : failedFuture(error);
+        });
+  }
 
-      return new FileUpload(environment, store, budget, source, size, preferredHolders)
-          .runUpload(storedChunks);
-    } catch (IOException e) {
-      return failedFuture(e);
-    }
+  /** Returns the holders of the most chunks, so that the fewest are replicated. */
+  private static ServerSet findMainHolders(List<StoredPack> packs) {
+    Map<ServerSet, Integer> chunkCounts = new LinkedHashMap<>();
+    packs.forEach(pack -> chunkCounts.merge(pack.holders(), pack.chunks().size(), Integer::sum));
+    return chunkCounts.entrySet().stream()
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .orElse(ServerSet.EMPTY);
   }
 
   private CompletableFuture<Upload> encodeAndStoreBatch(
-      Lane lane, List<SmallFile> files, int totalSize) {
+      TransferOrder order, List<SmallFile> files, int totalSize) {
     try {
       FolderKeys keys = store.getKeys();
       ServerSet placement = store.choosePlacement(ServerSet.EMPTY);
       int maxDeferredBytes = store.getMaxDeferredShareBytes(placement);
       return scheduler
-          .runComputation(lane, totalSize, () -> encodeBatch(keys, files, totalSize))
-          .thenCompose(batch -> storeBatch(lane, batch, placement, maxDeferredBytes));
+          .runComputation(order.getLane(), totalSize, () -> encodeBatch(keys, files, totalSize))
+          .thenCompose(batch -> storeBatch(order, batch, placement, maxDeferredBytes));
     } catch (IOException e) {
       return failedFuture(e);
     }
@@ -168,16 +197,17 @@ public final class GridFolderContent implements FolderContent {
   }
 
   private CompletableFuture<Upload> storeBatch(
-      Lane lane, EncodedBatch batch, ServerSet placement, int maxDeferredBytes) {
+      TransferOrder order, EncodedBatch batch, ServerSet placement, int maxDeferredBytes) {
     List<Content> contents = batch.contents();
     if (contents.isEmpty()) {
       return completedFuture(new PackUpload(contents, placement, List.of()));
     }
-    if (lane == Lane.INTERACTIVE && batch.pack().getRange().length() <= maxDeferredBytes) {
+    if (order.priority() == Priority.SMALL_SAVE
+        && batch.pack().getRange().length() <= maxDeferredBytes) {
       return completedFuture(new PackUpload(contents, ServerSet.EMPTY, List.of(batch.pack())));
     }
     return store
-        .storePack(lane, batch.pack(), placement)
+        .storePack(order, batch.pack(), placement)
         .thenApply(holders -> new PackUpload(contents, holders, List.of()));
   }
 }

@@ -30,7 +30,8 @@ public record SignedCommit(
     Hash segmentId,
     List<ChunkRef> body,
     @Nullable Hash previousHash,
-    ServerSet holders) {
+    ServerSet holders,
+    boolean isImport) {
   public static DotSet collectDots(List<SignedCommit> commits) {
     return DotSet.ofIntervals(
         commits.stream().map(commit -> commit.getDots().getInterval(0)).toList());

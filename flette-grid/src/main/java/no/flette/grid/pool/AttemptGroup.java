@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import no.flette.grid.proto.Response;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -33,16 +34,10 @@ public final class AttemptGroup {
   /** How long an upload may keep every probe of its servers queued behind its own bytes. */
   private static final Duration MAX_UPLOAD_QUEUE_DELAY = Duration.ofSeconds(5);
 
-  /** Whether the requests or the responses carry the data. */
-  public enum Direction {
-    UPLOAD,
-    DOWNLOAD
-  }
-
   /** One server's part of the operation. */
   public final class Attempt {
     private final GridServer server;
-    private final long startNanos = environment.clock().getMonotonicNanos();
+    private long startNanos = environment.clock().getMonotonicNanos();
     private long overdueSinceNanos;
     private boolean isOverdue;
     private boolean isComparable = true;
@@ -64,6 +59,28 @@ public final class AttemptGroup {
       return isClosed;
     }
 
+    /** Transfers {@code byteCount} bytes when the link's scheduler gives them their turn. */
+    public CompletableFuture<Response> scheduleTransfer(
+        TransferOrder order, int byteCount, TransferScheduler.SliceSender sender) {
+      if (isClosed) {
+        return CompletableFuture.failedFuture(createClosedError());
+      }
+      return pool.getScheduler(direction)
+          .submitJob(
+              server,
+              order,
+              groupNumber,
+              byteCount,
+              (offset, length) -> {
+                if (!hasLeftQueue) {
+                  hasLeftQueue = true;
+                  running.forEach(
+                      attempt -> attempt.startNanos = environment.clock().getMonotonicNanos());
+                }
+                return sender.sendSlice(offset, length);
+              });
+    }
+
     /** Declares that this server has more work than its peers. Only a probe makes it overdue. */
     public void exemptFromComparison() {
       isComparable = false;
@@ -76,6 +93,9 @@ public final class AttemptGroup {
   private final long minTimeoutNanos;
   private final Runnable onOverdue;
   private final List<Attempt> running = new ArrayList<>();
+
+  private final long groupNumber;
+  private boolean hasLeftQueue;
   private int successCount;
   private long maxLatencyNanos;
   private Scheduler.@Nullable Timer timer;
@@ -85,6 +105,7 @@ public final class AttemptGroup {
   public AttemptGroup(ServerPool pool, Lane lane, Direction direction, Runnable onOverdue) {
     this.direction = direction;
     this.pool = pool;
+    this.groupNumber = pool.assignGroupNumber();
     this.environment = pool.getEnvironment();
     this.minTimeoutNanos =
         (lane == Lane.INTERACTIVE ? INTERACTIVE_MIN_TIMEOUT : BULK_MIN_TIMEOUT).toNanos();
@@ -139,6 +160,11 @@ public final class AttemptGroup {
     if (timer != null) {
       timer.cancel();
     }
+    pool.getScheduler(direction).withdrawGroup(groupNumber);
+  }
+
+  static IOException createClosedError() {
+    return new IOException("the operation has already ended");
   }
 
   private void finishAttempt(Attempt attempt, boolean isSuccess) {
@@ -183,7 +209,11 @@ public final class AttemptGroup {
       if (attempt.isOverdue) {
         continue;
       }
-      long ageNanos = nowNanos - attempt.startNanos;
+      // A server that owes no answer is not late: its attempt waits for the link.
+      long ageNanos =
+          attempt.server.getPendingNanos() < minTimeoutNanos / 2
+              ? 0
+              : nowNanos - attempt.startNanos;
       if (isLate(attempt, ageNanos, nowNanos)) {
         attempt.isOverdue = true;
         attempt.overdueSinceNanos = nowNanos;

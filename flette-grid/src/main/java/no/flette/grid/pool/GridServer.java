@@ -20,7 +20,7 @@ import no.flette.platform.Lane;
 import no.flette.platform.net.Fingerprint;
 
 /** A device's two connections to one server, and that server's health. */
-public final class GridServer implements CongestionWindow.Destination {
+public final class GridServer implements TransferScheduler.Destination {
   private static final Request PING =
       Request.newBuilder().setPing(Ping.getDefaultInstance()).build();
 
@@ -96,6 +96,13 @@ public final class GridServer implements CongestionWindow.Destination {
     return findChannel(lane).map(RpcChannel::getPendingRequestCount).orElse(0);
   }
 
+  /** Returns the age of the oldest unanswered request, or 0. */
+  long getPendingNanos() {
+    return Math.max(
+        findChannel(Lane.INTERACTIVE).map(RpcChannel::getPendingNanos).orElse(0L),
+        findChannel(Lane.BULK).map(RpcChannel::getPendingNanos).orElse(0L));
+  }
+
   /** Returns the lane on which a small request is least likely to queue behind a large one. */
   Lane chooseProbeLane() {
     return countPendingRequests(Lane.BULK) == 0 ? Lane.BULK : Lane.INTERACTIVE;
@@ -117,8 +124,7 @@ public final class GridServer implements CongestionWindow.Destination {
     return result;
   }
 
-  @Override
-  public CompletableFuture<Response> sendPing(Lane lane) {
+  CompletableFuture<Response> sendPing(Lane lane) {
     return sendRequest(lane, PING);
   }
 

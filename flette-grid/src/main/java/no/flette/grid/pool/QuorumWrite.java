@@ -39,7 +39,7 @@ public final class QuorumWrite {
       ServerPool pool, Lane lane, Supplier<List<GridServer>> candidates, Action action) {
     this.candidates = candidates;
     this.action = action;
-    this.attempts = new AttemptGroup(pool, lane, AttemptGroup.Direction.UPLOAD, this::advanceWrite);
+    this.attempts = new AttemptGroup(pool, lane, Direction.UPLOAD, this::advanceWrite);
   }
 
   /**

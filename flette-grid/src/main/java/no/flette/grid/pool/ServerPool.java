@@ -41,6 +41,9 @@ public final class ServerPool {
     void onNotification(GridServer server, Notification notification);
   }
 
+  /** Longer than the delay between two connection attempts of a link. */
+  private static final Duration CONNECTING_PERIOD = Duration.ofSeconds(4);
+
   private static final Duration MIN_PROBE_INTERVAL = Duration.ofMillis(250);
   private static final Duration MIN_PROBE_TIMEOUT = Duration.ofMillis(40);
 
@@ -51,12 +54,16 @@ public final class ServerPool {
   private final Network network;
   private final Fingerprint self;
   private final MembershipStore store;
-  private final CongestionWindow congestionWindow;
   private final GridClock gridClock;
+  private final TransferScheduler uploads;
+  private final TransferScheduler downloads;
   private final Runnable membershipListener = this::applyMembership;
   private final NavigableMap<Integer, GridServer> servers = new TreeMap<>();
   private final List<Listener> listeners = new ArrayList<>();
   private boolean isOnline;
+  private boolean isConnected;
+  private long connectedNanos;
+  private long groupCount;
   private boolean isChangePending;
   private long connectionCount;
   private long lastChangeNanos = Long.MIN_VALUE;
@@ -69,11 +76,18 @@ public final class ServerPool {
     this.self = self;
     this.store = store;
     this.gridClock = new GridClock(this, environment.clock());
-    this.congestionWindow = new CongestionWindow(environment);
+    this.uploads = new TransferScheduler(environment, Direction.UPLOAD);
+    this.downloads = new TransferScheduler(environment, Direction.DOWNLOAD);
   }
 
-  public CongestionWindow getCongestionWindow() {
-    return congestionWindow;
+  public TransferScheduler getScheduler(Direction direction) {
+    return direction == Direction.UPLOAD ? uploads : downloads;
+  }
+
+  /** Returns whether the device connected so recently that more servers may be about to answer. */
+  public boolean isConnecting() {
+    return isConnected
+        && environment.clock().getMonotonicNanos() - connectedNanos < CONNECTING_PERIOD.toNanos();
   }
 
   public GridClock getGridClock() {
@@ -212,6 +226,10 @@ public final class ServerPool {
     return connectionCount;
   }
 
+  long assignGroupNumber() {
+    return ++groupCount;
+  }
+
   long assignConnectionNumber() {
     return ++connectionCount;
   }
@@ -219,6 +237,13 @@ public final class ServerPool {
   /** Notifies the listeners in a later task, once for a burst of changes. */
   void reportChange() {
     lastChangeNanos = environment.clock().getMonotonicNanos();
+    boolean wasConnected = isConnected;
+    isConnected = servers.values().stream().anyMatch(GridServer::isReachable);
+    if (isConnected && !wasConnected) {
+      connectedNanos = lastChangeNanos;
+      uploads.resetController();
+      downloads.resetController();
+    }
     if (!isChangePending) {
       isChangePending = true;
       environment

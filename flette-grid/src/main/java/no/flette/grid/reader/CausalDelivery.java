@@ -18,7 +18,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
-import no.flette.grid.log.FolderLog;
 import no.flette.platform.Environment;
 import no.flette.platform.Scheduler;
 
@@ -43,11 +42,11 @@ final class CausalDelivery {
       this.timeout = timeout;
     }
 
-    static Priority classifySegment(DotSet dots, boolean isUrgent) {
+    static Priority classifySegment(boolean isImport, boolean isUrgent) {
       if (!isUrgent) {
         return BACKLOG;
       }
-      return dots.countDots() <= FolderLog.MAX_SAVE_RECORD_COUNT ? SAVE : URGENT;
+      return isImport ? URGENT : SAVE;
     }
   }
 

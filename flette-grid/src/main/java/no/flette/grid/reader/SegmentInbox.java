@@ -223,7 +223,8 @@ public final class SegmentInbox implements SegmentLoader.Listener {
               listener.getCommitStore().saveCommit(commit.firstDot(), commit.encodeSummary());
             }
             listener.onSegment(
-                new CommittedSegment(segment.toSegment(), commit.device(), commit.holders()),
+                new CommittedSegment(
+                    segment.toSegment(), commit.device(), commit.holders(), commit.isImport()),
                 announced.isLive());
             onMerged.run();
           }
@@ -231,7 +232,7 @@ public final class SegmentInbox implements SegmentLoader.Listener {
           settleEntry(announced);
         };
     DotSet missing = segment.findMissingContext(getKnowledge());
-    var priority = CausalDelivery.Priority.classifySegment(dots, announced.isUrgent());
+    var priority = CausalDelivery.Priority.classifySegment(commit.isImport(), announced.isUrgent());
     delivery.addItem(new CausalDelivery.Item(dots, missing, priority, merge));
   }
 

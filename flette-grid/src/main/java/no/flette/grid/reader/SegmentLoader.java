@@ -22,6 +22,7 @@ import no.flette.grid.format.FactoredSegment;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.SegmentCodec;
 import no.flette.grid.format.SignedCommit;
+import no.flette.grid.pool.TransferOrder;
 import no.flette.grid.transfer.ShareDecoding;
 import no.flette.grid.transfer.ShareDecoding.ReceivedShare;
 import no.flette.grid.transfer.ShareTransfer;
@@ -164,7 +165,8 @@ public final class SegmentLoader {
       SignedCommit commit = segment.getCommit();
       commit.body().forEach(chunk -> reads.add(new ChunkRead(chunk, commit.holders())));
     }
-    Iterator<CompletableFuture<byte[]>> chunks = transfer.readChunks(lane, reads).iterator();
+    Iterator<CompletableFuture<byte[]>> chunks =
+        transfer.readChunks(TransferOrder.ofMetadata(lane), reads).iterator();
     for (AnnouncedSegment segment : segments) {
       SignedCommit commit = segment.getCommit();
       scheduler.observeFuture(

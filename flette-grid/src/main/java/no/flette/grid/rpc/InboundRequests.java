@@ -10,6 +10,8 @@ import no.flette.grid.proto.Frame;
 import no.flette.grid.proto.RangeProto;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
+import no.flette.platform.Clock;
+import no.flette.platform.Environment;
 import no.flette.platform.Scheduler;
 import no.flette.platform.net.Connection;
 
@@ -29,9 +31,10 @@ final class InboundRequests {
 
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(5);
 
-  private record Entry(Frame frame, int frameBytes) {}
+  private record Entry(Frame frame, int frameBytes, long arrivalNanos) {}
 
   private final Scheduler scheduler;
+  private final Clock clock;
   private final Connection connection;
   private final RpcChannel.Handler handler;
   // Bounded by the frames that the network had read before reading stopped.
@@ -43,15 +46,16 @@ final class InboundRequests {
   private boolean isPollScheduled;
   private boolean isClosed;
 
-  InboundRequests(Scheduler scheduler, Connection connection, RpcChannel.Handler handler) {
-    this.scheduler = scheduler;
+  InboundRequests(Environment environment, Connection connection, RpcChannel.Handler handler) {
+    this.scheduler = environment.scheduler();
+    this.clock = environment.clock();
     this.connection = connection;
     this.handler = handler;
   }
 
   /** Queues a request, or a notification that must stay in order with the requests. */
   void addFrame(Frame frame, int frameBytes) {
-    backlog.add(new Entry(frame, frameBytes));
+    backlog.add(new Entry(frame, frameBytes, clock.getMonotonicNanos()));
     drainBacklog();
   }
 
@@ -123,10 +127,19 @@ final class InboundRequests {
             : handler.onRequest(request);
     scheduler.observeFuture(
         result,
-        finishRequest,
+        response -> finishRequest.accept(addServiceTime(entry, response)),
         error ->
             finishRequest.accept(
                 Response.newBuilder().setFailure(RemoteException.toFailure(error)).build()));
+  }
+
+  private Response addServiceTime(Entry entry, Response response) {
+    Request request = entry.frame().getRequest();
+    if (!request.hasPutShares() && !request.hasGetShares()) {
+      return response;
+    }
+    long micros = (clock.getMonotonicNanos() - entry.arrivalNanos()) / 1000;
+    return response.toBuilder().setServiceMicros(Math.clamp(micros, 0, Integer.MAX_VALUE)).build();
   }
 
   private static long estimateCost(Request request, int frameBytes) {

@@ -5,7 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import no.flette.grid.proto.Failure;
 import no.flette.grid.proto.Frame;
@@ -58,7 +58,7 @@ public final class RpcChannel {
   private final Handler handler;
   private final InboundRequests inbound;
   private final StallDetector stallDetector;
-  private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+  private final SequencedMap<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
   private long nextRequestId = 1;
   private long minRoundTripNanos = Long.MAX_VALUE;
   private boolean isRequestAnnounced;
@@ -69,7 +69,7 @@ public final class RpcChannel {
     this.clock = environment.clock();
     this.connection = connection;
     this.handler = handler;
-    this.inbound = new InboundRequests(scheduler, connection, handler);
+    this.inbound = new InboundRequests(environment, connection, handler);
     this.stallDetector = new StallDetector(environment, new Monitor());
   }
 
@@ -153,6 +153,13 @@ public final class RpcChannel {
   /** Returns the shortest time that the peer has taken to answer a request. */
   public long getMinRoundTripNanos() {
     return minRoundTripNanos;
+  }
+
+  /** Returns the age of the oldest unanswered request, or 0. */
+  public long getPendingNanos() {
+    return pendingRequests.isEmpty()
+        ? 0
+        : clock.getMonotonicNanos() - pendingRequests.firstEntry().getValue().startNanos();
   }
 
   public int getPendingRequestCount() {

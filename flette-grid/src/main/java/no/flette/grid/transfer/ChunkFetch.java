@@ -20,13 +20,14 @@ import no.flette.grid.format.ShareMessages;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.pool.AttemptGroup;
 import no.flette.grid.pool.AttemptGroup.Attempt;
+import no.flette.grid.pool.Direction;
 import no.flette.grid.pool.GridServer;
 import no.flette.grid.pool.ServerPool;
+import no.flette.grid.pool.TransferOrder;
 import no.flette.grid.proto.GetShares;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Share;
 import no.flette.grid.transfer.ShareDecoding.ReceivedShare;
-import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -83,20 +84,24 @@ final class ChunkFetch {
   private final Scheduler scheduler;
   private final FolderId folderId;
   private final FolderKeys keys;
-  private final Lane lane;
+  private final TransferOrder order;
   private final List<Target> openTargets;
   private final AttemptGroup attempts;
 
   /** Creates a fetch of {@code targets}, which are ordered by pack and offset. */
-  ChunkFetch(ServerPool pool, FolderId folderId, FolderKeys keys, Lane lane, List<Target> targets) {
+  ChunkFetch(
+      ServerPool pool,
+      FolderId folderId,
+      FolderKeys keys,
+      TransferOrder order,
+      List<Target> targets) {
     this.pool = pool;
     this.scheduler = pool.getEnvironment().scheduler();
     this.folderId = folderId;
     this.keys = keys;
-    this.lane = lane;
+    this.order = order;
     this.openTargets = new ArrayList<>(targets);
-    this.attempts =
-        new AttemptGroup(pool, lane, AttemptGroup.Direction.DOWNLOAD, this::advanceFetch);
+    this.attempts = new AttemptGroup(pool, order.getLane(), Direction.DOWNLOAD, this::advanceFetch);
   }
 
   /** Starts every request and decoding that the current state calls for. */
@@ -121,7 +126,7 @@ final class ChunkFetch {
     if (deficient.isEmpty()) {
       return;
     }
-    List<GridServer> servers = pool.rankForReading(lane);
+    List<GridServer> servers = pool.rankForReading(order.getLane());
     for (GridServer server : servers) {
       Integer number = server.getNumber();
       sendRequest(
@@ -157,10 +162,16 @@ final class ChunkFetch {
     GetShares.Builder getShares = GetShares.newBuilder();
     spans.forEach(span -> getShares.addRanges(WireTypes.toProto(span.range())));
     Request request =
-        Request.newBuilder().setFolderId(folderId.value()).setGetShares(getShares).build();
+        Request.newBuilder()
+            .setFolderId(folderId.value())
+            .setPriority(order.priority().toProto())
+            .setGetShares(getShares)
+            .build();
+    int byteCount = spans.stream().mapToInt(span -> span.range().length()).sum();
     attempts.observeResult(
         attempt,
-        server.sendRequest(lane, request),
+        attempt.scheduleTransfer(
+            order, byteCount, (_, _) -> server.sendRequest(order.getLane(), request)),
         response -> {
           List<Share> shares = response.getShares().getSharesList();
           for (int index = 0; index < Math.min(spans.size(), shares.size()); index++) {
@@ -227,7 +238,7 @@ final class ChunkFetch {
     long byteCount = decodings.stream().mapToLong(ShareDecoding::estimateDecodedBytes).sum();
     scheduler.observeFuture(
         scheduler.runComputation(
-            lane, byteCount, () -> decodeAll(decodings, new ChunkDecoder(keys))),
+            order.getLane(), byteCount, () -> decodeAll(decodings, new ChunkDecoder(keys))),
         outcomes -> {
           for (int index = 0; index < targets.size(); index++) {
             finishDecoding(targets.get(index), decodings.get(index), outcomes.get(index));

@@ -11,12 +11,14 @@ import java.util.function.Supplier;
 import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
+import no.flette.grid.Priority;
+import no.flette.grid.content.MissingRangesException;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.ShareMessages;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.pool.AttemptGroup.Attempt;
-import no.flette.grid.pool.CongestionWindow;
+import no.flette.grid.pool.TransferOrder;
 import no.flette.grid.proto.CheckRanges;
 import no.flette.grid.proto.Failure;
 import no.flette.grid.proto.Prepare;
@@ -47,20 +49,18 @@ public record HolderSteps(
   private static final int MAX_REQUEST_BYTES = 8 << 20;
   private static final int MAX_REQUEST_RANGE_COUNT = 4096;
 
-  /** A longer replication would delay other interactive requests at the server. */
-  private static final int MAX_INTERACTIVE_REPLICATION_BYTES = 1 << 20;
-
-  /** Stores {@code share}, in slices within {@code window} if the server is remote. */
-  CompletableFuture<Void> putShare(Share share, CongestionWindow window) {
-    if (!CongestionWindow.isRemote(attempt.getServer())) {
-      return putShareBatches(List.of(List.of(share)));
-    }
-    return window.sendInSlices(
-        attempt.getServer(),
-        lane,
-        share.getData().size(),
-        (offset, length) ->
-            putShareBatches(List.of(List.of(ShareMessages.sliceShare(share, offset, length)))));
+  CompletableFuture<Void> putShare(Share share, TransferOrder order) {
+    int size = share.getData().size();
+    return attempt
+        .scheduleTransfer(
+            order,
+            size,
+            (offset, length) ->
+                putShares(
+                    order.priority(),
+                    List.of(
+                        length == size ? share : ShareMessages.sliceShare(share, offset, length))))
+        .thenAccept(_ -> {});
   }
 
   /** Makes the server compute its share of the {@code ranges} that it lacks. */
@@ -70,7 +70,7 @@ public record HolderSteps(
         batch -> {
           CheckRanges.Builder check =
               CheckRanges.newBuilder().addAllRanges(WireTypes.toRangeProtos(batch));
-          return requestMissingRanges(lane, Request.newBuilder().setCheckRanges(check))
+          return requestMissingRanges(getPriority(), Request.newBuilder().setCheckRanges(check))
               .thenCompose(this::replicateRanges);
         });
   }
@@ -79,7 +79,7 @@ public record HolderSteps(
   public CompletableFuture<Void> prepareSegment(ByteString header, List<Share> shares) {
     List<List<Share>> batches = partitionShares(shares);
     List<Share> inlineShares = batches.isEmpty() ? List.of() : batches.removeLast();
-    return putShareBatches(batches)
+    return runSequentially(batches.iterator(), batch -> putShares(getPriority(), batch))
         .thenCompose(_ -> sendPrepare(header, inlineShares))
         .thenCompose(missing -> supplyRanges(missing, () -> sendPrepare(header, List.of())));
   }
@@ -90,19 +90,21 @@ public record HolderSteps(
         Request.newBuilder()
             .setPutCheckpoint(
                 PutCheckpoint.newBuilder().setCheckpoint(checkpoint).setHeader(header));
-    return requestMissingRanges(lane, request)
-        .thenCompose(missing -> supplyRanges(missing, () -> requestMissingRanges(lane, request)));
+    return requestMissingRanges(getPriority(), request)
+        .thenCompose(
+            missing -> supplyRanges(missing, () -> requestMissingRanges(getPriority(), request)));
   }
 
   /** Stores the commit, first preparing its segment on a substitute or a wiped holder. */
   public CompletableFuture<Void> putCommit(Signed commit, ByteString header) {
     Request.Builder request =
         Request.newBuilder().setPutCommit(PutCommit.newBuilder().setCommit(commit));
-    return sendRequest(lane, request)
+    return sendRequest(getPriority(), request)
         .exceptionallyCompose(error -> {
           IOException failure = Futures.requireIoException(error);
           return RemoteException.hasCode(failure, Failure.Code.NOT_PREPARED)
-              ? prepareSegment(header, List.of()).thenCompose(_ -> sendRequest(lane, request))
+              ? prepareSegment(header, List.of())
+                  .thenCompose(_ -> sendRequest(getPriority(), request))
               : CompletableFuture.failedFuture(failure);
         })
         .thenAccept(_ -> {});
@@ -123,26 +125,26 @@ public record HolderSteps(
         shares, MAX_REQUEST_RANGE_COUNT, share -> share.getData().size(), MAX_REQUEST_BYTES);
   }
 
-  private CompletableFuture<Void> putShareBatches(List<List<Share>> batches) {
-    return runSequentially(
-        batches.iterator(),
-        batch ->
-            sendRequest(
-                lane,
-                Request.newBuilder().setPutShares(PutShares.newBuilder().addAllShares(batch))));
+  /** Returns the priority of the requests that carry metadata. */
+  private Priority getPriority() {
+    return Priority.of(lane, 0);
+  }
+
+  private CompletableFuture<Response> putShares(Priority priority, List<Share> shares) {
+    return sendRequest(
+        priority, Request.newBuilder().setPutShares(PutShares.newBuilder().addAllShares(shares)));
   }
 
   private CompletableFuture<List<PackRange>> sendPrepare(ByteString header, List<Share> shares) {
     Prepare.Builder prepare = Prepare.newBuilder().setHeader(header).addAllShares(shares);
-    return requestMissingRanges(lane, Request.newBuilder().setPrepare(prepare));
+    return requestMissingRanges(getPriority(), Request.newBuilder().setPrepare(prepare));
   }
 
   private CompletableFuture<Void> replicateRanges(List<PackRange> ranges) {
     if (!ranges.isEmpty()) {
       attempt.exemptFromComparison();
     }
-    long totalBytes = PackRanges.sumLengths(ranges);
-    Lane replicationLane = totalBytes > MAX_INTERACTIVE_REPLICATION_BYTES ? Lane.BULK : lane;
+    Priority priority = Priority.of(lane, PackRanges.sumLengths(ranges));
     List<List<PackRange>> batches =
         PackRanges.partitionRanges(ranges, MAX_REQUEST_BYTES, MAX_REQUEST_RANGE_COUNT);
     return runSequentially(
@@ -152,7 +154,7 @@ public record HolderSteps(
               Replicate.newBuilder()
                   .addAllRanges(WireTypes.toRangeProtos(batch))
                   .setSourceServers(WireTypes.toProto(sources));
-          return requestMissingRanges(replicationLane, Request.newBuilder().setReplicate(replicate))
+          return requestMissingRanges(priority, Request.newBuilder().setReplicate(replicate))
               .thenCompose(this::requireNoMissingRanges);
         });
   }
@@ -165,12 +167,13 @@ public record HolderSteps(
     return CompletableFuture.failedFuture(
         new MissingRangesException(
             "%s lacks %d ranges and found fewer than 3 shares of them; the first is %s"
-                .formatted(attempt.getServer(), missing.size(), missing.getFirst())));
+                .formatted(attempt.getServer(), missing.size(), missing.getFirst()),
+            missing));
   }
 
   private CompletableFuture<List<PackRange>> requestMissingRanges(
-      Lane requestLane, Request.Builder request) {
-    return sendRequest(requestLane, request)
+      Priority priority, Request.Builder request) {
+    return sendRequest(priority, request)
         .thenCompose(response -> {
           try {
             return CompletableFuture.completedFuture(
@@ -181,13 +184,15 @@ public record HolderSteps(
         });
   }
 
-  private CompletableFuture<Response> sendRequest(Lane requestLane, Request.Builder request) {
+  private CompletableFuture<Response> sendRequest(Priority priority, Request.Builder request) {
     if (attempt.isCancelled()) {
       return CompletableFuture.failedFuture(new IOException("the write has already ended"));
     }
     return attempt
         .getServer()
-        .sendRequest(requestLane, request.setFolderId(folderId.value()).build());
+        .sendRequest(
+            priority.getLane(),
+            request.setFolderId(folderId.value()).setPriority(priority.toProto()).build());
   }
 
   private static <T> CompletableFuture<Void> runSequentially(

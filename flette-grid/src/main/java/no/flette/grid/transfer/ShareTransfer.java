@@ -20,25 +20,30 @@ import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
 import no.flette.core.SharedBudget;
 import no.flette.grid.FolderId;
+import no.flette.grid.coding.ContentChunker;
 import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.coding.Pack;
 import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.content.ChunkStore;
+import no.flette.grid.content.MissingRangesException;
 import no.flette.grid.content.PackUpload;
 import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.ShareMessages;
 import no.flette.grid.placement.Placement;
 import no.flette.grid.pool.AttemptGroup.Attempt;
-import no.flette.grid.pool.CongestionWindow;
+import no.flette.grid.pool.Direction;
 import no.flette.grid.pool.GridServer;
 import no.flette.grid.pool.QuorumWrite;
 import no.flette.grid.pool.ServerHealth;
 import no.flette.grid.pool.ServerPool;
+import no.flette.grid.pool.TransferOrder;
+import no.flette.grid.pool.TransferScheduler;
 import no.flette.grid.proto.Share;
 import no.flette.grid.transfer.ChunkFetch.Target;
 import no.flette.grid.trust.FolderPermissions;
 import no.flette.platform.Environment;
+import no.flette.platform.Errors;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +55,12 @@ public final class ShareTransfer implements ChunkStore {
 
   private static final int MAX_FETCH_SHARE_BYTES = 1 << 20;
   private static final int MAX_FETCH_CHUNK_COUNT = 512;
+  private static final int MIN_FETCH_REQUESTS_PER_WINDOW = 8;
+
+  /** Until a link is measured, this round-trip time suggests that it is slow. */
+  private static final Duration MIN_REMOTE_ROUND_TRIP = Duration.ofMillis(10);
+
+  private static final Duration CONNECTION_POLL_INTERVAL = Duration.ofMillis(50);
 
   private final ServerPool pool;
   private final Environment environment;
@@ -96,7 +107,9 @@ public final class ShareTransfer implements ChunkStore {
   }
 
   @Override
-  public CompletableFuture<ServerSet> storePack(Lane lane, Pack pack, ServerSet placement) {
+  public CompletableFuture<ServerSet> storePack(
+      TransferOrder order, Pack pack, ServerSet placement) {
+    Lane lane = order.getLane();
     groupShareBytes += pack.getRange().length();
     // An unanswered attempt outlives the write and its permit, so it must not retain the pack.
     AtomicReference<@Nullable Function<Integer, CompletableFuture<List<Share>>>> shares =
@@ -111,8 +124,7 @@ public final class ShareTransfer implements ChunkStore {
               return Objects.requireNonNull(shares.get())
                   .apply(attempt.getServer().getNumber())
                   .thenCompose(packShares ->
-                      createSteps(attempt, lane, placement)
-                          .putShare(packShares.getFirst(), pool.getCongestionWindow()));
+                      createSteps(attempt, lane, placement).putShare(packShares.getFirst(), order));
             });
     return write
         .whenComplete((_, _) -> shares.set(null))
@@ -128,39 +140,77 @@ public final class ShareTransfer implements ChunkStore {
   /** On a slow link, a large Prepare would delay every later save in the folder. */
   @Override
   public int getMaxDeferredShareBytes(ServerSet placement) {
-    return placement.numbers().stream().map(pool::getServer).allMatch(CongestionWindow::isRemote)
-        ? CongestionWindow.MIN_SLICE_BYTES
+    TransferScheduler uploads = pool.getScheduler(Direction.UPLOAD);
+    boolean isRemote =
+        placement.numbers().stream()
+            .allMatch(number ->
+                pool.getServer(number).getMinRoundTripNanos() >= MIN_REMOTE_ROUND_TRIP.toNanos());
+    return isRemote || uploads.isMeasured()
+        ? (int) Math.min(uploads.getWindowBytes() / 4, PackUpload.MAX_DEFERRED_SHARE_BYTES)
         : PackUpload.MAX_DEFERRED_SHARE_BYTES;
+  }
+
+  @Override
+  public int getUnitBytes(Direction direction) {
+    return pool.getScheduler(direction).getUnitBytes();
+  }
+
+  @Override
+  public boolean isSaturated(Direction direction) {
+    TransferScheduler scheduler = pool.getScheduler(direction);
+    return scheduler.isSaturated() && 2 * scheduler.getWindowBytes() < ContentChunker.BLOCK_BYTES;
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitServers(ServerSet servers) {
+    if (!pool.isConnecting() || pool.listWritableNumbers().containsAll(servers.numbers())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> delay = new CompletableFuture<>();
+    environment.scheduler().scheduleTask(CONNECTION_POLL_INTERVAL, () -> delay.complete(null));
+    return delay.thenCompose(_ -> awaitServers(servers));
   }
 
   @Override
   public CompletableFuture<ServerSet> ensureRanges(
       Lane lane, List<PackRange> ranges, ServerSet placement) {
     List<PackRange> coalesced = PackRanges.coalesceRanges(ranges);
+    // A server that fails later for another reason must not hide that ranges are lost.
+    List<MissingRangesException> losses = new ArrayList<>();
     return writeIfPossible(
-        lane, placement, attempt -> createSteps(attempt, lane, placement).ensureRanges(coalesced));
+            lane,
+            placement,
+            attempt ->
+                createSteps(attempt, lane, placement)
+                    .ensureRanges(coalesced)
+                    .whenComplete((_, error) ->
+                        Errors.findCause(error, MissingRangesException.class)
+                            .ifPresent(losses::add)))
+        .exceptionallyCompose(
+            error -> CompletableFuture.failedFuture(losses.isEmpty() ? error : losses.getFirst()));
   }
 
   @Override
-  public List<CompletableFuture<byte[]>> readChunks(Lane lane, List<ChunkRead> reads) {
+  public List<CompletableFuture<byte[]>> readChunks(TransferOrder order, List<ChunkRead> reads) {
     FolderKeys keys;
     try {
       keys = getKeys();
     } catch (IOException e) {
       return reads.stream().map(_ -> CompletableFuture.<byte[]>failedFuture(e)).toList();
     }
-    return fetchChunks(lane, keys, reads);
+    return fetchChunks(order, keys, reads);
   }
 
   /** Returns the concatenated plaintext of {@code chunks} of a checkpoint's reference page. */
   public CompletableFuture<ByteString> readPublicChunks(List<ChunkRef> chunks, ServerSet holders) {
     List<ChunkRead> reads = chunks.stream().map(chunk -> new ChunkRead(chunk, holders)).toList();
     return concatenateChunks(
-        fetchChunks(Lane.BULK, PageCodec.PUBLIC_KEYS, reads).iterator(), chunks.size());
+        fetchChunks(TransferOrder.ofMetadata(Lane.BULK), PageCodec.PUBLIC_KEYS, reads).iterator(),
+        chunks.size());
   }
 
   private List<CompletableFuture<byte[]>> fetchChunks(
-      Lane lane, FolderKeys keys, List<ChunkRead> reads) {
+      TransferOrder order, FolderKeys keys, List<ChunkRead> reads) {
     List<Target> targets =
         reads.stream()
             .map(read -> new Target(read, announcedShares.listShares(read.chunk().range())))
@@ -169,13 +219,15 @@ public final class ShareTransfer implements ChunkStore {
     targets.forEach(target -> announcedShares.removePack(target.getRange().packId()));
     List<Target> sorted = new ArrayList<>(targets);
     sorted.sort(Comparator.comparing(Target::getRange, PackRanges.ORDER));
+    long windowBytes = pool.getScheduler(Direction.DOWNLOAD).getWindowBytes();
+    int maxRequestBytes =
+        order.getLane() == Lane.BULK
+            ? (int) Math.min(windowBytes / MIN_FETCH_REQUESTS_PER_WINDOW, MAX_FETCH_SHARE_BYTES)
+            : MAX_FETCH_SHARE_BYTES;
     for (List<Target> batch :
         Batches.partitionItems(
-            sorted,
-            MAX_FETCH_CHUNK_COUNT,
-            target -> target.getRange().length(),
-            MAX_FETCH_SHARE_BYTES)) {
-      new ChunkFetch(pool, folderId, keys, lane, batch).advanceFetch();
+            sorted, MAX_FETCH_CHUNK_COUNT, target -> target.getRange().length(), maxRequestBytes)) {
+      new ChunkFetch(pool, folderId, keys, order, batch).advanceFetch();
     }
     return targets.stream().map(Target::getPlaintext).toList();
   }
@@ -184,7 +236,8 @@ public final class ShareTransfer implements ChunkStore {
   public CompletableFuture<ByteString> readConcatenation(
       Lane lane, List<ChunkRef> chunks, ServerSet holders) {
     List<ChunkRead> reads = chunks.stream().map(chunk -> new ChunkRead(chunk, holders)).toList();
-    return concatenateChunks(readChunks(lane, reads).iterator(), chunks.size());
+    return concatenateChunks(
+        readChunks(TransferOrder.ofMetadata(lane), reads).iterator(), chunks.size());
   }
 
   /** Returns the concatenation of the next {@code count} of {@code reads}. */

@@ -48,7 +48,8 @@ public final class Commits {
       List<ChunkRef> body,
       @Nullable Hash previousHash,
       ServerSet holders,
-      ByteString pathFilter) {}
+      ByteString pathFilter,
+      boolean isImport) {}
 
   private Commits() {}
 
@@ -73,6 +74,7 @@ public final class Commits {
             .setPreviousCommitHash(
                 previousHash == null ? ByteString.EMPTY : WireTypes.toProto(previousHash))
             .setHolders(WireTypes.toProto(draft.holders()))
+            .setIsSave(!draft.isImport())
             .setPathFilter(draft.pathFilter())
             .build();
     try {
@@ -126,7 +128,8 @@ public final class Commits {
         WireTypes.toHash(commit.getSegmentId()),
         WireTypes.fromChunkProtos(commit.getBodyList()),
         previousHash.isEmpty() ? null : WireTypes.toHash(previousHash),
-        WireTypes.toServerSet(commit.getHolders()));
+        WireTypes.toServerSet(commit.getHolders()),
+        !commit.getIsSave());
   }
 
   /**

@@ -47,7 +47,11 @@ final class ReplicaHead {
   }
 
   Commits.Draft draftCommit(
-      FolderId folderId, int recordCount, SegmentDraft segment, ServerSet holders) {
+      FolderId folderId,
+      int recordCount,
+      SegmentDraft segment,
+      ServerSet holders,
+      boolean isImport) {
     return new Commits.Draft(
         folderId,
         replica,
@@ -57,7 +61,8 @@ final class ReplicaHead {
         segment.body(),
         previousCommitHash,
         holders,
-        segment.pathFilter());
+        segment.pathFilter(),
+        isImport);
   }
 
   /** Moves the head past {@code commit}, when the pool has opened {@code connectionCount}. */

@@ -56,11 +56,17 @@ public final class SegmentWriter {
   private final Identity identity;
   private final FolderPermissions permissions;
   private final ShareTransfer transfer;
+  private final boolean isImport;
   private @Nullable ReplicaHead currentHead;
   private boolean isPreparing;
 
   public SegmentWriter(
-      ServerPool pool, Identity identity, FolderPermissions permissions, ShareTransfer transfer) {
+      ServerPool pool,
+      Identity identity,
+      FolderPermissions permissions,
+      ShareTransfer transfer,
+      Lane lane) {
+    this.isImport = lane == Lane.BULK;
     this.pool = pool;
     this.environment = pool.getEnvironment();
     this.scheduler = environment.scheduler();
@@ -225,7 +231,8 @@ public final class SegmentWriter {
 
     private void signCommit(SegmentDraft draft, ServerSet holders, Request abort) {
       Commits.Draft commit =
-          head.draftCommit(permissions.getFolderId(), segment.records().size(), draft, holders);
+          head.draftCommit(
+              permissions.getFolderId(), segment.records().size(), draft, holders, isImport);
       if (isContinuous && head.equals(currentHead)) {
         // Signing takes less time than the round trip to a worker.
         SignedCommit signed = Commits.signCommit(identity, commit);
@@ -246,7 +253,7 @@ public final class SegmentWriter {
       transfer.getBaseVectors().addVector(draft.baseVector());
       result.complete(
           new PreparedSegment(
-              new CommittedSegment(segment, commit.device(), commit.holders()),
+              new CommittedSegment(segment, commit.device(), commit.holders(), isImport),
               new PendingCommit(commit, draft.header()).toBytes()));
     }
 

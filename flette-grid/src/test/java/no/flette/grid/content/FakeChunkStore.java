@@ -15,9 +15,12 @@ import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
 import no.flette.grid.coding.ChunkDecoder;
 import no.flette.grid.coding.CodingFixtures;
+import no.flette.grid.coding.ContentChunker;
 import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.coding.Pack;
 import no.flette.grid.coding.ShareSlice;
+import no.flette.grid.pool.Direction;
+import no.flette.grid.pool.TransferOrder;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
 
@@ -31,6 +34,7 @@ final class FakeChunkStore implements ChunkStore {
   long uplinkBytesPerSecond = 100_000_000;
   int packCountBeforeSubstitution = Integer.MAX_VALUE;
   int packCountBeforeFailure = Integer.MAX_VALUE;
+  int unitBytes = ContentChunker.BLOCK_BYTES;
   long sentByteCount;
   long receivedByteCount;
   long inFlightByteCount;
@@ -54,7 +58,8 @@ final class FakeChunkStore implements ChunkStore {
   }
 
   @Override
-  public CompletableFuture<ServerSet> storePack(Lane lane, Pack pack, ServerSet placement) {
+  public CompletableFuture<ServerSet> storePack(
+      TransferOrder order, Pack pack, ServerSet placement) {
     if (packCountBeforeFailure-- <= 0) {
       return failedFuture(new IOException("too few servers"));
     }
@@ -64,7 +69,7 @@ final class FakeChunkStore implements ChunkStore {
     inFlightByteCount += byteCount;
     maxInFlightByteCount = Math.max(maxInFlightByteCount, inFlightByteCount);
     long nowNanos = environment.clock().getMonotonicNanos();
-    int index = lane == Lane.BULK ? 0 : 1;
+    int index = order.getLane() == Lane.BULK ? 0 : 1;
     long startNanos =
         uplinkIdleNanos[index] == 0 ? nowNanos : Math.max(nowNanos, uplinkIdleNanos[index]);
     uplinkIdleNanos[index] = startNanos + byteCount * 1_000_000_000 / uplinkBytesPerSecond;
@@ -86,6 +91,21 @@ final class FakeChunkStore implements ChunkStore {
     return PackUpload.MAX_DEFERRED_SHARE_BYTES;
   }
 
+  @Override
+  public CompletableFuture<Void> awaitServers(ServerSet servers) {
+    return completedFuture(null);
+  }
+
+  @Override
+  public int getUnitBytes(Direction direction) {
+    return unitBytes;
+  }
+
+  @Override
+  public boolean isSaturated(Direction direction) {
+    return uplinkBytesPerSecond < ContentChunker.BLOCK_BYTES;
+  }
+
   void addPack(Pack pack, ServerSet holders) {
     sharesByPack.put(pack.getId(), pack.encodeShares(List.of(0, 1, 2)));
     holdersByPack.put(pack.getId(), holders);
@@ -94,18 +114,20 @@ final class FakeChunkStore implements ChunkStore {
   @Override
   public CompletableFuture<ServerSet> ensureRanges(
       Lane lane, List<PackRange> ranges, ServerSet placement) {
-    if (!ranges.stream().allMatch(range -> sharesByPack.containsKey(range.packId()))) {
-      return failedFuture(new IOException("missing pack"));
+    List<PackRange> missing =
+        ranges.stream().filter(range -> !sharesByPack.containsKey(range.packId())).toList();
+    if (!missing.isEmpty()) {
+      return failedFuture(new MissingRangesException("missing pack", missing));
     }
     ranges.forEach(range -> holdersByPack.put(range.packId(), placement));
     return completedFuture(placement);
   }
 
   @Override
-  public List<CompletableFuture<byte[]>> readChunks(Lane lane, List<ChunkRead> reads) {
+  public List<CompletableFuture<byte[]>> readChunks(TransferOrder order, List<ChunkRead> reads) {
     reads.forEach(read -> receivedByteCount += 3L * read.chunk().range().length());
     return reads.stream()
-        .map(read -> environment.scheduler().offloadWork(lane, () -> decodeChunk(read)))
+        .map(read -> environment.scheduler().offloadWork(order.getLane(), () -> decodeChunk(read)))
         .toList();
   }
 

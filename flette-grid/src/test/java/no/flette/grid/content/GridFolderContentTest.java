@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import no.flette.core.Content;
 import no.flette.core.Dot;
 import no.flette.core.Hash;
@@ -48,7 +49,7 @@ class GridFolderContentTest {
   private final SimulatedDisk disk = node.getDisk("disk");
   private final FakeChunkStore store = new FakeChunkStore(environment);
   private final FolderContent folder =
-      new GridFolderContent(environment, store, new TransferBudget(environment, 256 << 20));
+      new GridFolderContent(environment, store, new BlockMemory(environment, 256 << 20));
   private int fileCount;
 
   @ParameterizedTest
@@ -115,7 +116,7 @@ class GridFolderContentTest {
     FileHandle source = createFile(ORIGINAL);
     for (int i = 0; i < 7; i++) {
       store.packCountBeforeFailure = 1;
-      assertThatThrownBy(() -> world.awaitResult(folder.uploadFile(source, ORIGINAL.length, null)))
+      assertThatThrownBy(() -> world.awaitResult(startUpload(folder, source, ORIGINAL.length)))
           .hasMessage("too few servers");
       assertThat(store.inFlightByteCount).isZero();
       assertThatThrownBy(() -> uploadBatch(Lane.BULK, new byte[MAX_CHUNK_BYTES]))
@@ -128,11 +129,10 @@ class GridFolderContentTest {
   @Test
   void truncatedOrOversizedSourceFails() throws IOException {
     FileHandle source = createFile(ORIGINAL);
-    assertThatThrownBy(
-            () -> world.awaitResult(folder.uploadFile(source, ORIGINAL.length + 1, null)))
+    assertThatThrownBy(() -> world.awaitResult(startUpload(folder, source, ORIGINAL.length + 1)))
         .isInstanceOf(EOFException.class);
     long size = GridFolderContent.MAX_FILE_BYTES + 1;
-    assertThatThrownBy(() -> world.awaitResult(folder.uploadFile(source, size, null)))
+    assertThatThrownBy(() -> world.awaitResult(startUpload(folder, source, size)))
         .hasMessageContaining("the limit is 128 GiB");
   }
 
@@ -208,7 +208,7 @@ class GridFolderContentTest {
   void concurrentUploadsShareOneBudget() throws IOException {
     FileHandle source = createFile(ORIGINAL);
     CompletableFuture<?>[] uploads = new CompletableFuture<?>[6];
-    Arrays.setAll(uploads, _ -> folder.uploadFile(source, ORIGINAL.length, null));
+    Arrays.setAll(uploads, _ -> startUpload(folder, source, ORIGINAL.length));
     world.awaitResult(CompletableFuture.allOf(uploads));
     assertThat(store.maxInFlightByteCount).isBetween(3L * BLOCK_BYTES, 6L * BLOCK_BYTES + 65_536);
   }
@@ -216,10 +216,10 @@ class GridFolderContentTest {
   @Test
   void largerHeapAllowsALargerWindowExceptAfterASave() throws IOException {
     FolderContent content =
-        new GridFolderContent(environment, store, new TransferBudget(environment, 8L << 30));
+        new GridFolderContent(environment, store, new BlockMemory(environment, 8L << 30));
     FileHandle source = createFile(ORIGINAL);
     CompletableFuture<?>[] uploads = new CompletableFuture<?>[12];
-    Arrays.setAll(uploads, _ -> content.uploadFile(source, ORIGINAL.length, null));
+    Arrays.setAll(uploads, _ -> startUpload(content, source, ORIGINAL.length));
     world.awaitResult(CompletableFuture.allOf(uploads));
     assertThat(store.maxInFlightByteCount).isBetween(7L * BLOCK_BYTES, 17L * BLOCK_BYTES);
 
@@ -229,7 +229,7 @@ class GridFolderContentTest {
         content.uploadBatch(
             Priority.SMALL_SAVE,
             List.of(new FolderContent.SmallFile(new byte[1], Hash.computeHash(new byte[1])))));
-    Arrays.setAll(uploads, _ -> content.uploadFile(source, ORIGINAL.length, null));
+    Arrays.setAll(uploads, _ -> startUpload(content, source, ORIGINAL.length));
     world.awaitResult(CompletableFuture.allOf(uploads));
     assertThat(store.maxInFlightByteCount).isLessThan(6L * BLOCK_BYTES + 65_536);
   }
@@ -238,14 +238,83 @@ class GridFolderContentTest {
   void smallTransfersPrecedeALargeOneOnASlowLink() throws IOException {
     store.uplinkBytesPerSecond = 750_000;
     FileHandle largeFile = createFile(createRandomBytes(2, 16 * BLOCK_BYTES));
-    CompletableFuture<Upload> largeUpload = folder.uploadFile(largeFile, 16L * BLOCK_BYTES, null);
+    CompletableFuture<Upload> largeUpload = startUpload(folder, largeFile, 16L * BLOCK_BYTES);
     world.runFor(Duration.ofSeconds(20));
     int storedPackCount = store.sharesByPack.size();
     uploadBatch(Lane.INTERACTIVE, new byte[100]);
     assertThat(store.sharesByPack).hasSize(storedPackCount);
     uploadFile(createRandomBytes(3, 5_000_000), null);
     assertThat(largeUpload).isNotDone();
-    assertThat(store.maxInFlightByteCount).isLessThan(2L * BLOCK_BYTES + 65_536);
+    assertThat(store.maxInFlightByteCount)
+        .as("2 blocks per file")
+        .isLessThan(2L * BLOCK_BYTES + 5_000_000 + 65_536);
+  }
+
+  @Test
+  void sessionKeepsStoredPacksForANewerVersion() throws IOException {
+    UploadSession session = interruptUpload();
+    store.sentByteCount = 0;
+
+    assertThat(downloadFile(uploadInSession(EDITED, null, session), null)).isEqualTo(EDITED);
+    assertThat(store.sentByteCount).isLessThan(ORIGINAL.length / 2);
+  }
+
+  @Test
+  void lostSessionPacksAreSentAgain() throws IOException {
+    UploadSession session = interruptUpload();
+    store.sharesByPack.clear();
+
+    assertThat(downloadFile(uploadInSession(ORIGINAL, null, session), null)).isEqualTo(ORIGINAL);
+  }
+
+  @Test
+  void lostPredecessorDoesNotDiscardTheSession() throws IOException {
+    Version prefix = uploadFile(Arrays.copyOf(ORIGINAL, 1_500_000), null);
+    store.sharesByPack.clear();
+    store.sentByteCount = 0;
+
+    assertThat(downloadFile(uploadInSession(ORIGINAL, prefix, new UploadSession()), null))
+        .isEqualTo(ORIGINAL);
+    assertThat(store.sentByteCount).isLessThan(ORIGINAL.length + 100_000);
+  }
+
+  @Test
+  void downloadKeepsOnlyTheIntactChunksOfItsTarget() throws IOException {
+    Version version = uploadFile(ORIGINAL, null);
+    byte[] damaged = Arrays.copyOf(ORIGINAL, ORIGINAL.length + 1000);
+    damaged[3_000_000] ^= 1;
+    disk.writeFile("partial", damaged);
+    FileTransfer target =
+        FileTransfer.of(disk.openFile("partial", OpenMode.READ_WRITE), Priority.IMPORT);
+
+    world.awaitResult(folder.downloadFile(version, target, List.of()));
+
+    assertThat(disk.readFile("partial")).isEqualTo(ORIGINAL);
+    assertThat(store.receivedByteCount).isLessThan(1_100_000);
+  }
+
+  private UploadSession interruptUpload() {
+    UploadSession session = new UploadSession();
+    store.unitBytes = 1;
+    store.packCountBeforeFailure = 30;
+    assertThatThrownBy(() -> uploadInSession(ORIGINAL, null, session))
+        .hasMessage("too few servers");
+    store.packCountBeforeFailure = Integer.MAX_VALUE;
+    return session;
+  }
+
+  private Version uploadInSession(byte[] bytes, Version predecessor, UploadSession session)
+      throws IOException {
+    FileTransfer source = FileTransfer.of(createFile(bytes), Priority.LARGE_SAVE);
+    Upload upload =
+        world.awaitResult(folder.uploadFile(source, bytes.length, predecessor, session));
+    return createVersion(upload.getContents().getFirst(), upload.getHolders());
+  }
+
+  private static CompletableFuture<Upload> startUpload(
+      FolderContent content, FileHandle file, long size) {
+    return content.uploadFile(
+        FileTransfer.of(file, Priority.LARGE_SAVE), size, null, new UploadSession());
   }
 
   private FileHandle createFile(byte[] bytes) throws IOException {
@@ -261,15 +330,17 @@ class GridFolderContentTest {
   }
 
   private Version uploadFile(byte[] bytes, Version predecessor) throws IOException {
-    Upload upload =
-        world.awaitResult(folder.uploadFile(createFile(bytes), bytes.length, predecessor));
-    return createVersion(upload.getContents().getFirst(), upload.getHolders());
+    return uploadInSession(bytes, predecessor, new UploadSession());
   }
 
   private byte[] downloadFile(Version version, LocalCopy localCopy) throws IOException {
     String path = "file-" + fileCount++;
     try (FileHandle target = disk.openFile(path, OpenMode.CREATE_NEW)) {
-      world.awaitResult(folder.downloadFile(version, target, localCopy));
+      world.awaitResult(
+          folder.downloadFile(
+              version,
+              FileTransfer.of(target, Priority.LARGE_SAVE),
+              Stream.ofNullable(localCopy).toList()));
     }
     return disk.readFile(path);
   }

@@ -141,7 +141,8 @@ class DecoderFuzzTest {
                 CHUNKS,
                 segmentId,
                 Samples.HOLDERS,
-                ByteString.EMPTY));
+                ByteString.EMPTY,
+                /* isImport= */ false));
     fuzzMessage(
         commit.signed().toByteArray(),
         bytes -> Commits.parseCommit(Signed.parseFrom(bytes)).getDots());

@@ -108,6 +108,7 @@ class CommitsTest {
             BODY,
             HASH,
             HOLDERS,
-            ByteString.EMPTY));
+            ByteString.EMPTY,
+            /* isImport= */ false));
   }
 }

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
+import no.flette.grid.Priority;
 import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.coding.ShareConsensus;
 import no.flette.grid.coding.ShareSlice;
@@ -115,6 +116,7 @@ public final class Rebuilder {
     Request.Builder request =
         Request.newBuilder()
             .setFolderId(folderId.value())
+            .setPriority(Priority.of(lane, 0).toProto())
             .setGetShares(
                 GetShares.newBuilder().addAllRanges(WireTypes.toRangeProtos(plan.ranges())));
     List<CompletableFuture<Shares>> reads =

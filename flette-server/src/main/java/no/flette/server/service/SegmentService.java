@@ -96,7 +96,7 @@ final class SegmentService {
             ? store.getCommits().isPinned(stored.commit())
             : store.getCommits().getPrepared().findRecord(folderId, header.segmentId()) != null;
     preparedContent.recordPrepare(folderId, header.segmentId(), shares);
-    Lane lane = ShareStore.chooseLane(PackRanges.sumLengths(supplied));
+
     PrepareRecord record =
         PrepareRecord.newBuilder()
             .setHeader(header.bytes())
@@ -107,8 +107,8 @@ final class SegmentService {
     WriteOrigin origin = WriteOrigin.ofRequest(peer.fingerprint(), header.references());
     CompletableFuture<Void> write =
         isPinned || !missing.isEmpty()
-            ? store.putShares(lane, origin, folderId, shares)
-            : store.putPrepared(lane, origin, folderId, shares, record);
+            ? store.putShares(Lane.INTERACTIVE, origin, folderId, shares)
+            : store.putPrepared(origin, folderId, shares, record);
     return store
         .getVerifier()
         .checkDuringWrite(reused.volumeIds(), write)

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
 import no.flette.grid.FolderId;
+import no.flette.grid.Priority;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.Failure;
@@ -26,6 +27,7 @@ import no.flette.grid.trust.Member;
 import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.ServerInfo;
 import no.flette.platform.Futures;
+import no.flette.platform.Lane;
 import no.flette.server.feed.AnnouncerRule;
 import no.flette.server.feed.Subscription;
 import no.flette.server.store.DiskFullException;
@@ -149,10 +151,11 @@ public final class Session implements RpcChannel.Handler {
 
   private CompletableFuture<Response> dispatchRequest(FolderId folderId, Request request)
       throws IOException {
+    Lane lane = Priority.fromProto(request.getPriority()).getLane();
     return switch (request.getBodyCase()) {
-      case PUT_SHARES -> shares.putShares(folderId, request.getPutShares());
-      case GET_SHARES -> shares.getShares(folderId, request.getGetShares());
-      case REPLICATE -> shares.replicateRanges(folderId, request.getReplicate());
+      case PUT_SHARES -> shares.putShares(lane, folderId, request.getPutShares());
+      case GET_SHARES -> shares.getShares(lane, folderId, request.getGetShares());
+      case REPLICATE -> shares.replicateRanges(lane, folderId, request.getReplicate());
       case PREPARE -> segments.prepareSegment(folderId, request.getPrepare());
       case PUT_COMMIT -> segments.putCommit(folderId, request.getPutCommit());
       case ABORT -> segments.abortSegment(folderId, request.getAbort());

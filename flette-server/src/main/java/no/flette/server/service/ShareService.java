@@ -32,9 +32,6 @@ final class ShareService {
   static final int MAX_RANGE_COUNT = 65_536;
   static final int MAX_TRANSFER_BYTES = 8 << 20;
 
-  // Each range costs at least one block read.
-  private static final int MAX_INTERACTIVE_RANGE_COUNT = 64;
-
   private final ServerContext context;
   private final ShareStore store;
   private final Fingerprint peer;
@@ -45,13 +42,13 @@ final class ShareService {
     this.store = context.store();
   }
 
-  CompletableFuture<Response> putShares(FolderId folderId, PutShares request)
+  CompletableFuture<Response> putShares(Lane lane, FolderId folderId, PutShares request)
       throws FormatException {
     List<ShareData> shares = parseShares(request.getSharesList());
     WriteOrigin origin =
         WriteOrigin.ofRequest(peer, shares.stream().map(ShareData::range).toList());
     return store
-        .putShares(ShareStore.chooseLane(request.getSerializedSize()), origin, folderId, shares)
+        .putShares(lane, origin, folderId, shares)
         .thenApply(_ -> {
           // A refused upload must not keep the orphans whose space it needs.
           context.collector().recordUpload(folderId);
@@ -59,11 +56,11 @@ final class ShareService {
         });
   }
 
-  CompletableFuture<Response> getShares(FolderId folderId, GetShares request)
+  CompletableFuture<Response> getShares(Lane lane, FolderId folderId, GetShares request)
       throws FormatException {
     List<PackRange> ranges = parseTransferRanges(request.getRangesList());
     return store
-        .readShares(chooseLane(ranges), folderId, ranges)
+        .readShares(lane, folderId, ranges)
         .thenApply(data -> createSharesResponse(ranges, data));
   }
 
@@ -72,7 +69,7 @@ final class ShareService {
         store.getExtents().findMissingRanges(folderId, parseRanges(request.getRangesList())));
   }
 
-  CompletableFuture<Response> replicateRanges(FolderId folderId, Replicate request)
+  CompletableFuture<Response> replicateRanges(Lane lane, FolderId folderId, Replicate request)
       throws FormatException {
     List<PackRange> ranges = parseTransferRanges(request.getRangesList());
     context.collector().recordUpload(folderId);
@@ -80,7 +77,7 @@ final class ShareService {
         .repairServices()
         .getRebuilder()
         .rebuildRanges(
-            chooseLane(ranges),
+            lane,
             WriteOrigin.ofRequest(peer, ranges),
             folderId,
             ranges,
@@ -115,12 +112,6 @@ final class ShareService {
       shares.addShares(ShareMessages.createShare(ranges.get(index), data.get(index)));
     }
     return Response.newBuilder().setShares(shares).build();
-  }
-
-  private static Lane chooseLane(List<PackRange> ranges) {
-    return ranges.size() > MAX_INTERACTIVE_RANGE_COUNT
-        ? Lane.BULK
-        : ShareStore.chooseLane(PackRanges.sumLengths(ranges));
   }
 
   private static List<PackRange> parseRanges(List<RangeProto> ranges) throws FormatException {

@@ -40,8 +40,6 @@ import org.slf4j.LoggerFactory;
 public final class ShareStore implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShareStore.class);
 
-  private static final int MAX_INTERACTIVE_BYTES = 512 << 10;
-
   // These bound the replay after a power loss.
   private static final long INDEX_SYNC_INTERVAL_BYTES = 256 << 20;
   private static final int INDEX_SYNC_INTERVAL_RECORDS = 20_000;
@@ -126,11 +124,6 @@ public final class ShareStore implements Closeable {
     this.interactiveQueue = createQueue(Lane.INTERACTIVE, environment, serverNumber);
   }
 
-  /** Returns the lane of a transfer. A save of up to 1 MiB has shares of about 350 KiB. */
-  public static Lane chooseLane(long shareBytes) {
-    return shareBytes <= MAX_INTERACTIVE_BYTES ? Lane.INTERACTIVE : Lane.BULK;
-  }
-
   /** Returns a scheduler that runs nothing after this store has closed. */
   public Scheduler getScheduler() {
     return scheduler;
@@ -196,20 +189,13 @@ public final class ShareStore implements Closeable {
     return appendWithinQuota(lane, origin, folderId, createShareEntries(folderId, shares));
   }
 
-  /** Stores {@code shares} and pins a segment; in the interactive lane both share one fsync. */
+  /** Stores {@code shares} and pins a segment, with one fsync. */
   public CompletableFuture<Void> putPrepared(
-      Lane lane,
-      WriteOrigin origin,
-      FolderId folderId,
-      List<ShareData> shares,
-      PrepareRecord record) {
-    if (lane == Lane.BULK) {
-      return putShares(lane, origin, folderId, shares)
-          .thenCompose(_ -> putPrepared(Lane.INTERACTIVE, origin, folderId, List.of(), record));
-    }
+      WriteOrigin origin, FolderId folderId, List<ShareData> shares, PrepareRecord record) {
+
     List<Entry> entries = new ArrayList<>(createShareEntries(folderId, shares));
     entries.add(new Entry(newMetadata(folderId).setPrepare(record).build(), ByteString.EMPTY));
-    return appendWithinQuota(lane, origin, folderId, entries);
+    return appendWithinQuota(Lane.INTERACTIVE, origin, folderId, entries);
   }
 
   public CompletableFuture<Void> abortPrepared(FolderId folderId, Hash segmentId) {

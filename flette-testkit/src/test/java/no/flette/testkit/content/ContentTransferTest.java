@@ -16,9 +16,11 @@ import no.flette.core.ServerSet;
 import no.flette.core.Version;
 import no.flette.grid.Priority;
 import no.flette.grid.client.GridClient;
+import no.flette.grid.content.FileTransfer;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.content.FolderContent.SmallFile;
 import no.flette.grid.content.Upload;
+import no.flette.grid.content.UploadSession;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.SimulatedDisk;
@@ -156,13 +158,18 @@ class ContentTransferTest {
       throws IOException {
     String path = "file-" + fileCount++;
     disk.writeFile(path, bytes);
-    return folder.uploadFile(disk.openFile(path, OpenMode.READ), bytes.length, predecessor);
+    return folder.uploadFile(
+        FileTransfer.of(disk.openFile(path, OpenMode.READ), Priority.LARGE_SAVE),
+        bytes.length,
+        predecessor,
+        new UploadSession());
   }
 
   private byte[] downloadFile(Version version) throws IOException {
     String path = "file-" + fileCount++;
     try (FileHandle target = disk.openFile(path, OpenMode.CREATE_NEW)) {
-      world.awaitResult(folder.downloadFile(version, target, null));
+      world.awaitResult(
+          folder.downloadFile(version, FileTransfer.of(target, Priority.LARGE_SAVE), List.of()));
     }
     return disk.readFile(path);
   }

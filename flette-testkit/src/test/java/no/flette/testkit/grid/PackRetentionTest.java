@@ -9,6 +9,7 @@ import no.flette.core.ServerSet;
 import no.flette.grid.coding.Pack;
 import no.flette.grid.coding.PackBuilder;
 import no.flette.grid.pool.ServerPool;
+import no.flette.grid.pool.TransferOrder;
 import no.flette.grid.reader.SegmentLoader;
 import no.flette.grid.transfer.ShareTransfer;
 import no.flette.grid.trust.FolderPermissions;
@@ -54,7 +55,9 @@ class PackRetentionTest {
         new PackBuilder(cluster.getDevice(0).getEnvironment().random(), transfer.getKeys());
     builder.appendChunk(TestClient.generateBytes(20_000));
     Pack pack = builder.buildPack();
-    cluster.getWorld().awaitResult(transfer.storePack(Lane.BULK, pack, placement));
+    cluster
+        .getWorld()
+        .awaitResult(transfer.storePack(TransferOrder.ofMetadata(Lane.BULK), pack, placement));
     return new WeakReference<>(pack);
   }
 }

@@ -119,7 +119,8 @@ final class RawWriter implements ServerLink.Listener {
             chunks,
             null,
             HOLDERS,
-            ByteString.EMPTY);
+            ByteString.EMPTY,
+            /* isImport= */ false);
     Signed commit = Commits.signCommit(host.getIdentity(), draft).signed();
     for (int number : HOLDERS.numbers()) {
       Share share = createShare(pack.getRange(), pack.encodeShares(List.of(number)).getFirst());

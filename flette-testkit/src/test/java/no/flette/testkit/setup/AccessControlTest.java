@@ -195,7 +195,8 @@ class AccessControlTest extends SharedGridTest {
             List.of(new ChunkRef(new PackRange(new PackId(1, 1), 0, 30), 0, 10, hash)),
             null,
             new ServerSet(IntStream.range(0, 10).boxed().toList()),
-            ByteString.EMPTY);
+            ByteString.EMPTY,
+            /* isImport= */ false);
     Identity signer =
         Identity.loadIdentity(FileSystems.openRoot(grid.getHome(signerName).directory()));
     return Request.newBuilder()

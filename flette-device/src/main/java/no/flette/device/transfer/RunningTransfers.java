@@ -1,0 +1,104 @@
+package no.flette.device.transfer;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import no.flette.grid.Priority;
+import no.flette.grid.content.FileTransfer;
+import no.flette.grid.pool.Direction;
+import no.flette.platform.Clock;
+import no.flette.platform.fs.FileHandle;
+import org.jspecify.annotations.Nullable;
+
+/** One folder's running transfers of large files in one direction. Confined to the event loop. */
+final class RunningTransfers {
+  /** A rate covers the last one to two periods. */
+  private static final long RATE_PERIOD_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private record Mark(long nanos, long doneBytes) {}
+
+  /** One attempt. */
+  final class Transfer {
+    private final String path;
+    private final Priority priority;
+    private final long totalBytes;
+    private long doneBytes;
+    private Mark older = new Mark(clock.getMonotonicNanos(), 0);
+    private Mark newer = older;
+    private volatile boolean isCancelled;
+
+    private Transfer(String path, Priority priority, long totalBytes) {
+      this.path = path;
+      this.priority = priority;
+      this.totalBytes = totalBytes;
+    }
+
+    /** Returns the grid client's view, which ends at its next block after a cancellation. */
+    FileTransfer attachFile(FileHandle file, FileTransfer.Guard guard) {
+      return new FileTransfer(
+          file,
+          priority,
+          byteCount -> {
+            if (isCancelled) {
+              throw new IOException("the transfer of " + path + " is no longer needed");
+            }
+            guard.checkAccess(byteCount);
+          },
+          this::addProgress);
+    }
+
+    private void addProgress(int byteCount) {
+      doneBytes += byteCount;
+      if (clock.getMonotonicNanos() - newer.nanos() >= RATE_PERIOD_NANOS) {
+        older = newer;
+        newer = new Mark(clock.getMonotonicNanos(), doneBytes);
+      }
+    }
+
+    private TransferProgress getProgress() {
+      double seconds = Math.max(1, clock.getMonotonicNanos() - older.nanos()) / 1e9;
+      return new TransferProgress(
+          path,
+          direction,
+          doneBytes,
+          Math.max(doneBytes, totalBytes),
+          (long) ((doneBytes - older.doneBytes()) / seconds));
+    }
+  }
+
+  private final Clock clock;
+  private final Direction direction;
+  private final List<Transfer> transfers = new ArrayList<>();
+
+  RunningTransfers(Clock clock, Direction direction) {
+    this.clock = clock;
+    this.direction = direction;
+  }
+
+  /** Lists a transfer until the result of {@code action} completes. */
+  <T extends @Nullable Object> CompletableFuture<T> runTransfer(
+      String path,
+      Priority priority,
+      long totalBytes,
+      Function<Transfer, CompletableFuture<T>> action) {
+    Transfer transfer = new Transfer(path, priority, totalBytes);
+    transfers.add(transfer);
+    return action.apply(transfer).whenComplete((_, _) -> transfers.remove(transfer));
+  }
+
+  void cancelTransfers(String path) {
+    for (Transfer transfer : transfers) {
+      if (transfer.path.equals(path)) {
+        transfer.isCancelled = true;
+      }
+    }
+  }
+
+  Stream<TransferProgress> streamProgress() {
+    return transfers.stream().map(Transfer::getProgress);
+  }
+}

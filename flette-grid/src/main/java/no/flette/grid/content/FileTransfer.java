@@ -1,0 +1,26 @@
+package no.flette.grid.content;
+
+import java.io.IOException;
+import java.util.function.IntConsumer;
+import no.flette.grid.Priority;
+import no.flette.platform.fs.FileHandle;
+
+/**
+ * The local side of one attempt to upload or download a file.
+ *
+ * @param onProgress receives, on the event loop, the size of each part that is transferred or
+ *     reused
+ */
+public record FileTransfer(
+    FileHandle file, Priority priority, Guard guard, IntConsumer onProgress) {
+  /** Runs on a worker after each read of an upload and before each write of a download. */
+  public interface Guard {
+    /** Throws to end the transfer without using these {@code byteCount} bytes. */
+    void checkAccess(int byteCount) throws IOException;
+  }
+
+  /** Returns a transfer that nothing observes. */
+  public static FileTransfer of(FileHandle file, Priority priority) {
+    return new FileTransfer(file, priority, _ -> {}, _ -> {});
+  }
+}

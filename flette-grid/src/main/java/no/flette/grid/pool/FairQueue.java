@@ -1,0 +1,81 @@
+package no.flette.grid.pool;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A priority queue that gives a tenth of the bytes to the values that it overtakes, oldest first.
+ */
+public final class FairQueue<T> {
+  private static final int PREFERRED_BYTES_PER_OVERTAKEN_BYTE = 9;
+
+  private record Entry<T>(T value, TransferOrder order, long group, long sequence, int byteCount) {}
+
+  private final SequencedMap<T, Entry<T>> entriesByArrival = new LinkedHashMap<>();
+  private final NavigableSet<Entry<T>> entriesByOrder =
+      new TreeSet<>(
+          Comparator.comparing((Entry<T> entry) -> entry.order().priority())
+              .thenComparingLong(entry -> entry.order().rank())
+              .thenComparingLong(Entry::group)
+              .thenComparingLong(Entry::sequence));
+  private long nextSequence;
+  private long overtakingBytes;
+
+  /** Adds {@code value}. Values of equal order leave by {@code group}, and then by arrival. */
+  public void addValue(T value, TransferOrder order, long group, int byteCount) {
+    Entry<T> entry = new Entry<>(value, order, group, nextSequence++, byteCount);
+    entriesByArrival.put(value, entry);
+    entriesByOrder.add(entry);
+  }
+
+  /** Removes values and passes them to {@code start}, while the next satisfies {@code canStart}. */
+  public void drainValues(Predicate<T> canStart, Consumer<T> start) {
+    for (T value = pollValue(canStart); value != null; value = pollValue(canStart)) {
+      start.accept(value);
+    }
+  }
+
+  private @Nullable T pollValue(Predicate<T> canStart) {
+    if (isEmpty()) {
+      return null;
+    }
+    Entry<T> first = entriesByOrder.getFirst();
+    Entry<T> overtaken = findOldestOvertaken(first.order());
+    boolean isDue =
+        overtaken != null
+            && overtakingBytes >= (long) PREFERRED_BYTES_PER_OVERTAKEN_BYTE * overtaken.byteCount()
+            && canStart.test(overtaken.value());
+    if (!isDue && !canStart.test(first.value())) {
+      return null;
+    }
+    Entry<T> next = isDue ? Objects.requireNonNull(overtaken) : first;
+    overtakingBytes = isDue || overtaken == null ? 0 : overtakingBytes + first.byteCount();
+    removeValue(next.value());
+    return next.value();
+  }
+
+  private @Nullable Entry<T> findOldestOvertaken(TransferOrder firstOrder) {
+    return entriesByOrder.getLast().order().equals(firstOrder)
+        ? null
+        : entriesByArrival.values().stream()
+            .filter(entry -> !entry.order().equals(firstOrder))
+            .findFirst()
+            .orElseThrow();
+  }
+
+  void removeValue(T value) {
+    Optional.ofNullable(entriesByArrival.remove(value)).ifPresent(entriesByOrder::remove);
+  }
+
+  boolean isEmpty() {
+    return entriesByArrival.isEmpty();
+  }
+}

@@ -1,0 +1,109 @@
+package no.flette.grid.pool;
+
+import java.time.Duration;
+
+/**
+ * Computes how many bytes in flight fill one direction of a link and keep its queue short.
+ *
+ * <p>A queue on the link delays every response, and a busy server only its own. So one response
+ * within the target delay shows that the window may grow, and only a series without one shrinks it.
+ * The mean delay has a longer target, which bounds a queue in front of only some servers. See
+ * journal/transfer-scheduler.md.
+ */
+final class LinkController {
+  private static final int MIN_SLICE_BYTES = 32 << 10;
+  private static final long MIN_WINDOW_BYTES = 4L * MIN_SLICE_BYTES;
+  private static final long MAX_WINDOW_BYTES = 256 << 20;
+  private static final long TARGET_DELAY_NANOS = Duration.ofMillis(30).toNanos();
+  private static final long MAX_MEAN_DELAY_NANOS = Duration.ofMillis(400).toNanos();
+
+  private static final int SLICES_PER_WINDOW = 16;
+
+  /** Enough to include each of a pack's holders, even when reads choose among them at random. */
+  private static final int SERIES_LENGTH = 32;
+
+  /**
+   * One response.
+   *
+   * @param flightBytes the bytes in flight when the request was sent, including its own
+   * @param serviceNanos the part of {@code latencyNanos} that the server reported as its own
+   * @param roundTripNanos the server's latency on an idle link
+   */
+  record Sample(
+      int byteCount, long flightBytes, long latencyNanos, long serviceNanos, long roundTripNanos) {}
+
+  private long windowBytes = MIN_WINDOW_BYTES;
+  private boolean hasSeenQueue;
+  private long sampleCount;
+  private double meanLatencyNanos;
+  private double meanDelayNanos;
+  private double meanRoundTripNanos;
+
+  // The samples since the last adjustment.
+  private int seriesCount;
+  private long seriesBytes;
+  private double seriesDelayNanos = Double.MAX_VALUE;
+
+  long getWindowBytes() {
+    return windowBytes;
+  }
+
+  boolean hasSeenQueue() {
+    return hasSeenQueue;
+  }
+
+  int getSliceBytes() {
+    return (int) Math.max(MIN_SLICE_BYTES, Long.highestOneBit(windowBytes / SLICES_PER_WINDOW));
+  }
+
+  /** Returns the time after which an unanswered request no longer counts as in flight. */
+  Duration getTimeout() {
+    return Duration.ofNanos(MAX_MEAN_DELAY_NANOS + (long) (2 * meanLatencyNanos));
+  }
+
+  /** Returns the time for {@code byteCount} bytes at somewhat more than the measured rate. */
+  long getPacingNanos(int byteCount) {
+    return (long) (0.7 * meanLatencyNanos * Math.min(0.5, (double) byteCount / windowBytes));
+  }
+
+  /**
+   * Adjusts the window by half of its error per round trip. It grows only if it {@code isLimiting}.
+   */
+  void addSample(Sample sample, boolean isLimiting) {
+    double weight = 1.0 / Math.min(++sampleCount, SLICES_PER_WINDOW);
+    meanLatencyNanos += weight * (sample.latencyNanos() - meanLatencyNanos);
+    meanRoundTripNanos += weight * (sample.roundTripNanos() - meanRoundTripNanos);
+    // A request's own transmission is not a queue.
+    double ownNanos = meanLatencyNanos * sample.byteCount() / sample.flightBytes();
+    double delayNanos =
+        Math.max(
+            0, sample.latencyNanos() - sample.serviceNanos() - sample.roundTripNanos() - ownNanos);
+    meanDelayNanos += weight * (delayNanos - meanDelayNanos);
+    seriesBytes += sample.byteCount();
+    // A server that is much nearer than the others is on this side of the slow link.
+    if (2 * sample.roundTripNanos() >= meanRoundTripNanos) {
+      seriesDelayNanos = Math.min(seriesDelayNanos, delayNanos);
+      if (++seriesCount == SERIES_LENGTH
+          || delayNanos < TARGET_DELAY_NANOS
+          || meanDelayNanos > MAX_MEAN_DELAY_NANOS) {
+        adjustWindow(isLimiting);
+      }
+    }
+  }
+
+  private void adjustWindow(boolean isLimiting) {
+    double errorNanos =
+        Math.min(TARGET_DELAY_NANOS - seriesDelayNanos, MAX_MEAN_DELAY_NANOS - meanDelayNanos);
+    // An empty queue does not show how much of the link is unused, so the window grows fast.
+    boolean isQueueEmpty = errorNanos > 0.75 * TARGET_DELAY_NANOS;
+    double growth = errorNanos / (isQueueEmpty ? TARGET_DELAY_NANOS : meanLatencyNanos);
+    hasSeenQueue |= !isQueueEmpty;
+    if (growth < 0 || isLimiting) {
+      long stepBytes = (long) (Math.min(seriesBytes, windowBytes) * Math.clamp(growth, -1, 1) / 2);
+      windowBytes = Math.clamp(windowBytes + stepBytes, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    }
+    seriesCount = 0;
+    seriesBytes = 0;
+    seriesDelayNanos = Double.MAX_VALUE;
+  }
+}

@@ -1,0 +1,255 @@
+package no.flette.grid.pool;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import no.flette.grid.coding.ContentChunker;
+import no.flette.grid.proto.Response;
+import no.flette.platform.Environment;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+
+/**
+ * Decides when each request for shares uses one direction of a device's link. Requests wait here,
+ * where a save can overtake them, and not in the buffers of sockets and routers. Confined to the
+ * event loop.
+ */
+public final class TransferScheduler {
+  /** Pacing lets this much pass at once, which saves timers on a fast link. */
+  private static final long BURST_NANOS = Duration.ofMillis(8).toNanos();
+
+  /** A server. */
+  interface Destination {
+    /** Returns the shortest round-trip time of the current connection. */
+    long getMinRoundTripNanos();
+  }
+
+  /** Sends the request for a part of an upload's bytes, or for all of a download's. */
+  public interface SliceSender {
+    CompletableFuture<Response> sendSlice(int offset, int length);
+  }
+
+  private record Route(Destination destination, Lane lane) {}
+
+  private static final class Job {
+    final CompletableFuture<Response> result = new CompletableFuture<>();
+    final Route route;
+    final TransferOrder order;
+    final long group;
+    final int byteCount;
+    SliceSender sender;
+    int sentBytes;
+    int answeredBytes;
+
+    Job(Route route, TransferOrder order, long group, int byteCount, SliceSender sender) {
+      this.route = route;
+      this.order = order;
+      this.group = group;
+      this.byteCount = byteCount;
+      this.sender = sender;
+    }
+  }
+
+  private final Environment environment;
+  private final Direction direction;
+  private final FairQueue<Job> queue = new FairQueue<>();
+  private final Map<Long, List<Job>> jobsByGroup = new HashMap<>();
+
+  /** Has one element per slice that timed out. These routes get no slice until they answer. */
+  private final List<Route> stalledRoutes = new ArrayList<>();
+
+  private final Set<Job> stalledJobs = new LinkedHashSet<>();
+  private LinkController controller = new LinkController();
+  private long flightBytes;
+  private long interactiveFlightBytes;
+  private long pacedUntilNanos = Long.MIN_VALUE;
+  private boolean isPacing;
+
+  TransferScheduler(Environment environment, Direction direction) {
+    this.environment = environment;
+    this.direction = direction;
+  }
+
+  /** Returns the bytes that the link carries in about one round trip. */
+  public long getWindowBytes() {
+    return controller.getWindowBytes();
+  }
+
+  /** Returns how much content should succeed or fail as a unit, so that a failure loses little. */
+  public int getUnitBytes() {
+    // A pack costs index rows on 10 servers, and a write only a system call.
+    long unitBytes = direction == Direction.UPLOAD ? 2 * getWindowBytes() : getWindowBytes() / 2;
+    return (int) Math.min(unitBytes, ContentChunker.BLOCK_BYTES);
+  }
+
+  /** Returns whether the link has been full, so that the window is more than a lower bound. */
+  public boolean isMeasured() {
+    return controller.hasSeenQueue();
+  }
+
+  /** Returns whether requests wait for the link. */
+  public boolean isSaturated() {
+    return !queue.isEmpty();
+  }
+
+  /** Discards the measurements, because the next connection may use another link. */
+  void resetController() {
+    controller = new LinkController();
+  }
+
+  /**
+   * Transfers {@code byteCount} bytes. The jobs of one {@code group} take turns slice by slice.
+   * Returns the last response or the first failure.
+   */
+  CompletableFuture<Response> submitJob(
+      Destination destination, TransferOrder order, long group, int byteCount, SliceSender sender) {
+    Job job = new Job(new Route(destination, order.getLane()), order, group, byteCount, sender);
+    jobsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(job);
+    enqueueJob(job);
+    fillWindow();
+    return job.result;
+  }
+
+  /** Ends {@code group}. Its unsent jobs fail, and no unanswered request retains their bytes. */
+  void withdrawGroup(long group) {
+    for (Job job : Objects.requireNonNullElse(jobsByGroup.remove(group), List.<Job>of())) {
+      job.sender = (_, _) -> CompletableFuture.failedFuture(AttemptGroup.createClosedError());
+      if (job.sentBytes < job.byteCount) {
+        failJob(job, AttemptGroup.createClosedError());
+      }
+    }
+  }
+
+  private void failJob(Job job, IOException error) {
+    queue.removeValue(job);
+    stalledJobs.remove(job);
+    job.result.completeExceptionally(error);
+  }
+
+  private void enqueueJob(Job job) {
+    queue.addValue(job, job.order, job.group, getSliceBytes(job));
+  }
+
+  private int getSliceBytes(Job job) {
+    return direction == Direction.DOWNLOAD
+        ? job.byteCount
+        : Math.min(job.byteCount - job.sentBytes, controller.getSliceBytes());
+  }
+
+  /** A small save waits for no bulk response, and its download for nothing. */
+  private boolean canSend(Job job) {
+    return job.route.lane() == Lane.BULK
+        ? !isPacing && (flightBytes < getWindowBytes() || flightBytes == interactiveFlightBytes)
+        : interactiveFlightBytes < getWindowBytes() || direction == Direction.DOWNLOAD;
+  }
+
+  private void fillWindow() {
+    queue.drainValues(
+        this::canSend,
+        job -> {
+          if (stalledRoutes.contains(job.route)) {
+            stalledJobs.add(job);
+          } else {
+            new Slice(job).sendSlice();
+          }
+        });
+  }
+
+  /** Slices that start together would end together, and then leave the link idle. */
+  private void paceSlices(long nowNanos, int sentBytes) {
+    pacedUntilNanos = Math.max(pacedUntilNanos, nowNanos) + controller.getPacingNanos(sentBytes);
+    if (!isPacing && pacedUntilNanos - nowNanos > BURST_NANOS) {
+      isPacing = true;
+      environment
+          .scheduler()
+          .scheduleTask(
+              Duration.ofNanos(pacedUntilNanos - nowNanos - BURST_NANOS / 2),
+              () -> {
+                isPacing = false;
+                fillWindow();
+              });
+    }
+  }
+
+  /** One request. */
+  private final class Slice {
+    private final Job job;
+    private final int length;
+    private boolean hasTimedOut;
+
+    Slice(Job job) {
+      this.job = job;
+      this.length = getSliceBytes(job);
+    }
+
+    void sendSlice() {
+      countFlightBytes(length);
+      long startFlightBytes = flightBytes;
+      long startNanos = environment.clock().getMonotonicNanos();
+      Scheduler scheduler = environment.scheduler();
+      Scheduler.Timer timer = scheduler.scheduleTask(controller.getTimeout(), this::handleTimeout);
+      scheduler.observeFuture(
+          job.sender.sendSlice(job.sentBytes, length),
+          response -> {
+            long latencyNanos = environment.clock().getMonotonicNanos() - startNanos;
+            long serviceNanos = 1000 * Integer.toUnsignedLong(response.getServiceMicros());
+            // Requests that may overtake the others on their own connection measure no queue.
+            if (job.route.lane() == Lane.BULK || flightBytes == interactiveFlightBytes) {
+              controller.addSample(
+                  new LinkController.Sample(
+                      length,
+                      startFlightBytes,
+                      latencyNanos,
+                      serviceNanos,
+                      job.route.destination().getMinRoundTripNanos()),
+                  isSaturated() && 2 * flightBytes >= getWindowBytes());
+            }
+            job.answeredBytes += length;
+            if (job.answeredBytes == job.byteCount) {
+              job.result.complete(response);
+            }
+            finishSlice(timer);
+          },
+          error -> {
+            failJob(job, error);
+            finishSlice(timer);
+          });
+      paceSlices(startNanos, job.route.lane() == Lane.BULK ? length : 0);
+      job.sentBytes += length;
+      if (job.sentBytes < job.byteCount) {
+        enqueueJob(job);
+      }
+    }
+
+    private void handleTimeout() {
+      hasTimedOut = true;
+      stalledRoutes.add(job.route);
+      countFlightBytes(-length);
+      fillWindow();
+    }
+
+    private void finishSlice(Scheduler.Timer timer) {
+      timer.cancel();
+      if (hasTimedOut) {
+        stalledRoutes.remove(job.route);
+        stalledJobs.forEach(TransferScheduler.this::enqueueJob);
+        stalledJobs.clear();
+      } else {
+        countFlightBytes(-length);
+      }
+      fillWindow();
+    }
+
+    private void countFlightBytes(int delta) {
+      flightBytes += delta;
+      interactiveFlightBytes += job.route.lane() == Lane.INTERACTIVE ? delta : 0;
+    }
+  }
+}
