@@ -27,7 +27,7 @@ enum Table {
   INTENTS('i'),
   OUTBOX('o'),
   SIGNED_COMMITS('l'),
-  CHECKPOINT_DOTS('V'),
+  CHECKPOINT_DOTS('K'),
   SPOOL('s'),
   UNREAD_ROOTS('u');
 
