@@ -43,11 +43,6 @@
         <version>3.54.1.0</version>
       </dependency>
       <dependency>
-        <groupId>io.methvin</groupId>
-        <artifactId>directory-watcher</artifactId>
-        <version>0.19.1</version>
-      </dependency>
-      <dependency>
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
         <version>1.6.0-1</version>

@@ -35,6 +35,7 @@ record Descriptor(int number, String path) implements Closeable {
 
   static final int AT_FDCWD = -100;
   private static final int RESOLVE_NO_SYMLINKS = 0x04;
+  private static final int SYNC_FILE_RANGE_WAIT_BEFORE = 1;
   private static final int SYNC_FILE_RANGE_WRITE = 2;
   private static final int OPEN_HOW_BYTES = 24;
   private static final int DIRENT_LENGTH_OFFSET = 16;
@@ -103,8 +104,13 @@ record Descriptor(int number, String path) implements Closeable {
   }
 
   /** Starts writing dirty pages; a {@code length} of 0 means all. The next fsync reports errors. */
-  void startWriteback(long position, long length) {
-    Syscall.SYNC_FILE_RANGE.invoke(number, position, length, SYNC_FILE_RANGE_WRITE);
+  long startWriteback(long position, long length) {
+    return Syscall.SYNC_FILE_RANGE.invoke(number, position, length, SYNC_FILE_RANGE_WRITE);
+  }
+
+  /** Returns the file's unreported write error, if any. Unlike fsync, it flushes no device cache. */
+  long awaitWriteback() {
+    return Syscall.SYNC_FILE_RANGE.invoke(number, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE);
   }
 
   long checkResult(long result) throws IOException {

@@ -20,6 +20,7 @@ final class Errno {
   static final int EINVAL = 22;
   static final int EMFILE = 24;
   static final int ENOSPC = 28;
+  static final int ESPIPE = 29;
   static final int ENAMETOOLONG = 36;
   static final int ENOSYS = 38;
   static final int ENOTEMPTY = 39;

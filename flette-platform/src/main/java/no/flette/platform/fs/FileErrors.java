@@ -35,6 +35,10 @@ final class FileErrors {
     return new NoSuchFileException(path, null, "An ancestor is missing or is not a directory");
   }
 
+  static NoSuchFileException createMovedAway(String path) {
+    return new NoSuchFileException(path, null, "the open file was moved or deleted");
+  }
+
   static FileSystemException createSymlinkInPath(String path) {
     return new FileSystemException(path, null, "A component of the path is a symbolic link");
   }

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import no.flette.core.Permissions;
 
-/** An open regular file. Thread-safe. It never prevents another program from using the file. */
+/** An open regular file. Thread-safe. */
 public interface FileHandle extends Closeable {
   /** Reads {@code length} bytes, or fewer at the end of the file, and returns the count. */
   int readBytes(long position, byte[] buffer, int offset, int length) throws IOException;

@@ -48,6 +48,14 @@ public interface FileSystem {
   /** Opens a regular file. Fails without blocking on any other type. */
   FileHandle openFile(String path, OpenMode mode) throws IOException;
 
+  /**
+   * Opens a file for reading without obstructing another program's exclusive open or rename. In
+   * return, a read may fail once that has happened.
+   */
+  default FileHandle openYielding(String path) throws IOException {
+    return openFile(path, OpenMode.READ);
+  }
+
   String readSymlink(String path) throws IOException;
 
   void createSymlink(String path, String target) throws IOException;
@@ -93,6 +101,8 @@ public interface FileSystem {
   /**
    * Makes the content and attributes of the listed files, and the entries of the listed
    * directories, durable. Skips paths that are missing or are symbolic links.
+   *
+   * @throws PartialSyncException if only some paths failed
    */
   void syncPaths(Collection<String> paths) throws IOException;
 
@@ -102,6 +112,11 @@ public interface FileSystem {
   /** Returns whether the file is known to be open for writing. */
   default boolean isOpenForWriting(String path) throws IOException {
     return probeWriters(path) == WriterState.OPEN;
+  }
+
+  /** Returns whether another program's handle, even a reader's, prevents a rename of the file. */
+  default boolean isRenameBlocked(String path) throws IOException {
+    return false;
   }
 
   /** Returns why this file system cannot store the path component {@code name}, if it cannot. */

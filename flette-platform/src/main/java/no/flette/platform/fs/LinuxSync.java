@@ -1,5 +1,7 @@
 package no.flette.platform.fs;
 
+import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,32 +36,31 @@ final class LinuxSync {
   }
 
   private static void syncLargeBatch(LinuxRoot root, Collection<String> paths) throws IOException {
-    // Opened first, because syncfs reports the write errors since its descriptor was opened.
-    try (Descriptor directory = root.openPath("", Descriptor.LIST_FLAGS)) {
-      boolean hasBacklog = hasDirtyBacklog(paths.size());
-      if (hasBacklog) {
-        // The batch's own pages then no longer count as dirty.
-        startWriteback(root, paths);
-        hasBacklog = hasDirtyBacklog(paths.size());
-      }
-      if (hasBacklog) {
-        syncEachPath(root, paths);
-      } else {
-        directory.checkResult(Syscall.SYNCFS.invoke(directory.number()));
-        // Ends with a device cache flush, whatever order the file system wrote in.
-        directory.checkResult(Syscall.FSYNC.invoke(directory.number()));
-      }
+    boolean hasBacklog = hasDirtyBacklog(paths.size());
+    if (hasBacklog) {
+      // The batch's own pages then no longer count as dirty.
+      startWriteback(root, paths);
+      hasBacklog = hasDirtyBacklog(paths.size());
+    }
+    if (hasBacklog) {
+      syncEachPath(root, paths);
+    } else {
+      syncFileSystem(root, paths);
     }
   }
 
-  private static void syncEachPath(LinuxRoot root, Collection<String> paths) throws IOException {
-    for (String path : paths) {
-      try (Descriptor file = root.openIfPresent(path, Descriptor.READ_FLAGS)) {
-        if (file != null) {
-          checkSyncResult(file, Syscall.FSYNC.invoke(file.number()));
-        }
-      }
+  static void syncFileSystem(LinuxRoot root, Collection<String> paths) throws IOException {
+    try (Descriptor directory = root.openPath("", Descriptor.LIST_FLAGS)) {
+      directory.checkResult(Syscall.SYNCFS.invoke(directory.number()));
+      // Ends with a device cache flush, whatever order the file system wrote in.
+      directory.checkResult(Syscall.FSYNC.invoke(directory.number()));
     }
+    // An earlier syncfs may have consumed the error of this batch, but each file also keeps its own.
+    PartialSyncException.throwIfAny(visitFiles(root, paths, Descriptor::awaitWriteback));
+  }
+
+  private static void syncEachPath(LinuxRoot root, Collection<String> paths) throws IOException {
+    PartialSyncException.throwIfAny(visitFiles(root, paths, file -> Syscall.FSYNC.invoke(file.number())));
   }
 
   /** Tests the system's dirty page cache, which excludes pages already under writeback. */
@@ -69,19 +70,25 @@ final class LinuxSync {
         || Long.parseLong(line.group(1)) > MAX_SYNCFS_DIRTY_KIB + pathCount * DIRTY_KIB_PER_PATH;
   }
 
-  private static void startWriteback(LinuxRoot root, Collection<String> paths) throws IOException {
-    for (String path : paths) {
-      try (Descriptor file = root.openIfPresent(path, Descriptor.READ_FLAGS)) {
-        if (file != null) {
-          file.startWriteback(0, 0);
-        }
-      }
-    }
+  /** Only a hint, so the sync that follows reports the failures. */
+  private static void startWriteback(LinuxRoot root, Collection<String> paths) {
+    var _ = visitFiles(root, paths, file -> file.startWriteback(0, 0));
   }
 
-  /** EINVAL means that the entry has nothing to sync: a FIFO, or a directory on CIFS. */
+  /** Makes a system call on each path that exists, and returns the failures. */
+  private static Map<String, IOException> visitFiles(LinuxRoot root, Collection<String> paths, ToLongFunction<Descriptor> call) {
+    return PartialSyncException.collectFailures(paths, path -> {
+      try (Descriptor file = root.openIfPresent(path, Descriptor.READ_FLAGS)) {
+        if (file != null) {
+          checkSyncResult(file, call.applyAsLong(file));
+        }
+      }
+    });
+  }
+
+  /** EINVAL and ESPIPE mean that the entry has nothing to sync: a FIFO, or a directory on CIFS. */
   private static void checkSyncResult(Descriptor file, long result) throws IOException {
-    if (result != -Errno.EINVAL || file.getStat().getType() == FileStat.Type.FILE) {
+    if ((result != -Errno.EINVAL && result != -Errno.ESPIPE) || file.getStat().getType() == FileStat.Type.FILE) {
       file.checkResult(result);
     }
   }

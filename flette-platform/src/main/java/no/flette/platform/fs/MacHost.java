@@ -1,10 +1,8 @@
 package no.flette.platform.fs;
 
+import java.util.function.Consumer;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import io.methvin.watcher.DirectoryWatcher;
-import io.methvin.watcher.hashing.FileHasher;
-import io.methvin.watchservice.MacOSXListeningWatchService;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
@@ -37,7 +35,8 @@ class MacHost implements NioHost {
   private static final int COPYFILE_ACL = 0x1;
   private static final int UMASK = readUmask();
   private static final int MAX_NAME_UTF16_UNITS = 255;
-  private static final double EVENT_LATENCY_SECONDS = 0.01;
+
+  private final WriterTable writers = new WriterTable(MacDescriptors::listWrittenFiles, System::currentTimeMillis);
 
   @Override
   public FileStat readStat(Path root, Path path) throws IOException {
@@ -112,30 +111,29 @@ class MacHost implements NioHost {
     }
   }
 
-  /**
-   * An fsync reaches only the drive's cache. One F_FULLFSYNC, which {@link FileChannel#force}
-   * issues on macOS, then flushes that cache for all entries.
-   */
   @Override
-  public void syncEntries(Path root, List<Path> paths) throws IOException {
-    for (Path path : paths) {
-      Result descriptor = LIBC.callFunction("open", path, SYNC_OPEN_FLAGS);
-      if (descriptor.getIntValue() >= 0 || descriptor.errorCode() != Errno.ENOENT) {
-        checkResult(descriptor, path, null);
-        Result result = LIBC.callFunction("fsync", descriptor.getIntValue());
-        LIBC.callFunction("close", descriptor.getIntValue());
-        checkResult(result, path, null);
-      }
-    }
+  public void syncEntry(Path entry, FileStat stat) throws IOException {
+    Result descriptor = LIBC.callFunction("open", entry, SYNC_OPEN_FLAGS);
+    checkResult(descriptor, entry, null);
+    Result result = LIBC.callFunction("fsync", descriptor.getIntValue());
+    LIBC.callFunction("close", descriptor.getIntValue());
+    checkResult(result, entry, null);
+  }
+
+  /** On macOS, {@link FileChannel#force} issues F_FULLFSYNC. */
+  @Override
+  public void flushDeviceCache(Path root) throws IOException {
     try (FileChannel directory = FileChannel.open(root)) {
       directory.force(true);
     }
   }
 
-  /** macOS has neither leases nor share modes. */
   @Override
-  public WriterState probeWriters(Path file) {
-    return WriterState.UNKNOWN;
+  public WriterState probeWriters(Path file, FileStat stat) throws IOException {
+    long device = (long) Files.getAttribute(file, "unix:dev", NOFOLLOW_LINKS);
+    // A write sets both times. A rename sets only one, and the other may be in the future.
+    long lastWriteNanos = Math.min(stat.modifiedNanos(), stat.changeNanos());
+    return writers.probeWriters(new WriterTable.FileId((int) device, stat.inode()), TimeUnit.NANOSECONDS.toMillis(lastWriteNanos));
   }
 
   @Override
@@ -150,20 +148,8 @@ class MacHost implements NioHost {
   }
 
   @Override
-  public void configureWatcher(DirectoryWatcher.Builder builder) {
-    builder.watchService(
-        new MacOSXListeningWatchService(
-            new MacOSXListeningWatchService.Config() {
-              @Override
-              public double latency() {
-                return EVENT_LATENCY_SECONDS;
-              }
-
-              @Override
-              public @Nullable FileHasher fileHasher() {
-                return null;
-              }
-            }));
+  public TreeWatch watchTree(Path root, Consumer<List<Watcher.Event>> listener) throws IOException {
+    return FsEventStream.startWatch(root, listener);
   }
 
   Result callRename(Path source, Path target, int flags) {

@@ -1,5 +1,10 @@
 package no.flette.platform.fs;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.READ;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -30,12 +35,27 @@ final class NioFileHandle implements FileHandle {
   /** Windows may update the time of a written file as late as the close. */
   private volatile @Nullable FileTime modifiedTimeAtClose;
 
-  NioFileHandle(NioHost host, Path root, Path path, FileChannel channel) throws IOException {
+  private NioFileHandle(NioHost host, Path root, Path path, FileChannel channel) throws IOException {
     this.host = host;
     this.root = root;
     this.path = path;
     this.channel = channel;
     this.lastStat = host.readStat(root, path);
+  }
+
+  static FileHandle openFile(NioHost host, Path root, Path file, OpenMode mode) throws IOException {
+    FileChannel channel =
+        switch (mode) {
+          case READ -> FileChannel.open(file, READ, NOFOLLOW_LINKS);
+          case READ_WRITE -> FileChannel.open(file, READ, WRITE, NOFOLLOW_LINKS);
+          case CREATE_NEW -> FileChannel.open(file, READ, WRITE, CREATE_NEW);
+        };
+    try {
+      return new NioFileHandle(host, root, file, channel);
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
   }
 
   @Override
@@ -102,14 +122,14 @@ final class NioFileHandle implements FileHandle {
   @Override
   public void setAttributes(long modifiedNanos, Permissions permissions) throws IOException {
     if (!refreshStat()) {
-      throw new NoSuchFileException(path.toString(), null, "the open file was moved or deleted");
-    }
-    if (!lastStat.permissions().equals(permissions)) {
-      host.setPermissions(path, permissions);
+      throw FileErrors.createMovedAway(path.toString());
     }
     FileTime modifiedTime = FileTime.from(modifiedNanos, TimeUnit.NANOSECONDS);
     Files.setLastModifiedTime(path, modifiedTime);
     modifiedTimeAtClose = modifiedTime;
+    if (!lastStat.permissions().equals(permissions)) {
+      host.setPermissions(path, permissions);
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package no.flette.platform.fs;
 
+import no.flette.platform.fs.FileSystem.OpenMode;
+import java.util.Map;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
@@ -69,22 +71,13 @@ final class NioFileSystem implements FileSystem {
 
   @Override
   public FileHandle openFile(String path, OpenMode mode) throws IOException {
-    Path file = resolveEntry(path);
-    if (mode != OpenMode.CREATE_NEW && readType(file) != FileStat.Type.FILE) {
-      throw FileErrors.createNotRegularFile(file.toString());
-    }
-    FileChannel channel =
-        switch (mode) {
-          case READ -> FileChannel.open(file, READ, NOFOLLOW_LINKS);
-          case READ_WRITE -> FileChannel.open(file, READ, WRITE, NOFOLLOW_LINKS);
-          case CREATE_NEW -> FileChannel.open(file, READ, WRITE, CREATE_NEW);
-        };
-    try {
-      return new NioFileHandle(host, root, file, channel);
-    } catch (IOException e) {
-      channel.close();
-      throw e;
-    }
+    Path file = mode == OpenMode.CREATE_NEW ? resolveEntry(path) : resolveFile(path);
+    return NioFileHandle.openFile(host, root, file, mode);
+  }
+
+  @Override
+  public FileHandle openYielding(String path) throws IOException {
+    return host.openYielding(root, resolveFile(path));
   }
 
   @Override
@@ -156,7 +149,7 @@ final class NioFileSystem implements FileSystem {
     if (readType(file) == FileStat.Type.DIRECTORY) {
       throw FileErrors.createIsDirectory(file.toString());
     }
-    Files.delete(file);
+    host.deleteEntry(file);
   }
 
   @Override
@@ -166,7 +159,7 @@ final class NioFileSystem implements FileSystem {
       throw FileErrors.createNotDirectory(directory.toString());
     }
     try {
-      Files.delete(directory);
+      host.deleteEntry(directory);
     } catch (DirectoryNotEmptyException _) {
       throw FileErrors.createNotEmpty(directory.toString());
     }
@@ -174,22 +167,23 @@ final class NioFileSystem implements FileSystem {
 
   @Override
   public void syncPaths(Collection<String> paths) throws IOException {
-    List<Path> entries = new ArrayList<>();
-    for (String path : paths) {
-      FileStat stat = statPath(path);
-      if (hasType(stat, FileStat.Type.FILE) || hasType(stat, FileStat.Type.DIRECTORY)) {
-        entries.add(root.resolve(path));
-      }
+    Map<String, IOException> failures = PartialSyncException.collectFailures(paths, this::syncPath);
+    if (!paths.isEmpty()) {
+      host.flushDeviceCache(root);
     }
-    if (!entries.isEmpty()) {
-      host.syncEntries(root, entries);
-    }
+    PartialSyncException.throwIfAny(failures);
   }
 
   @Override
   public WriterState probeWriters(String path) throws IOException {
     Path file = resolveEntry(path);
-    return readType(file) == FileStat.Type.FILE ? host.probeWriters(file) : WriterState.CLOSED;
+    FileStat stat = host.readStat(root, file);
+    return stat.type() == FileStat.Type.FILE ? host.probeWriters(file, stat) : WriterState.CLOSED;
+  }
+
+  @Override
+  public boolean isRenameBlocked(String path) throws IOException {
+    return host.isRenameBlocked(resolveEntry(path));
   }
 
   @Override
@@ -222,6 +216,25 @@ final class NioFileSystem implements FileSystem {
       throw FileErrors.createNotDirectory(directory.toString());
     }
     return directory;
+  }
+
+  private void syncPath(String path) throws IOException {
+    FileStat stat = statPath(path);
+    try {
+      if (stat != null && (stat.type() == FileStat.Type.FILE || stat.type() == FileStat.Type.DIRECTORY)) {
+        host.syncEntry(root.resolve(path), stat);
+      }
+    } catch (NoSuchFileException _) {
+      // Deleted after the stat.
+    }
+  }
+
+  private Path resolveFile(String path) throws IOException {
+    Path file = resolveEntry(path);
+    if (readType(file) != FileStat.Type.FILE) {
+      throw FileErrors.createNotRegularFile(file.toString());
+    }
+    return file;
   }
 
   /** Returns the absolute path of an entry below the root, after checking its ancestors. */

@@ -1,6 +1,7 @@
 package no.flette.platform.fs;
 
-import io.methvin.watcher.DirectoryWatcher;
+import java.util.function.Consumer;
+import java.nio.file.Files;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,13 +30,31 @@ interface NioHost {
    */
   void replaceEntry(Path source, Path target, Path displaced) throws IOException;
 
-  /** Makes regular files and directories at or below {@code root} durable. */
-  void syncEntries(Path root, List<Path> paths) throws IOException;
+  /** Deletes a file, a link or an empty directory, even a read-only one. */
+  default void deleteEntry(Path entry) throws IOException {
+    Files.delete(entry);
+  }
 
-  WriterState probeWriters(Path file) throws IOException;
+  /** Writes a file or directory to the drive, or to its cache. */
+  void syncEntry(Path entry, FileStat stat) throws IOException;
+
+  /** Makes the entries durable that {@link #syncEntry} has written. */
+  void flushDeviceCache(Path root) throws IOException;
+
+  WriterState probeWriters(Path file, FileStat stat) throws IOException;
+
+  /** Implements {@link FileSystem#isRenameBlocked}. */
+  default boolean isRenameBlocked(Path file) throws IOException {
+    return false;
+  }
+
+  /** Implements {@link FileSystem#openYielding} for a regular file. */
+  default FileHandle openYielding(Path root, Path file) throws IOException {
+    return NioFileHandle.openFile(this, root, file, FileSystem.OpenMode.READ);
+  }
 
   Optional<String> findNameProblem(String name);
 
-  /** Selects the event source of a recursive watcher. */
-  void configureWatcher(DirectoryWatcher.Builder builder);
+  /** Reports every change below {@code root} that is made after the call. */
+  TreeWatch watchTree(Path root, Consumer<List<Watcher.Event>> listener) throws IOException;
 }

@@ -1,8 +1,5 @@
 package no.flette.platform.fs;
 
-import io.methvin.watcher.DirectoryChangeEvent;
-import io.methvin.watcher.DirectoryChangeListener;
-import io.methvin.watcher.DirectoryWatcher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -18,13 +15,13 @@ import org.jspecify.annotations.Nullable;
  * directory would prevent renames on Windows. Neither system reports a close, so every write is
  * {@link Kind#CHANGED}.
  */
-final class RecursiveWatcher implements Watcher, DirectoryChangeListener {
+final class RecursiveWatcher implements Watcher {
   private final NioFileSystem fileSystem;
   private final Path root;
   private final NioHost host;
   private final EventBatcher batcher;
   private final TreeSet<String> directories = new TreeSet<>();
-  private @Nullable DirectoryWatcher rootWatch;
+  private @Nullable TreeWatch rootWatch;
   private long rootInode;
   private boolean isClosed;
 
@@ -42,61 +39,42 @@ final class RecursiveWatcher implements Watcher, DirectoryChangeListener {
       throw new IOException(directory + ": the watcher is closed");
     }
     long inode = host.readStat(root, root).inode();
-    if (rootWatch == null || rootWatch.isClosed() || inode != rootInode) {
-      restartRootWatch();
+    if (rootWatch == null || !rootWatch.isActive() || inode != rootInode) {
+      stopRootWatch();
+      rootWatch = host.watchTree(root, events -> events.forEach(this::handleEvent));
       rootInode = inode;
     }
-    directories.add(path);
-  }
-
-  @Override
-  public synchronized void onEvent(DirectoryChangeEvent event) {
-    if (event.eventType() == DirectoryChangeEvent.EventType.OVERFLOW) {
-      batcher.addEvents(List.of(EventBatcher.OVERFLOW));
-      return;
-    }
-    String separator = root.getFileSystem().getSeparator();
-    String path = root.relativize(event.path()).toString().replace(separator, "/");
-    boolean isRemoved = event.eventType() == DirectoryChangeEvent.EventType.DELETE;
-    if (!path.isEmpty() && directories.contains(PathKeys.getParent(path))) {
-      batcher.addEvents(List.of(new Event(isRemoved ? Kind.REMOVED : Kind.CHANGED, path)));
-    }
-    // Events lag, so the registration may already belong to a new directory with the same path.
-    if (isRemoved && !Files.isDirectory(event.path(), LinkOption.NOFOLLOW_LINKS)) {
-      directories.remove(path);
-      PathRules.getDescendants(directories, path).clear();
-    }
-  }
-
-  @Override
-  public void onException(Exception cause) {
-    batcher.addEvents(List.of(EventBatcher.OVERFLOW));
+    synchronized (directories) {
+ directories.add(path);
+}
   }
 
   @Override
   public synchronized void close() throws IOException {
     isClosed = true;
     batcher.close();
+    stopRootWatch();
+  }
+
+  private void stopRootWatch() throws IOException {
     if (rootWatch != null) {
       rootWatch.close();
+      rootWatch = null;
     }
   }
 
-  private void restartRootWatch() throws IOException {
-    if (rootWatch != null) {
-      rootWatch.close();
+  /** Avoids this object's lock, because closing a watch may wait for its callback. */
+  private void handleEvent(Event event) {
+    String path = event.path();
+    synchronized (directories) {
+      if (event.kind() == Kind.OVERFLOW || directories.contains(PathKeys.getParent(path))) {
+        batcher.addEvents(List.of(event));
+      }
+      // Events lag, so the registration may already belong to a new directory with the same path.
+      if (event.kind() == Kind.REMOVED && directories.contains(path) && !Files.isDirectory(root.resolve(path), LinkOption.NOFOLLOW_LINKS)) {
+        directories.remove(path);
+        PathRules.getDescendants(directories, path).clear();
+      }
     }
-    var builder = DirectoryWatcher.builder().path(root).fileHashing(false).listener(this);
-    host.configureWatcher(builder);
-    DirectoryWatcher watch = builder.build();
-    rootWatch = watch;
-    CompletableFuture<Void> end =
-        watch.watchAsync(task -> Thread.ofPlatform().name("watcher").daemon().start(task));
-    if (end.isCompletedExceptionally()) {
-      watch.close();
-      throw new IOException("cannot watch " + root + ": " + end.exceptionNow(), end.exceptionNow());
-    }
-    // The watch ends by itself when the root is deleted.
-    var _ = end.whenComplete((_, _) -> batcher.addEvents(List.of(EventBatcher.OVERFLOW)));
   }
 }

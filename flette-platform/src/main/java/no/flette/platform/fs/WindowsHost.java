@@ -1,61 +1,72 @@
 package no.flette.platform.fs;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-
-import io.methvin.watcher.DirectoryWatcher;
-import java.io.IOException;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.FileSystemException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import no.flette.core.Permissions;
-import no.flette.platform.os.NativeLibrary;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import no.flette.platform.os.NativeLibrary.Result;
-import org.jspecify.annotations.Nullable;
-
+import java.util.function.Consumer;
+import java.util.concurrent.locks.LockSupport;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.time.Duration;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.io.IOException;
 /** The Windows operations of {@link NioFileSystem}. */
 final class WindowsHost implements NioHost {
-  private static final long GENERIC_READ = 0x80000000L;
-  private static final long GENERIC_WRITE = 0x40000000L;
-  private static final int FILE_SHARE_READ = 0x1;
-  private static final int FILE_SHARE_WRITE = 0x2;
-  private static final int FILE_SHARE_DELETE = 0x4;
-  private static final int OPEN_EXISTING = 3;
-  private static final int FILE_FLAG_BACKUP_SEMANTICS = 0x02000000;
-  private static final int FILE_FLAG_OPEN_REPARSE_POINT = 0x00200000;
-  private static final long INVALID_HANDLE_VALUE = -1;
-  private static final int ERROR_FILE_NOT_FOUND = 2;
-  private static final int ERROR_PATH_NOT_FOUND = 3;
-  private static final int ERROR_ACCESS_DENIED = 5;
-  private static final int ERROR_SHARING_VIOLATION = 32;
-  private static final int ERROR_FILE_EXISTS = 80;
-  private static final int ERROR_DISK_FULL = 112;
-  private static final int ERROR_ALREADY_EXISTS = 183;
+  /** Virus scanners and indexers hold a new file briefly. */
+  private static final List<Duration> RENAME_RETRY_DELAYS = List.of(Duration.ofMillis(5), Duration.ofMillis(25), Duration.ofMillis(125));
 
-  private static final NativeLibrary KERNEL32 = NativeLibrary.loadLibrary("kernel32");
+  /** Exceeds the number of files that are staged at one time. */
+  private static final int MAX_FLUSHED_FILE_COUNT = 1 << 16;
 
-  /** NIO exposes no change time or file ID. A junction or volume mount point is of type OTHER. */
+  /** The metadata that a rename preserves. */
+  private record FileState(long inode, long size, long modifiedNanos) {
+    FileState(FileStat stat) {
+      this(stat.inode(), stat.size(), stat.modifiedNanos());
+    }
+  }
+
+  /** The files that were flushed as they were made read-only, oldest first. */
+  private final LinkedHashSet<FileState> flushedFiles = new LinkedHashSet<>();
+
   @Override
   public FileStat readStat(Path root, Path path) throws IOException {
-    var attributes = Files.readAttributes(path, BasicFileAttributes.class, NOFOLLOW_LINKS);
-    long modifiedNanos = attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS);
-    return new FileStat(getType(attributes), attributes.size(), modifiedNanos, 0, 0, false, false);
+    return WindowsStat.readPath(path);
   }
 
   @Override
-  public void setPermissions(Path entry, Permissions permissions) {
-    // Windows has no mode bits.
+  public FileHandle openYielding(Path root, Path file) throws IOException {
+    return new YieldingFileHandle(file);
+  }
+
+  /** Windows has only the read-only flag. A read-only file cannot be flushed later. */
+  @Override
+  public void setPermissions(Path entry, Permissions permissions) throws IOException {
+    if (WindowsStat.readPath(entry).permissions().isReadOnly() == permissions.isReadOnly()) {
+      return;
+    }
+    if (!permissions.isReadOnly()) {
+      setReadOnly(entry, false);
+      return;
+    }
+    try (WindowsHandle file = WindowsHandle.openEntry(entry, WindowsHandle.GENERIC_WRITE)) {
+      setReadOnly(entry, true);
+      Win32.checkSuccess(Win32.callFunction("FlushFileBuffers", file.value()), entry);
+    }
+    recordFlush(WindowsStat.readPath(entry));
   }
 
   @Override
-  public void inheritAccess(Path source, Path target, Permissions permissions) {
-    // ReplaceFileW carries the access control list over.
+  public void inheritAccess(Path source, Path target, Permissions permissions) throws IOException {
+    if (isFile(source) && Files.exists(target, NOFOLLOW_LINKS) && isFile(target)) {
+      WindowsAcl.copyFromFile(target, source);
+    } else {
+      WindowsAcl.inheritFromDirectory(target.resolveSibling(""), source);
+    }
+    setPermissions(source, permissions);
   }
 
   @Override
@@ -66,18 +77,14 @@ final class WindowsHost implements NioHost {
   /** Without flags, MoveFileExW neither replaces nor copies. */
   @Override
   public void renameEntry(Path source, Path target) throws IOException {
-    checkSuccess(callKernel("MoveFileExW", toLongPath(source), toLongPath(target)), source, target);
+    callRename("MoveFileExW", source, target);
   }
 
-  /** ReplaceFileW carries the access control list over, but accepts only regular files. */
+  /** ReplaceFileW keeps the old file's streams and creation time, but needs two writable files. */
   @Override
   public void replaceEntry(Path source, Path target, Path displaced) throws IOException {
-    if (Files.isRegularFile(source, NOFOLLOW_LINKS)
-        && Files.isRegularFile(target, NOFOLLOW_LINKS)) {
-      checkSuccess(
-          callKernel("ReplaceFileW", toLongPath(target), toLongPath(source), toLongPath(displaced)),
-          source,
-          target);
+    if (isWritableFile(source) && isWritableFile(target)) {
+      callRename("ReplaceFileW", target, source, displaced);
     } else {
       renameEntry(target, displaced);
       renameEntry(source, target);
@@ -85,31 +92,49 @@ final class WindowsHost implements NioHost {
   }
 
   @Override
-  public void syncEntries(Path root, List<Path> paths) throws IOException {
-    for (Path path : paths) {
-      Result handle = openHandle(path, GENERIC_WRITE, FILE_SHARE_WRITE);
-      if (handle.value() != INVALID_HANDLE_VALUE) {
-        Result result = callKernel("FlushFileBuffers", handle.value());
-        callKernel("CloseHandle", handle.value());
-        checkSuccess(result, path, null);
-      } else if (!isMissing(handle.errorCode())) {
-        throw createException(handle.errorCode(), path, null);
-      }
+  public void deleteEntry(Path entry) throws IOException {
+    try {
+      Files.delete(entry);
+    } catch (AccessDeniedException _) {
+      setReadOnly(entry, false);
+      Files.delete(entry);
     }
+  }
+
+  @Override
+  public void syncEntry(Path entry, FileStat stat) throws IOException {
+    if (stat.permissions().isReadOnly() && wasFlushed(stat)) {
+      return;
+    }
+    boolean isFile = stat.type() == FileStat.Type.FILE;
+    try (WindowsHandle handle = WindowsHandle.openEntry(entry, WindowsHandle.GENERIC_WRITE)) {
+      Result result = Win32.callFunction("FlushFileBuffers", handle.value());
+      // SMB cannot flush a directory.
+      if (isFile || !Win32.isUnsupported(result)) {
+        Win32.checkSuccess(result, entry);
+      }
+    } catch (AccessDeniedException | Win32.SharingViolationException e) {
+      throw isFile ? new FlushDeniedException(entry.toString()) : e;
+    }
+  }
+
+  @Override
+  public void flushDeviceCache(Path root) {
+    // FlushFileBuffers has done it.
   }
 
   /** An open that does not share write access fails while another handle has that access. */
   @Override
-  public WriterState probeWriters(Path file) throws IOException {
-    Result handle = openHandle(file, GENERIC_READ, 0);
-    if (handle.value() != INVALID_HANDLE_VALUE) {
-      callKernel("CloseHandle", handle.value());
-      return WriterState.CLOSED;
+  public WriterState probeWriters(Path file, FileStat stat) throws IOException {
+    if (hasSharingViolation(file, WindowsHandle.GENERIC_READ, WindowsHandle.FILE_SHARE_ALL & ~WindowsHandle.FILE_SHARE_WRITE)) {
+      return WriterState.OPEN;
     }
-    if (handle.errorCode() != ERROR_SHARING_VIOLATION) {
-      throw createException(handle.errorCode(), file, null);
-    }
-    return WriterState.OPEN;
+    return Win32.isOnNetworkDrive(file) ? WriterState.UNKNOWN : WriterState.CLOSED;
+  }
+
+  @Override
+  public boolean isRenameBlocked(Path file) throws IOException {
+    return hasSharingViolation(file, WindowsHandle.DELETE, WindowsHandle.FILE_SHARE_ALL);
   }
 
   @Override
@@ -117,62 +142,54 @@ final class WindowsHost implements NioHost {
     return WindowsNames.findProblem(name);
   }
 
-  /** The library uses the JDK's FILE_TREE watch, which needs no walk of the tree. */
   @Override
-  public void configureWatcher(DirectoryWatcher.Builder builder) {
-    builder.fileTreeVisitor((_, _, _) -> {});
+  public TreeWatch watchTree(Path root, Consumer<List<Watcher.Event>> listener) throws IOException {
+    return WindowsTreeWatch.startWatch(root, listener);
   }
 
-  /** Adds the prefix that lifts the limit of 260 characters to an absolute path. */
-  static String toLongPath(Path absolutePath) {
-    String path = absolutePath.toString();
-    return path.startsWith("\\\\") ? "\\\\?\\UNC" + path.substring(1) : "\\\\?\\" + path;
-  }
-
-  static IOException createException(int errorCode, Path path, @Nullable Path otherPath) {
-    String file = path.toString();
-    String other = otherPath == null ? null : otherPath.toString();
-    return switch (errorCode) {
-      case ERROR_FILE_NOT_FOUND, ERROR_PATH_NOT_FOUND ->
-          new NoSuchFileException(file, other, FileErrors.MISSING);
-      case ERROR_FILE_EXISTS, ERROR_ALREADY_EXISTS ->
-          new FileAlreadyExistsException(file, other, FileErrors.EXISTS);
-      case ERROR_ACCESS_DENIED -> new AccessDeniedException(file, other, "Access is denied");
-      case ERROR_SHARING_VIOLATION ->
-          new FileSystemException(file, other, "Another process is using the file");
-      case ERROR_DISK_FULL -> new NoSpaceException(file);
-      default -> new FileSystemException(file, other, "Windows error " + errorCode);
-    };
-  }
-
-  private static FileStat.Type getType(BasicFileAttributes attributes) {
-    if (attributes.isSymbolicLink()) {
-      return FileStat.Type.SYMLINK;
+  private synchronized void recordFlush(FileStat stat) {
+    flushedFiles.addLast(new FileState(stat));
+    if (flushedFiles.size() > MAX_FLUSHED_FILE_COUNT) {
+      flushedFiles.removeFirst();
     }
-    if (attributes.isOther()) {
-      return FileStat.Type.OTHER;
+  }
+
+  private synchronized boolean wasFlushed(FileStat stat) {
+    return flushedFiles.contains(new FileState(stat));
+  }
+
+  private static void callRename(String function, Path... paths) throws IOException {
+    Object[] arguments = Arrays.stream(paths).map(Win32::toLongPath).toArray();
+    Result result = Win32.callFunction(function, arguments);
+    for (Duration delay : RENAME_RETRY_DELAYS) {
+      if (Win32.hasError(result, Win32.ERROR_SHARING_VIOLATION)) {
+        LockSupport.parkNanos(delay.toNanos());
+        result = Win32.callFunction(function, arguments);
+      }
     }
-    return attributes.isDirectory() ? FileStat.Type.DIRECTORY : FileStat.Type.FILE;
-  }
-
-  private static Result openHandle(Path path, long access, int extraShareMode) {
-    int shareMode = FILE_SHARE_READ | FILE_SHARE_DELETE | extraShareMode;
-    int flags = FILE_FLAG_BACKUP_SEMANTICS | FILE_FLAG_OPEN_REPARSE_POINT;
-    return callKernel("CreateFileW", toLongPath(path), access, shareMode, 0, OPEN_EXISTING, flags);
-  }
-
-  private static boolean isMissing(int errorCode) {
-    return errorCode == ERROR_FILE_NOT_FOUND || errorCode == ERROR_PATH_NOT_FOUND;
-  }
-
-  private static void checkSuccess(Result result, Path path, @Nullable Path otherPath)
-      throws IOException {
     if (result.getIntValue() == 0) {
-      throw createException(result.errorCode(), path, otherPath);
+      throw Win32.createException(result.errorCode(), paths[0], paths[1]);
     }
   }
 
-  static Result callKernel(String name, Object... arguments) {
-    return KERNEL32.callFunction(name, arguments);
+  private static boolean hasSharingViolation(Path file, long access, int shareMode) throws IOException {
+    try (var _ = WindowsHandle.openEntry(file, access, shareMode)) {
+      return false;
+    } catch (Win32.SharingViolationException _) {
+      return true;
+    }
+  }
+
+  private static void setReadOnly(Path entry, boolean isReadOnly) throws IOException {
+    Files.setAttribute(entry, "dos:readonly", isReadOnly, NOFOLLOW_LINKS);
+  }
+
+  private static boolean isFile(Path entry) throws IOException {
+    return WindowsStat.readPath(entry).type() == FileStat.Type.FILE;
+  }
+
+  private static boolean isWritableFile(Path entry) throws IOException {
+    FileStat stat = WindowsStat.readPath(entry);
+    return stat.type() == FileStat.Type.FILE && !stat.permissions().isReadOnly();
   }
 }

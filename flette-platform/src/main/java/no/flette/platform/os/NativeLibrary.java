@@ -23,7 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * and Windows a function ignores surplus arguments, and the upper half of a 32-bit one.
  */
 public final class NativeLibrary {
-  private static final int ARGUMENT_COUNT = 7;
+  private static final int ARGUMENT_COUNT = 8;
 
   /** A function's result. {@code errorCode} is meaningful only if the value shows a failure. */
   public record Result(long value, int errorCode) {
@@ -67,6 +67,11 @@ public final class NativeLibrary {
     return OperatingSystem.CURRENT == OperatingSystem.WINDOWS
         ? new NativeLibrary(symbols, UTF_16LE, "GetLastError")
         : new NativeLibrary(symbols, UTF_8, "errno");
+  }
+
+  /** Returns the address of a variable, or of a function that needs another downcall shape. */
+  public MemorySegment findSymbol(String name) {
+    return symbols.findOrThrow(name);
   }
 
   /** Passes a {@link Number} by value, a segment by address, and anything else as a C string. */

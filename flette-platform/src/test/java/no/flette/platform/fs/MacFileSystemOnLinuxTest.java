@@ -1,9 +1,19 @@
 package no.flette.platform.fs;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import java.util.stream.Stream;
+import java.util.function.Consumer;
+import java.util.List;
+import java.nio.file.Files;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.Arena;
+import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.methvin.watcher.DirectoryWatcher;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
@@ -18,6 +28,7 @@ import org.junit.jupiter.api.condition.OS;
 @EnabledOnOs(OS.LINUX)
 class MacFileSystemOnLinuxTest extends HostFileSystemContract {
   private boolean hasRenameFlags = true;
+  private volatile Watcher inotify;
 
   @Override
   FileSystem openFileSystem(Path root) {
@@ -39,8 +50,13 @@ class MacFileSystemOnLinuxTest extends HostFileSystemContract {
           }
 
           @Override
-          public void configureWatcher(DirectoryWatcher.Builder builder) {
-            // The library defaults to the JDK's inotify watcher.
+          public TreeWatch watchTree(Path directory, Consumer<List<Watcher.Event>> listener) throws IOException {
+            inotify = FileSystems.openRoot(root).createWatcher(getScheduler(), batch -> {
+              watchAllDirectories();
+              listener.accept(batch);
+            });
+            watchAllDirectories();
+            return inotify::close;
           }
         });
   }
@@ -65,6 +81,32 @@ class MacFileSystemOnLinuxTest extends HostFileSystemContract {
       file.writeBytes(0, ByteBuffer.allocate(3));
       assertThat(file.getStat().size()).isEqualTo(3);
       assertThat(file.getStat().inode()).isEqualTo(fileSystem.statPath("moved").inode());
+    }
+  }
+
+  @Test
+  void eventCallbackReportsVanishedFilesAndLostEvents() throws Throwable {
+    writeFile("plan", "a");
+    try (Arena arena = Arena.ofConfined()) {
+      long[] paths = Stream.of(root + "/plan", root + "/a/gone", root + "/", root.getParent().toString())
+          .mapToLong(path -> arena.allocateFrom(path).address()).toArray();
+      MemorySegment flags = arena.allocateFrom(JAVA_INT, 0x1000, 0x300, 0x400, 0x1);
+      MemorySegment none = MemorySegment.NULL;
+      Linker.nativeLinker()
+          .downcallHandle(FsEventStream.createCallback(root, events::addAll), FsEventStream.CALLBACK)
+          .invokeExact(none, none, 4L, arena.allocateFrom(JAVA_LONG, paths), flags, none);
+    }
+    assertThat(events).containsExactly(
+        new Watcher.Event(Watcher.Kind.CHANGED, "plan"), new Watcher.Event(Watcher.Kind.REMOVED, "a/gone"), EventBatcher.OVERFLOW);
+  }
+
+  private void watchAllDirectories() {
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path directory : paths.filter(path -> Files.isDirectory(path, NOFOLLOW_LINKS)).toList()) {
+        inotify.addDirectory(root.relativize(directory).toString());
+      }
+    } catch (IOException | UncheckedIOException _) {
+      // The tree changed, and that change's event repeats the walk.
     }
   }
 }

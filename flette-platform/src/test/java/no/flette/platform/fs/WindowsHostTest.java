@@ -1,5 +1,8 @@
 package no.flette.platform.fs;
 
+import java.util.List;
+import java.nio.file.Files;
+import java.lang.foreign.MemorySegment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -16,8 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 class WindowsHostTest {
   @Test
   void prefixesDriveAndUncPaths() {
-    assertThat(WindowsHost.toLongPath(Path.of("C:\\a"))).isEqualTo("\\\\?\\C:\\a");
-    assertThat(WindowsHost.toLongPath(Path.of("\\\\host\\share\\a")))
+    assertThat(Win32.toLongPath(Path.of("C:\\a"))).isEqualTo("\\\\?\\C:\\a");
+    assertThat(Win32.toLongPath(Path.of("\\\\host\\share\\a")))
         .isEqualTo("\\\\?\\UNC\\host\\share\\a");
   }
 
@@ -25,19 +28,36 @@ class WindowsHostTest {
   void mapsErrorCodesToTheContractExceptions() {
     Map.of(2, NoSuchFileException.class, 183, FileAlreadyExistsException.class)
         .forEach((code, type) ->
-            assertThat(WindowsHost.createException(code, Path.of("a"), null)).isInstanceOf(type));
+            assertThat(Win32.createException(code, Path.of("a"), null)).isInstanceOf(type));
   }
 
   @Test
   void illegalNamesAreAbsentAndCannotBeCreated(@TempDir Path root) throws IOException {
     var fileSystem = new NioFileSystem(root.toRealPath(), new WindowsHost());
-    fileSystem.createDirectory("directory");
-    assertThat(fileSystem.statPath("directory").type()).isEqualTo(FileStat.Type.DIRECTORY);
+    Files.createDirectory(root.resolve("directory"));
     for (String path : new String[] {"directory/NUL", "..\\file", "file:stream", "directory."}) {
       assertThat(fileSystem.statPath(path)).isNull();
       assertThatIOException()
           .isThrownBy(() -> fileSystem.openFile(path, OpenMode.CREATE_NEW))
           .withMessageContaining("Windows");
     }
+  }
+
+  @Test
+  void deduplicatedFileIsAFileButAJunctionIsNoDirectory() {
+    assertThat(WindowsStat.getType(0x400, 0x80000013)).isEqualTo(FileStat.Type.FILE);
+    assertThat(WindowsStat.getType(0x410, 0xA0000003)).isEqualTo(FileStat.Type.OTHER);
+  }
+
+  @Test
+  void directoryIsReportedWhenRenamedButNotWhenModified(@TempDir Path root) throws IOException {
+    Files.createDirectories(root.resolve("a/bb"));
+    assertThat(decodeEvent(root, 5)).containsExactly(new Watcher.Event(Watcher.Kind.CHANGED, "a/bb"));
+    assertThat(decodeEvent(root, 3)).isEmpty();
+  }
+
+  private static List<Watcher.Event> decodeEvent(Path root, int action) {
+    int[] record = {0, action, 8, 'a' | ('\\' << 16), 'b' | ('b' << 16)};
+    return WindowsTreeWatch.decodeEvents(root, MemorySegment.ofArray(record));
   }
 }

@@ -1,0 +1,49 @@
+package no.flette.platform.fs;
+
+import no.flette.platform.Errors;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.nio.file.FileSystemException;
+import java.io.IOException;
+/** Some paths of a {@link FileSystem#syncPaths} call are not durable. All the others are. */
+public final class PartialSyncException extends FileSystemException {
+  private static final long serialVersionUID = 1;
+
+  /** Syncs one path. */
+  public interface PathSync {
+    void syncPath(String path) throws IOException;
+  }
+
+  private final transient Map<String, IOException> failures;
+
+  private PartialSyncException(Map<String, IOException> failures, IOException firstFailure) {
+    super(null, null, Errors.describeError(firstFailure));
+    initCause(firstFailure);
+    this.failures = failures;
+  }
+
+  /** Returns the cause for each path that is not durable. */
+  public Map<String, IOException> getFailures() {
+    return failures;
+  }
+
+  /** Syncs every path, whatever happens to the others, and returns the failures by path. */
+  public static Map<String, IOException> collectFailures(Collection<String> paths, PathSync sync) {
+    Map<String, IOException> failures = new LinkedHashMap<>();
+    for (String path : paths) {
+      try {
+        sync.syncPath(path);
+      } catch (IOException e) {
+        failures.put(path, e);
+      }
+    }
+    return failures;
+  }
+
+  public static void throwIfAny(Map<String, IOException> failures) throws PartialSyncException {
+    if (!failures.isEmpty()) {
+      throw new PartialSyncException(failures, failures.values().iterator().next());
+    }
+  }
+}
