@@ -1,5 +1,10 @@
 package no.flette.platform.net;
 
+import no.flette.platform.os.Uptime;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.group.ChannelGroup;
+import java.util.function.BiConsumer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -67,6 +72,7 @@ public final class NettyNetwork implements Network, Closeable {
   private final SslContext clientContext;
   private final EventLoopGroup interactiveThread;
   private final EventLoopGroup bulkThreads;
+  private final ChannelGroup channels = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final AtomicInteger inboundHandshakeCount = new AtomicInteger();
 
   private volatile BandwidthLimit uploadLimit = BandwidthLimit.NONE;
@@ -79,6 +85,9 @@ public final class NettyNetwork implements Network, Closeable {
     clientContext = tlsContexts.createClientContext();
     interactiveThread = createThreads(1);
     bulkThreads = createThreads(BULK_THREAD_COUNT);
+    // Heartbeats would take half a minute to find the connections dead.
+    var detector = new ResumeDetector(Uptime::readMillis, () -> { var _ = channels.close(); });
+    var _ = interactiveThread.scheduleWithFixedDelay(detector, ResumeDetector.INTERVAL_MILLIS, ResumeDetector.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Loads BoringSSL before the constructor needs it. Blocks. */
@@ -122,24 +131,20 @@ public final class NettyNetwork implements Network, Closeable {
             result.completeExceptionally(
                 new ConnectException("cannot connect to " + address + ": " + error.getMessage())
                     .initCause(error));
-    Consumer<Connection> onSuccess =
-        connection -> {
-          if (!connection.getPeer().equals(expectedPeer)) {
-            onFailure.accept(
-                new IOException(
-                    "the peer has key "
-                        + connection.getPeer().hex()
-                        + "; expected "
-                        + expectedPeer.hex()));
-          }
-          if (!result.complete(connection)) {
-            connection.close();
-          }
-        };
+    BiConsumer<InetAddress, Consumer<IOException>> startAttempt =
+        (host, onAttemptFailure) -> openChannel(lane, new InetSocketAddress(host, address.port()),
+          connection -> {
+            if (!connection.getPeer().equals(expectedPeer)) {
+              onAttemptFailure.accept(new IOException("the peer has key %s; expected %s".formatted(connection.getPeer().hex(), expectedPeer.hex())));
+              connection.close();
+            } else if (!result.complete(connection)) {
+              connection.close();
+            }
+          }, onAttemptFailure);
     // A slow name server must not block an I/O thread.
     scheduler.observeFuture(
-        scheduler.offloadWork(Lane.INTERACTIVE, () -> resolveAddress(address)),
-        socketAddress -> openChannel(lane, socketAddress, onSuccess, onFailure),
+        scheduler.offloadWork(Lane.INTERACTIVE, () -> List.of(InetAddress.getAllByName(address.host()))),
+        hosts -> AddressRace.startRace(scheduler, hosts, startAttempt, result::isDone, onFailure),
         onFailure);
     return result;
   }
@@ -262,6 +267,7 @@ public final class NettyNetwork implements Network, Closeable {
       SslContext context,
       Consumer<Connection> onSuccess,
       Consumer<IOException> onFailure) {
+    channels.add(channel);
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     channel.config().setWriteBufferWaterMark(WRITE_BUFFER_BYTES);
     SslHandler tls = context.newHandler(channel.alloc());

@@ -1,5 +1,6 @@
 package no.flette.platform.net;
 
+import no.flette.platform.os.OperatingSystem;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
@@ -27,7 +28,10 @@ final class TlsContexts {
 
   TlsContexts(TlsCredentials credentials) throws IOException {
     if (!OpenSsl.isAvailable()) {
+      boolean isWindowsOnArm =
+          OperatingSystem.CURRENT == OperatingSystem.WINDOWS && System.getProperty("os.arch").equals("aarch64");
       throw new IOException(
+          isWindowsOnArm ? "cannot load BoringSSL into an Arm JDK on Windows; set JAVA_HOME to an x64 JDK" :
           "cannot load BoringSSL; if the temporary directory forbids execution, set -Dio.netty.native.workdir to another directory",
           OpenSsl.unavailabilityCause());
     }
