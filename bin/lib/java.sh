@@ -29,16 +29,6 @@ compute_source_checksum() (
   { find "${inputs[@]}" -type f -exec cksum {} + 2>/dev/null || true; } | sort | cksum | tr ' ' -
 )
 
-# Repacks jar $1 without its signature. The JVM would verify it at every start, and it caches no
-# classes of a signed jar. Only JCA providers need a signature, and Flette installs none.
-remove_jar_signature() (
-  mkdir unsigned && cd unsigned || exit
-  "$JAVA_HOME/bin/jar" --extract --file "$1"
-  sed '/^[[:space:]]*$/q' META-INF/MANIFEST.MF >../manifest
-  rm "$1" META-INF/MANIFEST.MF META-INF/*.SF META-INF/*.[DR]SA
-  "$JAVA_HOME/bin/jar" --create --no-compress --file "$1" --manifest ../manifest .
-)
-
 # Builds module $1 into directory $2. The build runs in a private copy of the sources and is
 # published by one rename, so it affects neither running processes nor the modules' target/.
 build_distribution() (
@@ -55,9 +45,6 @@ build_distribution() (
     cat build.log >&2
     exit_with_error "the build of $module failed."
   fi
-  remove_jar_signature "$workspace/$module"/target/dependency/bcprov-*.jar
-  "$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1 "$ROOT_DIRECTORY/bin/lib/UpgradeClassFiles.java" \
-    "$module"/target/dependency/picocli-*.jar
   mkdir "${distribution##*/}"
   mv "$module/target/dependency" "${distribution##*/}/lib"
   mv "$module/target/$module"-*.jar "${distribution##*/}/lib"
