@@ -1,5 +1,6 @@
 package no.flette.device;
 
+import no.flette.device.disk.SharedFileSystem;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashSet;
@@ -132,13 +133,14 @@ final class FolderOpener {
                   RootMarker marker =
                       new RootMarker(root, folder.id(), evidence, newName, this::stopDevice);
                   PrivateArea.prepareDirectories(root, usedPaths);
-                  return marker;
+                  return SharedFileSystem.wrapWorkingCopy(new WorkingCopy(root, environment.clock(), marker));
                 }))
-        .thenApply(marker -> {
+        .thenApply(workingCopy -> {
+RootMarker marker = workingCopy.marker();
           metadata.setRootMarkers(List.of(newName));
           metadata.setRootIdentity(marker.getIdentity());
           new MarkerRotation(environment, folder.id(), index, marker).startRotations();
-          return new WorkingCopy(root, environment.clock(), marker);
+return workingCopy;
         });
   }
 

@@ -1,5 +1,7 @@
 package no.flette.simulation;
 
+import no.flette.platform.fs.PartialSyncException;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -112,10 +114,11 @@ final class ProcessFileSystem implements FileSystem {
 
   @Override
   public void syncPaths(Collection<String> paths) throws IOException {
-    for (String path : paths) {
+    PartialSyncException.throwIfAny(PartialSyncException.collectFailures(paths, path -> {
       runHook(Operation.SYNC, path);
+      disk.requireFlushable(path);
       disk.syncPaths(List.of(path));
-    }
+    }));
   }
 
   @Override

@@ -1,5 +1,9 @@
 package no.flette.simulation;
 
+import no.flette.platform.fs.FlushDeniedException;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import java.util.HashSet;
+import java.util.Set;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryNotEmptyException;
@@ -50,6 +54,7 @@ public final class SimulatedDisk implements FileSystem {
   private final SplittableRandom random;
   private WatcherFaults watcherFaults = WatcherFaults.NONE;
   private boolean areWritersUnknown;
+  private final Set<String> unflushablePaths = new HashSet<>();
 
   SimulatedDisk(Clock clock, FileSystemProfile profile, SplittableRandom random) {
     this.tree = new InodeTree(profile, clock);
@@ -355,6 +360,11 @@ public final class SimulatedDisk implements FileSystem {
     tree.defaultPermissions = Permissions.of(Permissions.OWNER_ONLY);
   }
 
+  /** Denies the process's syncs of {@code path}, as Windows does for an open or read-only file. */
+  public void denyFlush(String path) {
+    unflushablePaths.add(path);
+  }
+
   public void setWatcherFaults(WatcherFaults faults) {
     watcherFaults = faults;
   }
@@ -380,6 +390,12 @@ public final class SimulatedDisk implements FileSystem {
   public void restoreSnapshot(Snapshot snapshot) {
     mountRoot(snapshot.root.copyTree());
     tree.nextInodeNumber = Math.max(tree.nextInodeNumber, snapshot.nextInodeNumber);
+  }
+
+  void requireFlushable(String path) throws IOException {
+    if (unflushablePaths.contains(path)) {
+      throw new FlushDeniedException(path);
+    }
   }
 
   void losePower() {

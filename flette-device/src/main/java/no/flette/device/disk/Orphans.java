@@ -31,9 +31,7 @@ public record Orphans(List<String> paths, List<Save> saves) {
   public static void preservePrivateArea(
       FileSystem fileSystem, Set<String> usedPaths, RandomGenerator random) throws IOException {
     String directory =
-        PathKeys.joinPath(
-            PathKeys.METADATA_DIRECTORY,
-            NAME_PREFIX + HexFormat.of().toHexDigits(random.nextLong()));
+        formatRoot(HexFormat.of().toHexDigits(random.nextLong()));
     Set<String> changedDirectories = new TreeSet<>();
     for (String path : PrivateArea.listFiles(fileSystem)) {
       if (!usedPaths.contains(path)) {
@@ -59,6 +57,10 @@ public record Orphans(List<String> paths, List<Save> saves) {
       }
     }
     return orphans;
+  }
+
+  static String formatRoot(String uniqueName) {
+    return PathKeys.joinPath(PathKeys.METADATA_DIRECTORY, NAME_PREFIX + uniqueName);
   }
 
   /** Returns the directory in {@code .flette} that contains {@code orphanPath}. */

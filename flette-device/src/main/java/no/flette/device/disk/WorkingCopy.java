@@ -68,7 +68,7 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, RootMarker marker)
 
   /** Copies a regular file's content to the new file {@code targetPath}. */
   public void copyFile(String sourcePath, String targetPath) throws IOException {
-    try (FileHandle source = fileSystem.openFile(sourcePath, FileSystem.OpenMode.READ);
+    try (FileHandle source = fileSystem.openYielding(sourcePath);
         FileHandle target = fileSystem.openFile(targetPath, FileSystem.OpenMode.CREATE_NEW)) {
       byte[] buffer = new byte[Math.clamp(source.getStat().size(), 1, COPY_BUFFER_BYTES)];
       int count;
@@ -96,7 +96,7 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, RootMarker marker)
     return Optional.empty();
   }
 
-  private static long getChangeNanos(FileStat stat) {
+  static long getChangeNanos(FileStat stat) {
     return stat.changeNanos() != 0 ? stat.changeNanos() : stat.modifiedNanos();
   }
 }
