@@ -11,6 +11,7 @@ set PROFILE=command
 if "%~1"=="device" set PROFILE=device
 if "%~1"=="server" set PROFILE=light
 set JAVA="%JAVA_HOME%\bin\java.exe" "@%ROOT%\bin\lib\java.options" "@%ROOT%\bin\lib\flette.options" "@%ROOT%\bin\lib\%PROFILE%.options" -cp "%ROOT%\lib\*"
+set JAVA=%JAVA% "-Djava.library.path=%ROOT%\windows" "-Dorg.sqlite.lib.path=%ROOT%\windows" "-DZstdNativePath=%ROOT%\windows\zstd-jni.dll"
 if "%~1 %~2"=="server run" set JAVA=%JAVA% "@%ROOT%\bin\lib\server.options"
 
 rem The log marks a training that was tried, so that a failed one is not repeated.

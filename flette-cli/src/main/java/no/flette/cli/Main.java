@@ -6,25 +6,34 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import no.flette.cli.command.FletteCommand;
 import no.flette.cli.daemon.Daemon;
+import no.flette.platform.os.OperatingSystem;
+import no.flette.platform.os.WindowsConsole;
 
 /** The entry point of {@code flette}. */
 public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    int exitCode;
+    if (OperatingSystem.CURRENT != OperatingSystem.WINDOWS) {
+      System.exit(runCommand(arguments));
+    }
+    int codePage = WindowsConsole.replaceCodePage(WindowsConsole.UTF8_CODE_PAGE);
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> WindowsConsole.replaceCodePage(codePage)));
+    System.exit(runCommand(WindowsConsole.readArguments(Main.class.getName())));
+  }
+
+  private static int runCommand(String[] arguments) {
     // Closing waits for the loads, so that an early exit leaves no extracted library behind.
     try (ExecutorService threads =
         Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("preload").factory())) {
       if (arguments.length > 1 && arguments[0].equals("device") && arguments[1].equals("run")) {
         threads.execute(() -> Daemon.preloadLibraries());
       }
-      exitCode =
-          FletteCommand.executeCommand(
-              new PrintWriter(System.out, true, StandardCharsets.UTF_8),
-              new PrintWriter(System.err, true, StandardCharsets.UTF_8),
-              arguments);
+      return FletteCommand.executeCommand(
+          new PrintWriter(System.out, true, StandardCharsets.UTF_8),
+          new PrintWriter(System.err, true, StandardCharsets.UTF_8),
+          arguments);
     }
-    System.exit(exitCode);
   }
 }

@@ -1,6 +1,5 @@
 package no.flette.device;
 
-import no.flette.device.disk.SharedFileSystem;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashSet;
@@ -18,6 +17,7 @@ import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.RestoredBackupException;
 import no.flette.device.disk.RootEvidence;
 import no.flette.device.disk.RootMarker;
+import no.flette.device.disk.SharedFileSystem;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexMetadata;
@@ -133,14 +133,15 @@ final class FolderOpener {
                   RootMarker marker =
                       new RootMarker(root, folder.id(), evidence, newName, this::stopDevice);
                   PrivateArea.prepareDirectories(root, usedPaths);
-                  return SharedFileSystem.wrapWorkingCopy(new WorkingCopy(root, environment.clock(), marker));
+                  return SharedFileSystem.wrapWorkingCopy(
+                      new WorkingCopy(root, environment.clock(), marker));
                 }))
         .thenApply(workingCopy -> {
-RootMarker marker = workingCopy.marker();
+          RootMarker marker = workingCopy.marker();
           metadata.setRootMarkers(List.of(newName));
           metadata.setRootIdentity(marker.getIdentity());
           new MarkerRotation(environment, folder.id(), index, marker).startRotations();
-return workingCopy;
+          return workingCopy;
         });
   }
 

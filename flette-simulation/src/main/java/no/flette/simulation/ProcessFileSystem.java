@@ -1,7 +1,5 @@
 package no.flette.simulation;
 
-import no.flette.platform.fs.PartialSyncException;
-import no.flette.platform.fs.FileSystem.OpenMode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +14,8 @@ import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.platform.fs.PartialSyncException;
 import no.flette.platform.fs.Watcher;
 import no.flette.platform.fs.WriterState;
 import no.flette.simulation.OperationHook.Operation;
@@ -114,11 +114,14 @@ final class ProcessFileSystem implements FileSystem {
 
   @Override
   public void syncPaths(Collection<String> paths) throws IOException {
-    PartialSyncException.throwIfAny(PartialSyncException.collectFailures(paths, path -> {
-      runHook(Operation.SYNC, path);
-      disk.requireFlushable(path);
-      disk.syncPaths(List.of(path));
-    }));
+    PartialSyncException.throwIfAny(
+        PartialSyncException.collectFailures(
+            paths,
+            path -> {
+              runHook(Operation.SYNC, path);
+              disk.requireFlushable(path);
+              disk.syncPaths(List.of(path));
+            }));
   }
 
   @Override

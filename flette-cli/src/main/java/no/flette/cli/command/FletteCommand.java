@@ -3,6 +3,7 @@ package no.flette.cli.command;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -75,6 +76,7 @@ public final class FletteCommand {
         .setUsageHelpWidth(100)
         .registerConverter(Duration.class, createConverter(Durations::parseDuration))
         .registerConverter(Address.class, createConverter(Addresses::parseAddress))
+        .registerConverter(Path.class, createConverter(FletteCommand::parsePath))
         .setParameterExceptionHandler((error, _) -> reportUsageError(error))
         .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command))
         .execute(arguments);
@@ -100,6 +102,14 @@ public final class FletteCommand {
         throw new TypeConversionException(error.getMessage());
       }
     };
+  }
+
+  /** Expands a leading {@code ~}, which the shells of Windows pass on unchanged. */
+  private static Path parsePath(String text) {
+    Path path = Path.of(text);
+    return path.startsWith("~")
+        ? Path.of(System.getProperty("user.home"), text.substring(1))
+        : path;
   }
 
   private static int reportUsageError(ParameterException error) {

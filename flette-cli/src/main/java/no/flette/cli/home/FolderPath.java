@@ -62,6 +62,10 @@ public record FolderPath(String folder, String path) {
         parent == null
             ? candidate
             : FileSystems.canonicalizePath(parent).resolve(candidate.getFileName()).normalize();
+    if (Files.exists(realPath, LinkOption.NOFOLLOW_LINKS)) {
+      // Corrects the letter case of the last component.
+      realPath = realPath.toRealPath(LinkOption.NOFOLLOW_LINKS);
+    }
     for (Map.Entry<String, Path> root : roots.entrySet()) {
       if (realPath.startsWith(root.getValue())) {
         StringJoiner path = new StringJoiner("/");

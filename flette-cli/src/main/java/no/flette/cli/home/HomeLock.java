@@ -10,11 +10,14 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import no.flette.cli.home.DaemonInfo.ApiEndpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class HomeLock implements Closeable {
   private static final long OWNER_OFFSET = 0;
   private static final long PUBLISHED_OFFSET = 1;
+  private static final int MAX_RENAME_ATTEMPTS = 100;
+  private static final Duration RENAME_RETRY_DELAY = Duration.ofMillis(20);
 
   private final Home home;
   private final FileChannel channel;
@@ -118,10 +123,25 @@ public final class HomeLock implements Closeable {
     Path temporaryFile = Files.createTempFile(home.getRunDirectory(), "daemon", ".tmp");
     try {
       Files.writeString(temporaryFile, formatInfo(isReady, api));
-      Files.move(temporaryFile, getInfoFile(home), StandardCopyOption.ATOMIC_MOVE);
+      replaceInfoFile(temporaryFile);
     } finally {
       // On a full disk, a service manager repeats this every few seconds.
       Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  /** Windows denies the rename while a client is reading the old file. */
+  private void replaceInfoFile(Path temporaryFile) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        Files.move(temporaryFile, getInfoFile(home), StandardCopyOption.ATOMIC_MOVE);
+        return;
+      } catch (AccessDeniedException denied) {
+        if (attempt == MAX_RENAME_ATTEMPTS) {
+          throw denied;
+        }
+        LockSupport.parkNanos(RENAME_RETRY_DELAY.toNanos());
+      }
     }
   }
 

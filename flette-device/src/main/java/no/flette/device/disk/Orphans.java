@@ -30,8 +30,7 @@ public record Orphans(List<String> paths, List<Save> saves) {
   /** Moves the private files that are not in {@code usedPaths} aside. */
   public static void preservePrivateArea(
       FileSystem fileSystem, Set<String> usedPaths, RandomGenerator random) throws IOException {
-    String directory =
-        formatRoot(HexFormat.of().toHexDigits(random.nextLong()));
+    String directory = formatRoot(HexFormat.of().toHexDigits(random.nextLong()));
     Set<String> changedDirectories = new TreeSet<>();
     for (String path : PrivateArea.listFiles(fileSystem)) {
       if (!usedPaths.contains(path)) {

@@ -1,28 +1,29 @@
 package no.flette.device.disk;
 
-import no.flette.platform.fs.WriterState;
-import no.flette.platform.fs.Watcher;
-import no.flette.platform.fs.PartialSyncException;
-import no.flette.platform.fs.FlushDeniedException;
-import no.flette.platform.fs.FileSystem;
-import no.flette.platform.fs.FileStat;
-import no.flette.platform.fs.FileHandle;
-import no.flette.platform.fs.DirectoryEntry;
-import no.flette.platform.Scheduler;
-import no.flette.core.Permissions;
-import no.flette.core.PathKeys;
-import no.flette.platform.fs.FileSystem.OpenMode;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import java.util.Optional;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.List;
-import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.DirectoryEntry;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.platform.fs.FlushDeniedException;
+import no.flette.platform.fs.PartialSyncException;
+import no.flette.platform.fs.Watcher;
+import no.flette.platform.fs.WriterState;
+import org.jspecify.annotations.Nullable;
+
 /**
- * A tree whose files other programs have open or write-protected. Reads yield to those programs, and
- * a sync also covers the files that cannot be flushed. Neither has an effect outside Windows.
+ * A tree whose files other programs have open or write-protected. Reads yield to those programs,
+ * and a sync also covers the files that cannot be flushed. Neither has an effect outside Windows.
  */
 public final class SharedFileSystem implements FileSystem {
   private final FileSystem delegate;
@@ -37,12 +38,15 @@ public final class SharedFileSystem implements FileSystem {
   public static WorkingCopy wrapWorkingCopy(WorkingCopy original) throws IOException {
     UnflushedCopies copies = new UnflushedCopies(original);
     copies.recoverFiles();
-    return new WorkingCopy(new SharedFileSystem(original.fileSystem(), copies), original.clock(), original.marker());
+    return new WorkingCopy(
+        new SharedFileSystem(original.fileSystem(), copies), original.clock(), original.marker());
   }
 
   @Override
   public FileHandle openFile(String path, OpenMode mode) throws IOException {
-    return mode == OpenMode.READ && isUserPath(path) ? delegate.openYielding(path) : delegate.openFile(path, mode);
+    return mode == OpenMode.READ && isUserPath(path)
+        ? delegate.openYielding(path)
+        : delegate.openFile(path, mode);
   }
 
   @Override
@@ -55,7 +59,9 @@ public final class SharedFileSystem implements FileSystem {
     }
     copies.releaseCopies(paths.stream().filter(path -> !failures.containsKey(path)).toList());
     List<String> deniedPaths =
-        failures.keySet().stream().filter(path -> failures.get(path) instanceof FlushDeniedException && isUserPath(path)).toList();
+        failures.keySet().stream()
+            .filter(path -> failures.get(path) instanceof FlushDeniedException && isUserPath(path))
+            .toList();
     if (!deniedPaths.isEmpty()) {
       deniedPaths.forEach(failures::remove);
       failures.putAll(copies.protectFiles(deniedPaths));
@@ -65,98 +71,100 @@ public final class SharedFileSystem implements FileSystem {
 
   @Override
   public @Nullable FileStat statPath(String path) throws IOException {
- return delegate.statPath(path);
-}
+    return delegate.statPath(path);
+  }
 
   @Override
   public List<DirectoryEntry> listDirectory(String path) throws IOException {
- return delegate.listDirectory(path);
-}
+    return delegate.listDirectory(path);
+  }
 
   @Override
   public List<String> listNames(String path) throws IOException {
- return delegate.listNames(path);
-}
+    return delegate.listNames(path);
+  }
 
   @Override
   public FileHandle openYielding(String path) throws IOException {
- return delegate.openYielding(path);
-}
+    return delegate.openYielding(path);
+  }
 
   @Override
   public String readSymlink(String path) throws IOException {
- return delegate.readSymlink(path);
-}
+    return delegate.readSymlink(path);
+  }
 
   @Override
   public void createSymlink(String path, String target) throws IOException {
- delegate.createSymlink(path, target);
-}
+    delegate.createSymlink(path, target);
+  }
 
   @Override
   public void createDirectory(String path) throws IOException {
- delegate.createDirectory(path);
-}
+    delegate.createDirectory(path);
+  }
 
   @Override
   public void renamePath(String source, String target) throws IOException {
- delegate.renamePath(source, target);
-}
+    delegate.renamePath(source, target);
+  }
 
   @Override
   public void replaceFile(String source, String target, String displaced) throws IOException {
- delegate.replaceFile(source, target, displaced);
-}
+    delegate.replaceFile(source, target, displaced);
+  }
 
   @Override
   public void setPermissions(String path, Permissions permissions) throws IOException {
- delegate.setPermissions(path, permissions);
-}
+    delegate.setPermissions(path, permissions);
+  }
 
   @Override
-  public void inheritAccess(String source, String target, Permissions permissions) throws IOException {
- delegate.inheritAccess(source, target, permissions);
-}
+  public void inheritAccess(String source, String target, Permissions permissions)
+      throws IOException {
+    delegate.inheritAccess(source, target, permissions);
+  }
 
   @Override
   public void makePrivate(String directory) throws IOException {
- delegate.makePrivate(directory);
-}
+    delegate.makePrivate(directory);
+  }
 
   @Override
   public void deleteFile(String path) throws IOException {
- delegate.deleteFile(path);
-}
+    delegate.deleteFile(path);
+  }
 
   @Override
   public void deleteDirectory(String path) throws IOException {
- delegate.deleteDirectory(path);
-}
+    delegate.deleteDirectory(path);
+  }
 
   @Override
   public WriterState probeWriters(String path) throws IOException {
- return delegate.probeWriters(path);
-}
+    return delegate.probeWriters(path);
+  }
 
   @Override
   public boolean isRenameBlocked(String path) throws IOException {
- return delegate.isRenameBlocked(path);
-}
+    return delegate.isRenameBlocked(path);
+  }
 
   @Override
-  public Optional<String> findNameProblem(String name)  {
- return delegate.findNameProblem(name);
-}
+  public Optional<String> findNameProblem(String name) {
+    return delegate.findNameProblem(name);
+  }
 
   @Override
   public long getUsableBytes() throws IOException {
- return delegate.getUsableBytes();
-}
+    return delegate.getUsableBytes();
+  }
 
   @Override
-  public Watcher createWatcher(Scheduler scheduler, Consumer<List<Watcher.Event>> listener) throws IOException {
- return delegate.createWatcher(scheduler, listener);
-}
+  public Watcher createWatcher(Scheduler scheduler, Consumer<List<Watcher.Event>> listener)
+      throws IOException {
+    return delegate.createWatcher(scheduler, listener);
+  }
 
   @Override
   public long readBirthNanos(String path) throws IOException {

@@ -1,38 +1,39 @@
 package no.flette.device.disk;
 
-import no.flette.platform.fs.PartialSyncException;
-import no.flette.platform.fs.FlushDeniedException;
-import no.flette.platform.fs.FileSystem;
-import no.flette.platform.fs.FileStat;
-import no.flette.platform.fs.FileOperations;
-import no.flette.platform.fs.FileHandle;
-import no.flette.platform.Clock;
-import no.flette.device.index.Snapshot;
-import no.flette.core.PathKeys;
-import no.flette.platform.fs.FileSystem.OpenMode;
-import java.util.stream.Stream;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.TimeUnit;
-import java.util.TreeSet;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.Comparator;
-import java.util.Collection;
-import java.util.Set;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import java.time.Duration;
-import java.nio.file.NoSuchFileException;
-import java.nio.ByteBuffer;
-import java.io.ByteArrayOutputStream;
 import java.io.ByteArrayInputStream;
-import java.io.DataOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UTFDataFormatException;
-import java.io.EOFException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import no.flette.core.PathKeys;
+import no.flette.device.index.Snapshot;
+import no.flette.platform.Clock;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileOperations;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.platform.fs.FlushDeniedException;
+import no.flette.platform.fs.PartialSyncException;
+
 /**
  * Durable copies of the files that Windows refused to flush, kept until it has written them back
  * itself. After a power loss they restore what the index describes. Blocking and thread-safe.
@@ -46,7 +47,13 @@ final class UnflushedCopies {
   private static final Duration MAX_WRITEBACK_TIME = Duration.ofMinutes(2);
 
   /** The state of the file at {@code path} when it was copied. */
-  private record Copy(String copyPath, String path, long inode, long changeNanos, long modifiedNanos, long hashWord) {}
+  private record Copy(
+      String copyPath,
+      String path,
+      long inode,
+      long changeNanos,
+      long modifiedNanos,
+      long hashWord) {}
 
   private record Retained(String copyPath, long createdNanos) {}
 
@@ -70,12 +77,14 @@ final class UnflushedCopies {
     FileOperations.ensureDirectory(fileSystem, DIRECTORY);
     Map<String, String> copyPaths = new LinkedHashMap<>();
     Map<String, IOException> failures =
-        PartialSyncException.collectFailures(paths, path -> {
-          FileStat stat = fileSystem.statPath(path);
-          if (stat != null && workingCopy.isRecent(stat, MAX_WRITEBACK_TIME)) {
-            copyPaths.put(path, writeCopy(path, stat));
-          }
-        });
+        PartialSyncException.collectFailures(
+            paths,
+            path -> {
+              FileStat stat = fileSystem.statPath(path);
+              if (stat != null && workingCopy.isRecent(stat, MAX_WRITEBACK_TIME)) {
+                copyPaths.put(path, writeCopy(path, stat));
+              }
+            });
     List<String> newPaths = listFiles(copyPaths.values());
     try {
       // Also flushes the drive's cache, which may hold the files that needed no copy.
@@ -87,7 +96,8 @@ final class UnflushedCopies {
     }
     releaseCopies(copyPaths.keySet());
     synchronized (this) {
-      copyPaths.forEach((path, copyPath) -> copies.put(path, new Retained(copyPath, clock.getMonotonicNanos())));
+      copyPaths.forEach(
+          (path, copyPath) -> copies.put(path, new Retained(copyPath, clock.getMonotonicNanos())));
     }
     return failures;
   }
@@ -96,9 +106,13 @@ final class UnflushedCopies {
   void releaseCopies(Collection<String> durablePaths) {
     List<String> copyPaths = new ArrayList<>();
     synchronized (this) {
-      durablePaths.stream().map(copies::remove).filter(Objects::nonNull).forEach(copy -> copyPaths.add(copy.copyPath()));
+      durablePaths.stream()
+          .map(copies::remove)
+          .filter(Objects::nonNull)
+          .forEach(copy -> copyPaths.add(copy.copyPath()));
       while (!copies.isEmpty()
-          && clock.getMonotonicNanos() - copies.firstEntry().getValue().createdNanos() > MAX_WRITEBACK_TIME.toNanos()) {
+          && clock.getMonotonicNanos() - copies.firstEntry().getValue().createdNanos()
+              > MAX_WRITEBACK_TIME.toNanos()) {
         copyPaths.add(copies.pollFirstEntry().getValue().copyPath());
       }
     }
@@ -132,10 +146,14 @@ final class UnflushedCopies {
   }
 
   private synchronized boolean retainCopy(Copy copy) {
-    return copies.putIfAbsent(copy.path(), new Retained(copy.copyPath(), clock.getMonotonicNanos())) == null;
+    return copies.putIfAbsent(copy.path(), new Retained(copy.copyPath(), clock.getMonotonicNanos()))
+        == null;
   }
 
-  /** An edit has a later change time. In case the clock misleads, the old content stays as an orphan. */
+  /**
+   * An edit has a later change time. In case the clock misleads, the old content stays as an
+   * orphan.
+   */
   private void restoreIfDamaged(Copy copy) throws IOException {
     String orphanRoot = Orphans.formatRoot(PathKeys.getName(copy.copyPath()));
     String orphanPath = PathKeys.joinPath(orphanRoot, PathKeys.getName(copy.path()));
@@ -161,7 +179,8 @@ final class UnflushedCopies {
   }
 
   private String writeCopy(String path, FileStat stat) throws IOException {
-    String copyPath = PathKeys.joinPath(DIRECTORY, clock.getWallMillis() + "-" + copyCount.incrementAndGet());
+    String copyPath =
+        PathKeys.joinPath(DIRECTORY, clock.getWallMillis() + "-" + copyCount.incrementAndGet());
     try {
       if (fileSystem.getUsableBytes() - stat.size() < RESERVED_BYTES) {
         // A retry succeeds without a copy once the file is old enough.
@@ -192,9 +211,22 @@ final class UnflushedCopies {
   /** Returns nothing for a copy whose own sync did not complete. */
   private Optional<Copy> readCopy(String copyPath) throws IOException {
     try {
-      var record = new DataInputStream(new ByteArrayInputStream(FileOperations.readAll(fileSystem, copyPath + RECORD_SUFFIX)));
-      Copy copy = new Copy(copyPath, record.readUTF(), record.readLong(), record.readLong(), record.readLong(), record.readLong());
-      return PathKeys.findProblem(PathKeys.normalizePath(copy.path())).isEmpty() && hasContent(copyPath, copy) ? Optional.of(copy) : Optional.empty();
+      var record =
+          new DataInputStream(
+              new ByteArrayInputStream(
+                  FileOperations.readAll(fileSystem, copyPath + RECORD_SUFFIX)));
+      Copy copy =
+          new Copy(
+              copyPath,
+              record.readUTF(),
+              record.readLong(),
+              record.readLong(),
+              record.readLong(),
+              record.readLong());
+      return PathKeys.findProblem(PathKeys.normalizePath(copy.path())).isEmpty()
+              && hasContent(copyPath, copy)
+          ? Optional.of(copy)
+          : Optional.empty();
     } catch (NoSuchFileException | EOFException | UTFDataFormatException _) {
       return Optional.empty();
     }

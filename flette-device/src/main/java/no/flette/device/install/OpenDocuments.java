@@ -32,6 +32,7 @@ final class OpenDocuments {
     }
     String name = PathKeys.getName(diskPath);
     return lockNames.stream().anyMatch(lockName -> IgnoreRules.isLockFor(lockName, name))
-        || fileSystem.isOpenForWriting(diskPath) || fileSystem.isRenameBlocked(diskPath);
+        || fileSystem.isOpenForWriting(diskPath)
+        || fileSystem.isRenameBlocked(diskPath);
   }
 }

@@ -108,7 +108,9 @@ record Descriptor(int number, String path) implements Closeable {
     return Syscall.SYNC_FILE_RANGE.invoke(number, position, length, SYNC_FILE_RANGE_WRITE);
   }
 
-  /** Returns the file's unreported write error, if any. Unlike fsync, it flushes no device cache. */
+  /**
+   * Returns the file's unreported write error, if any. Unlike fsync, it flushes no device cache.
+   */
   long awaitWriteback() {
     return Syscall.SYNC_FILE_RANGE.invoke(number, 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE);
   }

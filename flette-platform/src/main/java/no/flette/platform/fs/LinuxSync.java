@@ -1,11 +1,11 @@
 package no.flette.platform.fs;
 
-import java.util.Map;
-import java.util.function.ToLongFunction;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -55,12 +55,14 @@ final class LinuxSync {
       // Ends with a device cache flush, whatever order the file system wrote in.
       directory.checkResult(Syscall.FSYNC.invoke(directory.number()));
     }
-    // An earlier syncfs may have consumed the error of this batch, but each file also keeps its own.
+    // An earlier syncfs may have consumed the error of this batch, but each file also keeps its
+    // own.
     PartialSyncException.throwIfAny(visitFiles(root, paths, Descriptor::awaitWriteback));
   }
 
   private static void syncEachPath(LinuxRoot root, Collection<String> paths) throws IOException {
-    PartialSyncException.throwIfAny(visitFiles(root, paths, file -> Syscall.FSYNC.invoke(file.number())));
+    PartialSyncException.throwIfAny(
+        visitFiles(root, paths, file -> Syscall.FSYNC.invoke(file.number())));
   }
 
   /** Tests the system's dirty page cache, which excludes pages already under writeback. */
@@ -76,19 +78,23 @@ final class LinuxSync {
   }
 
   /** Makes a system call on each path that exists, and returns the failures. */
-  private static Map<String, IOException> visitFiles(LinuxRoot root, Collection<String> paths, ToLongFunction<Descriptor> call) {
-    return PartialSyncException.collectFailures(paths, path -> {
-      try (Descriptor file = root.openIfPresent(path, Descriptor.READ_FLAGS)) {
-        if (file != null) {
-          checkSyncResult(file, call.applyAsLong(file));
-        }
-      }
-    });
+  private static Map<String, IOException> visitFiles(
+      LinuxRoot root, Collection<String> paths, ToLongFunction<Descriptor> call) {
+    return PartialSyncException.collectFailures(
+        paths,
+        path -> {
+          try (Descriptor file = root.openIfPresent(path, Descriptor.READ_FLAGS)) {
+            if (file != null) {
+              checkSyncResult(file, call.applyAsLong(file));
+            }
+          }
+        });
   }
 
   /** EINVAL and ESPIPE mean that the entry has nothing to sync: a FIFO, or a directory on CIFS. */
   private static void checkSyncResult(Descriptor file, long result) throws IOException {
-    if ((result != -Errno.EINVAL && result != -Errno.ESPIPE) || file.getStat().getType() == FileStat.Type.FILE) {
+    if ((result != -Errno.EINVAL && result != -Errno.ESPIPE)
+        || file.getStat().getType() == FileStat.Type.FILE) {
       file.checkResult(result);
     }
   }

@@ -1,11 +1,13 @@
 package no.flette.platform.fs;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.HashSet;
 import java.util.Set;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.Arena;
+
 /** Lists open files with libproc. The layouts are those of xnu's {@code sys/proc_info.h}. */
 final class MacDescriptors {
   private static final int PROC_UID_ONLY = 4;
@@ -26,14 +28,28 @@ final class MacDescriptors {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment list = arena.allocate(LIST_BYTES, Long.BYTES);
       MemorySegment info = arena.allocate(VNODE_FDINFO_BYTES, Long.BYTES);
-      for (int processId : readInts(list, callLibc("proc_listpids", PROC_UID_ONLY, callLibc("geteuid"), list, LIST_BYTES))) {
+      for (int processId :
+          readInts(
+              list,
+              callLibc("proc_listpids", PROC_UID_ONLY, callLibc("geteuid"), list, LIST_BYTES))) {
         // Pairs of a descriptor and its type.
-        int[] pairs = readInts(list, callLibc("proc_pidinfo", processId, PROC_PIDLISTFDS, 0, list, LIST_BYTES));
+        int[] pairs =
+            readInts(
+                list, callLibc("proc_pidinfo", processId, PROC_PIDLISTFDS, 0, list, LIST_BYTES));
         for (int index = 0; index < pairs.length; index += 2) {
           if (pairs[index + 1] == PROX_FDTYPE_VNODE
-              && callLibc("proc_pidfdinfo", processId, pairs[index], PROC_PIDFDVNODEINFO, info, VNODE_FDINFO_BYTES) > 0
+              && callLibc(
+                      "proc_pidfdinfo",
+                      processId,
+                      pairs[index],
+                      PROC_PIDFDVNODEINFO,
+                      info,
+                      VNODE_FDINFO_BYTES)
+                  > 0
               && (info.get(JAVA_INT, 0) & FWRITE) != 0) {
-            files.add(new WriterTable.FileId(info.get(JAVA_INT, DEVICE_OFFSET), info.get(JAVA_LONG, INODE_OFFSET)));
+            files.add(
+                new WriterTable.FileId(
+                    info.get(JAVA_INT, DEVICE_OFFSET), info.get(JAVA_LONG, INODE_OFFSET)));
           }
         }
       }

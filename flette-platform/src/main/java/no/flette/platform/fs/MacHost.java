@@ -1,6 +1,5 @@
 package no.flette.platform.fs;
 
-import java.util.function.Consumer;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import no.flette.core.Permissions;
 import no.flette.platform.os.NativeLibrary;
 import no.flette.platform.os.NativeLibrary.Result;
@@ -36,7 +36,8 @@ class MacHost implements NioHost {
   private static final int UMASK = readUmask();
   private static final int MAX_NAME_UTF16_UNITS = 255;
 
-  private final WriterTable writers = new WriterTable(MacDescriptors::listWrittenFiles, System::currentTimeMillis);
+  private final WriterTable writers =
+      new WriterTable(MacDescriptors::listWrittenFiles, System::currentTimeMillis);
 
   @Override
   public FileStat readStat(Path root, Path path) throws IOException {
@@ -133,7 +134,9 @@ class MacHost implements NioHost {
     long device = (long) Files.getAttribute(file, "unix:dev", NOFOLLOW_LINKS);
     // A write sets both times. A rename sets only one, and the other may be in the future.
     long lastWriteNanos = Math.min(stat.modifiedNanos(), stat.changeNanos());
-    return writers.probeWriters(new WriterTable.FileId((int) device, stat.inode()), TimeUnit.NANOSECONDS.toMillis(lastWriteNanos));
+    return writers.probeWriters(
+        new WriterTable.FileId((int) device, stat.inode()),
+        TimeUnit.NANOSECONDS.toMillis(lastWriteNanos));
   }
 
   @Override

@@ -1,10 +1,10 @@
 package no.flette.platform.fs;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import no.flette.platform.fs.FileSystem.OpenMode;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.Permissions;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,11 @@ final class NioFileHandle implements FileHandle {
   /** Windows may update the time of a written file as late as the close. */
   private volatile @Nullable FileTime modifiedTimeAtClose;
 
-  private NioFileHandle(NioHost host, Path root, Path path, FileChannel channel) throws IOException {
+  /** That time as the file system has rounded it. */
+  private volatile long assignedNanos;
+
+  private NioFileHandle(NioHost host, Path root, Path path, FileChannel channel)
+      throws IOException {
     this.host = host;
     this.root = root;
     this.path = path;
@@ -126,6 +131,8 @@ final class NioFileHandle implements FileHandle {
     }
     FileTime modifiedTime = FileTime.from(modifiedNanos, TimeUnit.NANOSECONDS);
     Files.setLastModifiedTime(path, modifiedTime);
+    refreshStat();
+    assignedNanos = lastStat.modifiedNanos();
     modifiedTimeAtClose = modifiedTime;
     if (!lastStat.permissions().equals(permissions)) {
       host.setPermissions(path, permissions);
@@ -146,7 +153,7 @@ final class NioFileHandle implements FileHandle {
     FileTime modifiedTime = modifiedTimeAtClose;
     modifiedTimeAtClose = null;
     channel.close();
-    if (modifiedTime != null && refreshStat()) {
+    if (modifiedTime != null && refreshStat() && lastStat.modifiedNanos() != assignedNanos) {
       Files.setLastModifiedTime(path, modifiedTime);
     }
   }

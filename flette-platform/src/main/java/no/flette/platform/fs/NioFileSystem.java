@@ -1,14 +1,8 @@
 package no.flette.platform.fs;
 
-import no.flette.platform.fs.FileSystem.OpenMode;
-import java.util.Map;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
@@ -24,11 +18,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import no.flette.core.Permissions;
 import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileSystem.OpenMode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -221,7 +217,8 @@ final class NioFileSystem implements FileSystem {
   private void syncPath(String path) throws IOException {
     FileStat stat = statPath(path);
     try {
-      if (stat != null && (stat.type() == FileStat.Type.FILE || stat.type() == FileStat.Type.DIRECTORY)) {
+      if (stat != null
+          && (stat.type() == FileStat.Type.FILE || stat.type() == FileStat.Type.DIRECTORY)) {
         host.syncEntry(root.resolve(path), stat);
       }
     } catch (NoSuchFileException _) {

@@ -1,11 +1,11 @@
 package no.flette.platform.fs;
 
-import java.util.function.Consumer;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import no.flette.core.Permissions;
 
 /** The operations of {@link NioFileSystem} that differ between macOS and Windows. */

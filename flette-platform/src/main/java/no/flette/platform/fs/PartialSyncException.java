@@ -1,11 +1,12 @@
 package no.flette.platform.fs;
 
-import no.flette.platform.Errors;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.nio.file.FileSystemException;
-import java.io.IOException;
+import no.flette.platform.Errors;
+
 /** Some paths of a {@link FileSystem#syncPaths} call are not durable. All the others are. */
 public final class PartialSyncException extends FileSystemException {
   private static final long serialVersionUID = 1;

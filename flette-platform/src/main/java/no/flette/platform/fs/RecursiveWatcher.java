@@ -6,7 +6,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +44,8 @@ final class RecursiveWatcher implements Watcher {
       rootInode = inode;
     }
     synchronized (directories) {
- directories.add(path);
-}
+      directories.add(path);
+    }
   }
 
   @Override
@@ -71,7 +70,9 @@ final class RecursiveWatcher implements Watcher {
         batcher.addEvents(List.of(event));
       }
       // Events lag, so the registration may already belong to a new directory with the same path.
-      if (event.kind() == Kind.REMOVED && directories.contains(path) && !Files.isDirectory(root.resolve(path), LinkOption.NOFOLLOW_LINKS)) {
+      if (event.kind() == Kind.REMOVED
+          && directories.contains(path)
+          && !Files.isDirectory(root.resolve(path), LinkOption.NOFOLLOW_LINKS)) {
         directories.remove(path);
         PathRules.getDescendants(directories, path).clear();
       }

@@ -1,15 +1,16 @@
 package no.flette.platform.fs;
 
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Objects;
 import no.flette.platform.os.NativeLibrary;
 import no.flette.platform.os.NativeLibrary.Result;
 import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.FileSystemException;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.Path;
-import java.io.IOException;
+
 /** Calls to kernel32, and the exceptions for its error codes. */
 final class Win32 {
   static final int ERROR_ACCESS_DENIED = 5;
@@ -59,7 +60,8 @@ final class Win32 {
   }
 
   static boolean isOnNetworkDrive(Path path) {
-    return callFunction("GetDriveTypeW", Objects.requireNonNull(path.getRoot())).getIntValue() == DRIVE_REMOTE;
+    return callFunction("GetDriveTypeW", Objects.requireNonNull(path.getRoot())).getIntValue()
+        == DRIVE_REMOTE;
   }
 
   /** Adds the prefix that lifts the limit of 260 characters to an absolute path. */
@@ -72,10 +74,13 @@ final class Win32 {
     String file = path.toString();
     String other = otherPath == null ? null : otherPath.toString();
     return switch (errorCode) {
-      case ERROR_FILE_NOT_FOUND, ERROR_PATH_NOT_FOUND -> new NoSuchFileException(file, other, FileErrors.MISSING);
-      case ERROR_FILE_EXISTS, ERROR_ALREADY_EXISTS -> new FileAlreadyExistsException(file, other, FileErrors.EXISTS);
+      case ERROR_FILE_NOT_FOUND, ERROR_PATH_NOT_FOUND ->
+          new NoSuchFileException(file, other, FileErrors.MISSING);
+      case ERROR_FILE_EXISTS, ERROR_ALREADY_EXISTS ->
+          new FileAlreadyExistsException(file, other, FileErrors.EXISTS);
       case ERROR_ACCESS_DENIED -> new AccessDeniedException(file, other, "Access is denied");
-      case ERROR_SHARING_VIOLATION, ERROR_LOCK_VIOLATION -> new SharingViolationException(file, other);
+      case ERROR_SHARING_VIOLATION, ERROR_LOCK_VIOLATION ->
+          new SharingViolationException(file, other);
       case ERROR_DISK_FULL, ERROR_HANDLE_DISK_FULL -> new NoSpaceException(file);
       default -> new FileSystemException(file, other, "Windows error " + errorCode);
     };

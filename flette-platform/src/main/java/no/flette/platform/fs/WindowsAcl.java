@@ -1,17 +1,19 @@
 package no.flette.platform.fs;
 
-import no.flette.platform.os.NativeLibrary;
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import no.flette.platform.os.NativeLibrary.Result;
-import org.jspecify.annotations.Nullable;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.Arena;
-import java.io.IOException;
+import no.flette.platform.os.NativeLibrary;
+import no.flette.platform.os.NativeLibrary.Result;
+import org.jspecify.annotations.Nullable;
+
 /** Access control lists on Windows, where a move keeps the list that the old directory gave. */
 final class WindowsAcl {
   private static final NativeLibrary ADVAPI32 = NativeLibrary.loadLibrary("advapi32");
@@ -49,7 +51,17 @@ final class WindowsAcl {
       int isContainer = Files.isDirectory(entry, NOFOLLOW_LINKS) ? 1 : 0;
       MemorySegment rights = arena.allocateFrom(JAVA_INT, FILE_RIGHTS);
       Win32.checkSuccess(
-          ADVAPI32.callFunction("CreatePrivateObjectSecurityEx", parent, creator, inherited, 0, isContainer, INHERIT_FLAGS, 0, rights), entry);
+          ADVAPI32.callFunction(
+              "CreatePrivateObjectSecurityEx",
+              parent,
+              creator,
+              inherited,
+              0,
+              isContainer,
+              INHERIT_FLAGS,
+              0,
+              rights),
+          entry);
       try {
         writeList(arena, entry, inherited.get(ADDRESS, 0));
       } finally {
@@ -59,21 +71,36 @@ final class WindowsAcl {
   }
 
   /** Returns null if the volume has no lists, or does not let this user read them. */
-  private static @Nullable MemorySegment readDescriptor(Arena arena, Path path, int parts) throws IOException {
+  private static @Nullable MemorySegment readDescriptor(Arena arena, Path path, int parts)
+      throws IOException {
     MemorySegment descriptor = arena.allocate(MAX_DESCRIPTOR_BYTES, Long.BYTES);
     Result result =
-        ADVAPI32.callFunction("GetFileSecurityW", Win32.toLongPath(path), parts, descriptor, descriptor.byteSize(), arena.allocate(JAVA_INT));
+        ADVAPI32.callFunction(
+            "GetFileSecurityW",
+            Win32.toLongPath(path),
+            parts,
+            descriptor,
+            descriptor.byteSize(),
+            arena.allocate(JAVA_INT));
     checkUnlessUnavailable(result, path);
     return result.getIntValue() == 0 ? null : descriptor;
   }
 
-  private static void writeList(Arena arena, Path entry, MemorySegment descriptor) throws IOException {
+  private static void writeList(Arena arena, Path entry, MemorySegment descriptor)
+      throws IOException {
     MemorySegment list = arena.allocate(JAVA_LONG);
-    ADVAPI32.callFunction("GetSecurityDescriptorDacl", descriptor, arena.allocate(JAVA_INT), list, arena.allocate(JAVA_INT));
+    ADVAPI32.callFunction(
+        "GetSecurityDescriptorDacl",
+        descriptor,
+        arena.allocate(JAVA_INT),
+        list,
+        arena.allocate(JAVA_INT));
     // A descriptor without a list would grant everyone full access.
     if (list.get(JAVA_LONG, 0) != 0) {
       checkUnlessUnavailable(
-          ADVAPI32.callFunction("SetFileSecurityW", Win32.toLongPath(entry), DACL_SECURITY_INFORMATION, descriptor), entry);
+          ADVAPI32.callFunction(
+              "SetFileSecurityW", Win32.toLongPath(entry), DACL_SECURITY_INFORMATION, descriptor),
+          entry);
     }
   }
 

@@ -1,8 +1,9 @@
 package no.flette.platform.fs;
 
-import no.flette.platform.os.NativeLibrary.Result;
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.file.Path;
+import no.flette.platform.os.NativeLibrary.Result;
+
 /** An open Windows file or directory. {@code path} is for error messages. */
 record WindowsHandle(long value, Path path) implements AutoCloseable {
   static final long GENERIC_READ = 0x80000000L;
@@ -36,9 +37,17 @@ record WindowsHandle(long value, Path path) implements AutoCloseable {
     Win32.callFunction("CloseHandle", value);
   }
 
-  private static WindowsHandle openPath(Path path, long access, int shareMode, int flags) throws IOException {
+  private static WindowsHandle openPath(Path path, long access, int shareMode, int flags)
+      throws IOException {
     Result result =
-        Win32.callFunction("CreateFileW", Win32.toLongPath(path), access, shareMode, 0, OPEN_EXISTING, flags | FILE_FLAG_BACKUP_SEMANTICS);
+        Win32.callFunction(
+            "CreateFileW",
+            Win32.toLongPath(path),
+            access,
+            shareMode,
+            0,
+            OPEN_EXISTING,
+            flags | FILE_FLAG_BACKUP_SEMANTICS);
     if (result.value() == INVALID_HANDLE_VALUE) {
       throw Win32.createException(result.errorCode(), path, null);
     }

@@ -1,23 +1,26 @@
 package no.flette.platform.fs;
 
-import no.flette.core.Permissions;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import no.flette.platform.os.NativeLibrary.Result;
-import java.util.function.Consumer;
-import java.util.concurrent.locks.LockSupport;
-import java.util.Arrays;
-import java.util.Optional;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.time.Duration;
+
+import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import no.flette.core.Permissions;
+import no.flette.platform.os.NativeLibrary.Result;
+
 /** The Windows operations of {@link NioFileSystem}. */
 final class WindowsHost implements NioHost {
   /** Virus scanners and indexers hold a new file briefly. */
-  private static final List<Duration> RENAME_RETRY_DELAYS = List.of(Duration.ofMillis(5), Duration.ofMillis(25), Duration.ofMillis(125));
+  private static final List<Duration> RENAME_RETRY_DELAYS =
+      List.of(Duration.ofMillis(5), Duration.ofMillis(25), Duration.ofMillis(125));
 
   /** Exceeds the number of files that are staged at one time. */
   private static final int MAX_FLUSHED_FILE_COUNT = 1 << 16;
@@ -126,7 +129,10 @@ final class WindowsHost implements NioHost {
   /** An open that does not share write access fails while another handle has that access. */
   @Override
   public WriterState probeWriters(Path file, FileStat stat) throws IOException {
-    if (hasSharingViolation(file, WindowsHandle.GENERIC_READ, WindowsHandle.FILE_SHARE_ALL & ~WindowsHandle.FILE_SHARE_WRITE)) {
+    if (hasSharingViolation(
+        file,
+        WindowsHandle.GENERIC_READ,
+        WindowsHandle.FILE_SHARE_ALL & ~WindowsHandle.FILE_SHARE_WRITE)) {
       return WriterState.OPEN;
     }
     return Win32.isOnNetworkDrive(file) ? WriterState.UNKNOWN : WriterState.CLOSED;
@@ -172,7 +178,8 @@ final class WindowsHost implements NioHost {
     }
   }
 
-  private static boolean hasSharingViolation(Path file, long access, int shareMode) throws IOException {
+  private static boolean hasSharingViolation(Path file, long access, int shareMode)
+      throws IOException {
     try (var _ = WindowsHandle.openEntry(file, access, shareMode)) {
       return false;
     } catch (Win32.SharingViolationException _) {

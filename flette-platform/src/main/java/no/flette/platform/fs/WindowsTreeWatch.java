@@ -1,18 +1,20 @@
 package no.flette.platform.fs;
 
 import static java.lang.foreign.ValueLayout.JAVA_CHAR;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import no.flette.platform.os.NativeLibrary.Result;
-import java.util.function.Consumer;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.nio.file.Path;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.Arena;
-import java.io.IOException;
-import java.io.File;
-import no.flette.platform.fs.Watcher.Kind;
+import java.util.function.Consumer;
 import no.flette.platform.fs.Watcher.Event;
+import no.flette.platform.fs.Watcher.Kind;
+import no.flette.platform.os.NativeLibrary.Result;
+
 /**
  * Reads the changes below a directory with ReadDirectoryChangesW. The JDK's watch service has a
  * buffer of 16 KiB, which an import overflows.
@@ -38,7 +40,10 @@ final class WindowsTreeWatch implements TreeWatch {
   private WindowsTreeWatch(Path root, Consumer<List<Event>> listener) throws IOException {
     this.listener = listener;
     Arena arena = Arena.ofAuto();
-    buffer = arena.allocate(Win32.isOnNetworkDrive(root) ? MAX_NETWORK_BUFFER_BYTES : LOCAL_BUFFER_BYTES, Long.BYTES);
+    buffer =
+        arena.allocate(
+            Win32.isOnNetworkDrive(root) ? MAX_NETWORK_BUFFER_BYTES : LOCAL_BUFFER_BYTES,
+            Long.BYTES);
     request = Overlapped.allocateStructure(arena, root, 0);
     try {
       directory = WindowsHandle.openOverlapped(root);
@@ -83,8 +88,11 @@ final class WindowsTreeWatch implements TreeWatch {
     int nextOffset = 0;
     do {
       record = record.asSlice(nextOffset);
-      int action = record.getAtIndex(JAVA_INT, 1);
-      char[] name = record.asSlice(RECORD_HEADER_BYTES, record.getAtIndex(JAVA_INT, 2)).toArray(JAVA_CHAR);
+      int action = record.getAtIndex(JAVA_INT_UNALIGNED, 1);
+      char[] name =
+          record
+              .asSlice(RECORD_HEADER_BYTES, record.getAtIndex(JAVA_INT_UNALIGNED, 2))
+              .toArray(JAVA_CHAR);
       String path = new String(name).replace('\\', '/');
       if (action == FILE_ACTION_REMOVED || action == FILE_ACTION_RENAMED_OLD_NAME) {
         events.add(new Event(Kind.REMOVED, path));
@@ -93,7 +101,7 @@ final class WindowsTreeWatch implements TreeWatch {
         // Path, a File accepts every name.
         events.add(new Event(Kind.CHANGED, path));
       }
-      nextOffset = record.get(JAVA_INT, 0);
+      nextOffset = record.get(JAVA_INT_UNALIGNED, 0);
     } while (nextOffset != 0);
     return events;
   }
@@ -115,7 +123,16 @@ final class WindowsTreeWatch implements TreeWatch {
 
   private synchronized Result requestChanges() {
     return isActive
-        ? Win32.callFunction("ReadDirectoryChangesW", directory.value(), buffer, buffer.byteSize(), 1, NOTIFY_FILTER, 0, request.structure(), 0)
+        ? Win32.callFunction(
+            "ReadDirectoryChangesW",
+            directory.value(),
+            buffer,
+            buffer.byteSize(),
+            1,
+            NOTIFY_FILTER,
+            0,
+            request.structure(),
+            0)
         : new Result(0, 0);
   }
 

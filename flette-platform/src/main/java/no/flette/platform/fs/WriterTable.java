@@ -1,8 +1,9 @@
 package no.flette.platform.fs;
 
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.Set;
+
 /**
  * Answers probes for writers from a listing of all descriptors, on a system without leases or share
  * modes. A listing takes thousands of system calls, so one serves every file written before it.
@@ -10,7 +11,9 @@ import java.util.Set;
 final class WriterTable {
   private static final long MAX_AGE_MILLIS = 1000;
 
-  /** A save is published at most this long after its close, and its probes do not list more often. */
+  /**
+   * A save is published at most this long after its close, and its probes do not list more often.
+   */
   private static final long MAX_OPEN_AGE_MILLIS = 250;
 
   /** Identifies a file on the machine. */

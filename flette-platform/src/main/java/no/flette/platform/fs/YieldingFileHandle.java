@@ -1,21 +1,23 @@
 package no.flette.platform.fs;
 
-import no.flette.core.Permissions;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import no.flette.platform.os.NativeLibrary.Result;
-import java.util.Objects;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.FileSystemException;
-import java.nio.file.Path;
-import java.nio.ByteBuffer;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.Arena;
+
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Objects;
+import no.flette.core.Permissions;
+import no.flette.platform.os.NativeLibrary.Result;
+
 /**
  * Implements {@link FileSystem#openYielding} on Windows, where any open handle makes an exclusive
- * open, and the rename of an ancestor, fail. The file is therefore open only during a read, and with
- * an oplock, which makes such an operation wait for the close.
+ * open, and the rename of an ancestor, fail. The file is therefore open only during a read, and
+ * with an oplock, which makes such an operation wait for the close.
  */
 final class YieldingFileHandle implements FileHandle {
   private static final int FSCTL_REQUEST_OPLOCK = 0x90240;
@@ -41,7 +43,8 @@ final class YieldingFileHandle implements FileHandle {
     int readCount = 0;
     while (readCount < length) {
       int requestBytes = Math.min(length - readCount, MAX_TRANSFER_BYTES);
-      int byteCount = readWithOplock(position + readCount, buffer, offset + readCount, requestBytes);
+      int byteCount =
+          readWithOplock(position + readCount, buffer, offset + readCount, requestBytes);
       if (byteCount == 0) {
         break;
       }
@@ -86,7 +89,8 @@ final class YieldingFileHandle implements FileHandle {
     isClosed = true;
   }
 
-  private int readWithOplock(long position, byte[] buffer, int offset, int length) throws IOException {
+  private int readWithOplock(long position, byte[] buffer, int offset, int length)
+      throws IOException {
     if (isClosed) {
       throw new FileSystemException(path.toString(), null, "the file is closed");
     }
@@ -97,7 +101,10 @@ final class YieldingFileHandle implements FileHandle {
       boolean hasOplock = false;
       try (WindowsHandle file = WindowsHandle.openOverlapped(path)) {
         hasOplock = requestOplock(arena, file, oplock);
-        Result result = read.awaitResult(file, Win32.callFunction("ReadFile", file.value(), data, length, 0, read.structure()));
+        Result result =
+            read.awaitResult(
+                file,
+                Win32.callFunction("ReadFile", file.value(), data, length, 0, read.structure()));
         recordStat(WindowsStat.readHandle(file));
         if (Win32.hasError(result, ERROR_HANDLE_EOF)) {
           return 0;
@@ -119,7 +126,16 @@ final class YieldingFileHandle implements FileHandle {
     MemorySegment input = arena.allocateFrom(JAVA_INT, OPLOCK_REQUEST);
     MemorySegment output = arena.allocate(OPLOCK_OUTPUT_BYTES, Long.BYTES);
     Result result =
-        Win32.callFunction("DeviceIoControl", file.value(), FSCTL_REQUEST_OPLOCK, input, input.byteSize(), output, output.byteSize(), 0, oplock.structure());
+        Win32.callFunction(
+            "DeviceIoControl",
+            file.value(),
+            FSCTL_REQUEST_OPLOCK,
+            input,
+            input.byteSize(),
+            output,
+            output.byteSize(),
+            0,
+            oplock.structure());
     return Win32.hasError(result, Win32.ERROR_IO_PENDING);
   }
 

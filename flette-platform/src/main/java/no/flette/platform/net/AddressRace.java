@@ -1,15 +1,16 @@
 package no.flette.platform.net;
 
-import no.flette.platform.Scheduler;
-import java.util.function.Consumer;
-import java.util.List;
-import java.time.Duration;
 import java.io.IOException;
-import java.util.function.BooleanSupplier;
+import java.time.Duration;
+import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import no.flette.platform.Scheduler;
+
 /**
- * Connects to a name's addresses in overlapping attempts, as RFC 8305 does, because the first may be
- * unreachable from the current network. Confined to the event loop.
+ * Connects to a name's addresses in overlapping attempts, as RFC 8305 does, because the first may
+ * be unreachable from the current network. Confined to the event loop.
  */
 final class AddressRace<T> {
   private static final Duration ATTEMPT_DELAY = Duration.ofMillis(250);
@@ -22,7 +23,12 @@ final class AddressRace<T> {
   private int startedCount;
   private int failedCount;
 
-  private AddressRace(Scheduler scheduler, List<T> addresses, BiConsumer<T, Consumer<IOException>> startAttempt, BooleanSupplier isDone, Consumer<IOException> onFailure) {
+  private AddressRace(
+      Scheduler scheduler,
+      List<T> addresses,
+      BiConsumer<T, Consumer<IOException>> startAttempt,
+      BooleanSupplier isDone,
+      Consumer<IOException> onFailure) {
     this.scheduler = scheduler;
     this.addresses = addresses;
     this.startAttempt = startAttempt;
@@ -31,7 +37,12 @@ final class AddressRace<T> {
   }
 
   /** Starts attempts until {@code isDone}, and calls {@code onFailure} if all of them fail. */
-  static <T> void startRace(Scheduler scheduler, List<T> addresses, BiConsumer<T, Consumer<IOException>> startAttempt, BooleanSupplier isDone, Consumer<IOException> onFailure) {
+  static <T> void startRace(
+      Scheduler scheduler,
+      List<T> addresses,
+      BiConsumer<T, Consumer<IOException>> startAttempt,
+      BooleanSupplier isDone,
+      Consumer<IOException> onFailure) {
     new AddressRace<>(scheduler, addresses, startAttempt, isDone, onFailure).startIfNext(0);
   }
 
@@ -42,11 +53,13 @@ final class AddressRace<T> {
     if (++startedCount < addresses.size()) {
       scheduler.scheduleTask(ATTEMPT_DELAY, () -> startIfNext(index + 1));
     }
-    startAttempt.accept(addresses.get(index), error -> {
-      if (++failedCount == addresses.size()) {
-        onFailure.accept(error);
-      }
-      startIfNext(index + 1);
-    });
+    startAttempt.accept(
+        addresses.get(index),
+        error -> {
+          if (++failedCount == addresses.size()) {
+            onFailure.accept(error);
+          }
+          startIfNext(index + 1);
+        });
   }
 }

@@ -1,10 +1,5 @@
 package no.flette.platform.net;
 
-import no.flette.platform.os.Uptime;
-import io.netty.util.concurrent.ImmediateEventExecutor;
-import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.group.ChannelGroup;
-import java.util.function.BiConsumer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -16,6 +11,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -25,6 +22,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -37,9 +35,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
+import no.flette.platform.os.Uptime;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,8 +86,18 @@ public final class NettyNetwork implements Network, Closeable {
     interactiveThread = createThreads(1);
     bulkThreads = createThreads(BULK_THREAD_COUNT);
     // Heartbeats would take half a minute to find the connections dead.
-    var detector = new ResumeDetector(Uptime::readMillis, () -> { var _ = channels.close(); });
-    var _ = interactiveThread.scheduleWithFixedDelay(detector, ResumeDetector.INTERVAL_MILLIS, ResumeDetector.INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    var detector =
+        new ResumeDetector(
+            Uptime::readMillis,
+            () -> {
+              var _ = channels.close();
+            });
+    var _ =
+        interactiveThread.scheduleWithFixedDelay(
+            detector,
+            ResumeDetector.INTERVAL_MILLIS,
+            ResumeDetector.INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 
   /** Loads BoringSSL before the constructor needs it. Blocks. */
@@ -132,18 +142,26 @@ public final class NettyNetwork implements Network, Closeable {
                 new ConnectException("cannot connect to " + address + ": " + error.getMessage())
                     .initCause(error));
     BiConsumer<InetAddress, Consumer<IOException>> startAttempt =
-        (host, onAttemptFailure) -> openChannel(lane, new InetSocketAddress(host, address.port()),
-          connection -> {
-            if (!connection.getPeer().equals(expectedPeer)) {
-              onAttemptFailure.accept(new IOException("the peer has key %s; expected %s".formatted(connection.getPeer().hex(), expectedPeer.hex())));
-              connection.close();
-            } else if (!result.complete(connection)) {
-              connection.close();
-            }
-          }, onAttemptFailure);
+        (host, onAttemptFailure) ->
+            openChannel(
+                lane,
+                new InetSocketAddress(host, address.port()),
+                connection -> {
+                  if (!connection.getPeer().equals(expectedPeer)) {
+                    onAttemptFailure.accept(
+                        new IOException(
+                            "the peer has key %s; expected %s"
+                                .formatted(connection.getPeer().hex(), expectedPeer.hex())));
+                    connection.close();
+                  } else if (!result.complete(connection)) {
+                    connection.close();
+                  }
+                },
+                onAttemptFailure);
     // A slow name server must not block an I/O thread.
     scheduler.observeFuture(
-        scheduler.offloadWork(Lane.INTERACTIVE, () -> List.of(InetAddress.getAllByName(address.host()))),
+        scheduler.offloadWork(
+            Lane.INTERACTIVE, () -> List.of(InetAddress.getAllByName(address.host()))),
         hosts -> AddressRace.startRace(scheduler, hosts, startAttempt, result::isDone, onFailure),
         onFailure);
     return result;

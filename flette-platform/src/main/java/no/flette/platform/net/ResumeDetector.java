@@ -1,6 +1,7 @@
 package no.flette.platform.net;
 
 import java.util.function.LongSupplier;
+
 /** Notices, when it is run periodically, that the machine was suspended. */
 final class ResumeDetector implements Runnable {
   static final long INTERVAL_MILLIS = 3_000;

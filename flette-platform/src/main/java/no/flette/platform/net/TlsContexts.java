@@ -1,6 +1,5 @@
 package no.flette.platform.net;
 
-import no.flette.platform.os.OperatingSystem;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
@@ -17,6 +16,7 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.HexFormat;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.X509TrustManager;
+import no.flette.platform.os.OperatingSystem;
 
 /** Creates the mutual TLS 1.3 contexts of one node. */
 final class TlsContexts {
@@ -29,10 +29,12 @@ final class TlsContexts {
   TlsContexts(TlsCredentials credentials) throws IOException {
     if (!OpenSsl.isAvailable()) {
       boolean isWindowsOnArm =
-          OperatingSystem.CURRENT == OperatingSystem.WINDOWS && System.getProperty("os.arch").equals("aarch64");
+          OperatingSystem.CURRENT == OperatingSystem.WINDOWS
+              && System.getProperty("os.arch").equals("aarch64");
       throw new IOException(
-          isWindowsOnArm ? "cannot load BoringSSL into an Arm JDK on Windows; set JAVA_HOME to an x64 JDK" :
-          "cannot load BoringSSL; if the temporary directory forbids execution, set -Dio.netty.native.workdir to another directory",
+          isWindowsOnArm
+              ? "cannot load BoringSSL into an Arm JDK on Windows; set JAVA_HOME to an x64 JDK"
+              : "cannot load BoringSSL; if the temporary directory forbids execution, set -Dio.netty.native.workdir to another directory",
           OpenSsl.unavailabilityCause());
     }
     try {

@@ -1,18 +1,20 @@
 package no.flette.platform.fs;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.nio.file.StandardOpenOption;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Uses ext4 on a loop device whose backing store is full. Skipped without the right to mount. */
 @EnabledOnOs(OS.LINUX)
 class FailingDiskTest {
@@ -34,19 +36,25 @@ class FailingDiskTest {
         Files.write(disk.resolve(path), new byte[8192]);
       }
       // The files' zeroed blocks lose their backing, while the metadata stays writable.
-      assertThat(runShell("sync -f disk && fallocate -d store/image && (cat /dev/zero >store/fill; true)")).isTrue();
+      assertThat(
+              runShell(
+                  "sync -f disk && fallocate -d store/image && (cat /dev/zero >store/fill; true)"))
+          .isTrue();
       for (String path : paths) {
         Files.writeString(disk.resolve(path), "x".repeat(8192), StandardOpenOption.WRITE);
       }
       LinuxRoot root = new LinuxRoot(disk.toString());
-      assertThatIOException().isThrownBy(() -> LinuxSync.syncFileSystem(root, paths.subList(0, 100)));
-      assertThatThrownBy(() -> LinuxSync.syncFileSystem(root, paths.subList(100, 200))).isInstanceOf(PartialSyncException.class);
+      assertThatIOException()
+          .isThrownBy(() -> LinuxSync.syncFileSystem(root, paths.subList(0, 100)));
+      assertThatThrownBy(() -> LinuxSync.syncFileSystem(root, paths.subList(100, 200)))
+          .isInstanceOf(PartialSyncException.class);
     } finally {
       var _ = runShell("umount disk; umount --lazy store");
     }
   }
 
   private boolean runShell(String command) throws Exception {
-    return new ProcessBuilder("sh", "-c", command).directory(directory.toFile()).start().waitFor() == 0;
+    return new ProcessBuilder("sh", "-c", command).directory(directory.toFile()).start().waitFor()
+        == 0;
   }
 }

@@ -21,12 +21,16 @@ import no.flette.platform.fs.Watcher.Event;
 import no.flette.platform.fs.Watcher.Kind;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The behaviour that every {@link FileSystem}, real or simulated, must have. */
 public abstract class FileSystemContract {
+  /** Wine has no symbolic links or case-only renames, and watches no directory that was moved. */
+  private static final String NOT_ON_WINE = "not-on-wine";
+
   protected final List<Event> events = new CopyOnWriteArrayList<>();
   protected FileSystem fileSystem;
 
@@ -38,7 +42,7 @@ public abstract class FileSystemContract {
   /** Lets the scheduler run until {@code condition} holds, and fails after a timeout. */
   protected abstract void waitUntil(BooleanSupplier condition);
 
-  /** Returns whether entries have an inode number and an executable bit. */
+  /** Returns whether entries have an executable bit. */
   protected boolean hasPosixAttributes() {
     return true;
   }
@@ -126,6 +130,7 @@ public abstract class FileSystemContract {
   }
 
   @Test
+  @Tag(NOT_ON_WINE)
   void renameChangesOnlyTheCase() throws IOException {
     writeFile("PLAN.dwg", "a");
     fileSystem.renamePath("PLAN.dwg", "plan.dwg");
@@ -135,6 +140,7 @@ public abstract class FileSystemContract {
   }
 
   @Test
+  @Tag(NOT_ON_WINE)
   void listsChildrenInNameOrder() throws IOException {
     writeFile("ø", "abc");
     writeFile(".a", "");
@@ -172,7 +178,6 @@ public abstract class FileSystemContract {
     fileSystem.createDirectory("other");
     assertExists(() -> fileSystem.openFile("first", OpenMode.CREATE_NEW));
     assertExists(() -> fileSystem.createDirectory("first"));
-    assertExists(() -> fileSystem.createSymlink("first", "target"));
     assertExists(() -> fileSystem.renamePath("second", "first"));
     assertExists(() -> fileSystem.renamePath("other", "empty"));
     assertExists(() -> fileSystem.replaceFile("first", "second", "third"));
@@ -213,11 +218,14 @@ public abstract class FileSystemContract {
   }
 
   @Test
+  @Tag(NOT_ON_WINE)
   void symbolicLinksAreNeverFollowed() throws IOException {
     fileSystem.createDirectory("directory");
     writeFile("directory/file", "a");
     fileSystem.createSymlink("link", "directory");
     fileSystem.createSymlink("file-link", "directory/file");
+    assertExists(() -> fileSystem.createSymlink("directory/file", "target"));
+    assertThat(readFile("directory/file")).isEqualTo("a");
     assertThat(fileSystem.readSymlink("file-link")).isEqualTo("directory/file");
     assertThat(fileSystem.statPath("link/file")).isNull();
     assertThatIOException().isThrownBy(() -> fileSystem.listDirectory("link"));
@@ -244,6 +252,7 @@ public abstract class FileSystemContract {
   }
 
   @Test
+  @Tag(NOT_ON_WINE)
   void syncSkipsMissingPathsAndLinksInSmallAndLargeBatches() throws IOException {
     fileSystem.createSymlink("link", "missing");
     List<String> paths = new ArrayList<>(List.of("", "link", "missing", "missing/child"));
@@ -282,6 +291,7 @@ public abstract class FileSystemContract {
   }
 
   @Test
+  @Tag(NOT_ON_WINE)
   void watcherReportsWritesRenamesAndDeletes() throws IOException {
     fileSystem.createDirectory("directory");
     try (Watcher watcher = startWatcher("", "directory", "directory")) {
@@ -299,6 +309,7 @@ public abstract class FileSystemContract {
   }
 
   @Test
+  @Tag(NOT_ON_WINE)
   void watcherReportsTheNewPathOfAMovedDirectoryOnceRegistered() throws IOException {
     FileOperations.ensureDirectory(fileSystem, "old/child");
     try (Watcher watcher = startWatcher("", "old", "old/child")) {

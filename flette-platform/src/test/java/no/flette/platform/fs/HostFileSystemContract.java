@@ -29,7 +29,9 @@ abstract class HostFileSystemContract extends FileSystemContract {
   Path root;
   private final EventLoop loop = new EventLoop("test", Throwable::printStackTrace);
 
-  abstract FileSystem openFileSystem(Path root) throws IOException;
+  FileSystem openFileSystem(Path root) throws IOException {
+    return FileSystems.openRoot(root);
+  }
 
   @Override
   protected FileSystem createFileSystem() throws IOException {

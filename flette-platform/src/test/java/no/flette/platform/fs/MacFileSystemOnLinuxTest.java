@@ -1,23 +1,23 @@
 package no.flette.platform.fs;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
-import java.util.stream.Stream;
-import java.util.function.Consumer;
-import java.util.List;
-import java.nio.file.Files;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.Arena;
-import java.io.UncheckedIOException;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.platform.os.NativeLibrary.Result;
 import org.junit.jupiter.api.Test;
@@ -50,11 +50,16 @@ class MacFileSystemOnLinuxTest extends HostFileSystemContract {
           }
 
           @Override
-          public TreeWatch watchTree(Path directory, Consumer<List<Watcher.Event>> listener) throws IOException {
-            inotify = FileSystems.openRoot(root).createWatcher(getScheduler(), batch -> {
-              watchAllDirectories();
-              listener.accept(batch);
-            });
+          public TreeWatch watchTree(Path directory, Consumer<List<Watcher.Event>> listener)
+              throws IOException {
+            inotify =
+                FileSystems.openRoot(root)
+                    .createWatcher(
+                        getScheduler(),
+                        batch -> {
+                          watchAllDirectories();
+                          listener.accept(batch);
+                        });
             watchAllDirectories();
             return inotify::close;
           }
@@ -88,21 +93,28 @@ class MacFileSystemOnLinuxTest extends HostFileSystemContract {
   void eventCallbackReportsVanishedFilesAndLostEvents() throws Throwable {
     writeFile("plan", "a");
     try (Arena arena = Arena.ofConfined()) {
-      long[] paths = Stream.of(root + "/plan", root + "/a/gone", root + "/", root.getParent().toString())
-          .mapToLong(path -> arena.allocateFrom(path).address()).toArray();
+      long[] paths =
+          Stream.of(root + "/plan", root + "/a/gone", root + "/", root.getParent().toString())
+              .mapToLong(path -> arena.allocateFrom(path).address())
+              .toArray();
       MemorySegment flags = arena.allocateFrom(JAVA_INT, 0x1000, 0x300, 0x400, 0x1);
       MemorySegment none = MemorySegment.NULL;
       Linker.nativeLinker()
-          .downcallHandle(FsEventStream.createCallback(root, events::addAll), FsEventStream.CALLBACK)
+          .downcallHandle(
+              FsEventStream.createCallback(root, events::addAll), FsEventStream.CALLBACK)
           .invokeExact(none, none, 4L, arena.allocateFrom(JAVA_LONG, paths), flags, none);
     }
-    assertThat(events).containsExactly(
-        new Watcher.Event(Watcher.Kind.CHANGED, "plan"), new Watcher.Event(Watcher.Kind.REMOVED, "a/gone"), EventBatcher.OVERFLOW);
+    assertThat(events)
+        .containsExactly(
+            new Watcher.Event(Watcher.Kind.CHANGED, "plan"),
+            new Watcher.Event(Watcher.Kind.REMOVED, "a/gone"),
+            EventBatcher.OVERFLOW);
   }
 
   private void watchAllDirectories() {
     try (Stream<Path> paths = Files.walk(root)) {
-      for (Path directory : paths.filter(path -> Files.isDirectory(path, NOFOLLOW_LINKS)).toList()) {
+      for (Path directory :
+          paths.filter(path -> Files.isDirectory(path, NOFOLLOW_LINKS)).toList()) {
         inotify.addDirectory(root.relativize(directory).toString());
       }
     } catch (IOException | UncheckedIOException _) {

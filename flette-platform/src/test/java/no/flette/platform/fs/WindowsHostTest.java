@@ -1,15 +1,15 @@
 package no.flette.platform.fs;
 
-import java.util.List;
-import java.nio.file.Files;
-import java.lang.foreign.MemorySegment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import org.junit.jupiter.api.Test;
@@ -52,7 +52,8 @@ class WindowsHostTest {
   @Test
   void directoryIsReportedWhenRenamedButNotWhenModified(@TempDir Path root) throws IOException {
     Files.createDirectories(root.resolve("a/bb"));
-    assertThat(decodeEvent(root, 5)).containsExactly(new Watcher.Event(Watcher.Kind.CHANGED, "a/bb"));
+    assertThat(decodeEvent(root, 5))
+        .containsExactly(new Watcher.Event(Watcher.Kind.CHANGED, "a/bb"));
     assertThat(decodeEvent(root, 3)).isEmpty();
   }
 

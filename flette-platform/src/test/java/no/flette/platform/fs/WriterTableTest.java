@@ -1,16 +1,24 @@
 package no.flette.platform.fs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import java.util.HashSet;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
+
 class WriterTableTest {
   private static final WriterTable.FileId FILE = new WriterTable.FileId(1, 2);
 
   private final Set<WriterTable.FileId> openFiles = new HashSet<>();
   private long nowMillis = 10_000;
   private int listingCount;
-  private final WriterTable table = new WriterTable(() -> { listingCount++; return Set.copyOf(openFiles); }, () -> nowMillis);
+  private final WriterTable table =
+      new WriterTable(
+          () -> {
+            listingCount++;
+            return Set.copyOf(openFiles);
+          },
+          () -> nowMillis);
 
   @Test
   void saveThatBeganAfterTheLastListingIsOpenUntilItsClose() {

@@ -1,10 +1,12 @@
 package no.flette.platform.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.atomic.AtomicLong;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
 class ResumeDetectorTest {
   @Test
   void reportsOnlyALongGap() {

@@ -1,12 +1,14 @@
 package no.flette.testkit.scenario;
 
-import no.flette.simulation.FileSystemProfile;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
+
 import java.io.IOException;
-import org.junit.jupiter.params.provider.EnumSource;
+import java.util.Map;
+import no.flette.simulation.FileSystemProfile;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
 class UnflushableFileScenarioTest extends BaseScenarioTest {
   @ParameterizedTest
   @EnumSource(names = {"LINUX", "WINDOWS"})
