@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import no.flette.platform.Errors;
 import no.flette.platform.store.KeyValueStore;
 import no.flette.platform.store.KeyValueStore.Row;
@@ -32,6 +34,7 @@ public final class Index {
   private KeyValueStore store;
   private @Nullable IOException failure;
   private Runnable failureListener = () -> {};
+  private Consumer<UncheckedIOException> damageListener = _ -> {};
   private int generation;
 
   Index(KeyValueStore.Factory stores) throws IOException {
@@ -68,11 +71,11 @@ public final class Index {
   }
 
   boolean containsKey(byte[] key) {
-    return store.getValue(key) != null;
+    return readStore(() -> store.getValue(key)) != null;
   }
 
   <T> @Nullable T getMessage(byte[] key, Parser<T> parser) {
-    byte[] value = store.getValue(key);
+    byte[] value = readStore(() -> store.getValue(key));
     return value == null ? null : parseRow(new Row(key, value), parser);
   }
 
@@ -87,7 +90,7 @@ public final class Index {
 
   /** Returns 0 if {@code key} is absent. */
   long getLong(byte[] key) {
-    byte[] value = store.getValue(key);
+    byte[] value = readStore(() -> store.getValue(key));
     return value == null ? 0 : parseLong(new Row(key, value));
   }
 
@@ -114,7 +117,7 @@ public final class Index {
   List<Row> scanPrefix(byte[] prefix, byte[] fromKey, int limit) {
     byte[] toKey = Arrays.copyOf(prefix, MAX_KEY_BYTES + 1);
     Arrays.fill(toKey, prefix.length, toKey.length, (byte) 0xff);
-    return store.scanRows(fromKey, toKey, limit);
+    return readStore(() -> store.scanRows(fromKey, toKey, limit));
   }
 
   /** Returns the smallest key that is greater than {@code key}. */
@@ -142,7 +145,7 @@ public final class Index {
     try {
       store.commitWrites();
     } catch (UncheckedIOException e) {
-      if (Errors.findCause(e, StoreDamagedException.class).isPresent()) {
+      if (reportIfDamage(e)) {
         throw e;
       }
       failure = e.getCause();
@@ -156,6 +159,11 @@ public final class Index {
     failureListener = listener;
   }
 
+  /** Sets the callback that runs before an exception about damage is thrown. */
+  void setDamageListener(Consumer<UncheckedIOException> listener) {
+    damageListener = listener;
+  }
+
   void clearRows() throws IOException {
     if (!scanPrefix(new byte[0], new byte[0], 1).isEmpty()) {
       store.close();
@@ -167,9 +175,12 @@ public final class Index {
   /** Marks the index for a rebuild and returns the exception that stops the server. */
   UncheckedIOException invalidateIndex(byte[] key) {
     store.markDamaged();
-    return new UncheckedIOException(
-        new StoreDamagedException(
-            "index row %s is corrupt or missing".formatted(HexFormat.of().formatHex(key))));
+    UncheckedIOException error =
+        new UncheckedIOException(
+            new StoreDamagedException(
+                "index row %s is corrupt or missing".formatted(HexFormat.of().formatHex(key))));
+    damageListener.accept(error);
+    return error;
   }
 
   byte[] parseBytes(Row row) {
@@ -185,6 +196,23 @@ public final class Index {
       return;
     }
     store.putValue(key, RowChecksums.appendChecksum(key, payload));
+  }
+
+  private <T extends @Nullable Object> T readStore(Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (UncheckedIOException e) {
+      reportIfDamage(e);
+      throw e;
+    }
+  }
+
+  private boolean reportIfDamage(UncheckedIOException error) {
+    boolean isDamage = Errors.findCause(error, StoreDamagedException.class).isPresent();
+    if (isDamage) {
+      damageListener.accept(error);
+    }
+    return isDamage;
   }
 
   /** Returns the length of the payload. */

@@ -115,6 +115,8 @@ public final class ShareStore implements Closeable {
     this.reservedBytes = reservedBytes;
     this.indexer = new RecordIndexer(fileSystem, index, environment.clock(), serverNumber);
     indexer.replayVolumes();
+    // Inside a future, the exception would fail only one request and cause no restart.
+    index.setDamageListener(this::stopServer);
     this.quota =
         new SpaceQuota(index, environment.clock(), indexer.getTables().extents(), reservedBytes);
     this.spaceMonitor = new SpaceMonitor(scheduler, fileSystem, reservedBytes);
@@ -342,13 +344,17 @@ public final class ShareStore implements Closeable {
         index.reopenStore();
         indexer.replayVolumes();
       } catch (IOException failure) {
-        scheduler.execute(() -> {
-          throw new UncheckedIOException(failure);
-        });
+        stopServer(new UncheckedIOException(failure));
         throw failure;
       }
     }
     index.requireWritable();
+  }
+
+  private void stopServer(UncheckedIOException cause) {
+    scheduler.execute(() -> {
+      throw cause;
+    });
   }
 
   private GroupCommit createQueue(Lane lane, Environment environment, int serverNumber)
