@@ -60,8 +60,8 @@ the local API, as `ProcessCluster` does.
 
 ## Newer class files for picocli
 
-The build now rewrites picocli's classes as Java 8 class files with stack maps (`bin/lib/UpgradeClassFiles.java`), so the cache
-takes them. A `status` then loads 62 classes from outside the cache instead of 242. Medians of 9 alternating runs from an
+Release 0.1.0 rewrote picocli's classes as Java 8 class files with stack maps (`bin/lib/UpgradeClassFiles.java` in `95dcd2c`), so
+that the cache took them. A `status` then loads 62 classes from outside the cache instead of 242. Medians of 9 alternating runs from an
 unpacked release, at a load average of about 45:
 
 | Command | Change | Wall (ms) | CPU (ms) |
@@ -75,3 +75,14 @@ unpacked release, at a load average of about 45:
 | `conflicts` | Also C1 only | 502 | 681 |
 
 C1 only is now the default. Devices, `grid verify` and the commands that run scrypt keep C2.
+
+## Unchanged jars
+
+A rewritten jar matches neither its published checksum nor its signature, so an administrator cannot verify it. The build
+now leaves picocli and Bouncy Castle as they are. The cost, in medians of 7 alternating runs at a load average of 47, with
+the two changes not measured separately:
+
+| Command | Rewritten: wall, CPU (ms) | Unchanged: wall, CPU (ms) |
+|---|---|---|
+| `health` on a missing home | 302, 478 | 497, 781 |
+| `cluster init` with 10 servers | 600, 979 | 744, 1,181 |

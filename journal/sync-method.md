@@ -72,3 +72,13 @@ and at its default. In the third pair, the host withheld about 50 CPU seconds fr
 
 Batching makes the import 1.5 to 1.9 times as fast. The medians of the save p99 are equal, at 197 and 201 ms, but the worst
 run is a batched one, so a cost to saves on a machine that lacks CPU time is not ruled out.
+
+## Write errors that `syncfs` hides
+
+A new descriptor sees an earlier write error of the file system only if nobody has seen it yet. On ext4 over a full backing
+store, the first of two batches failed and the second was reported durable, with none of its data on disk.
+
+One descriptor per root, open from the start, would see every error, but it prevents an unmount and cannot say which files
+failed. An `fsync` per file is the cost that `syncfs` avoids. So each file is now asked for its own error after the
+`syncfs`, with `sync_file_range(SYNC_FILE_RANGE_WAIT_BEFORE)`: three system calls and no I/O. `FailingDiskTest` repeats the
+experiment. Overlayfs was not tested, and probably does not pass that call to the underlying file.
