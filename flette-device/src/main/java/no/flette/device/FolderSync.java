@@ -25,7 +25,6 @@ import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.grid.history.LogSearch;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** One running folder: connects the log, the index, and the publishing and installing sides. */
 final class FolderSync implements Closeable {
@@ -143,8 +142,7 @@ final class FolderSync implements Closeable {
 
     @Override
     public void reportDamage(String reason) {
-      LoggerFactory.getLogger(FolderSync.class)
-          .error("folder {}: the index is damaged: {}", context.folderName(), reason);
+      context.index().reportDamage(reason);
     }
   }
 

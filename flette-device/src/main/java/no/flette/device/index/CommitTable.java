@@ -14,7 +14,8 @@ import no.flette.platform.store.KeyValueStore;
 /** Implements {@link CommitStore}. Each checkpoint empties the table, so it is scanned whole. */
 record CommitTable(KeyValueStore store, Transactions transactions) implements CommitStore {
   private static final int PAGE_ROW_COUNT = 1024;
-  private static final byte[] CHECKPOINT_DOTS_KEY = Table.CHECKPOINT_DOTS.getStartKey();
+  private static final byte[] CHECKPOINT_DOTS_KEY = Table.VERIFICATION.getKey("dots");
+  private static final byte[] CHECKED_KEY = Table.VERIFICATION.getKey("checked");
 
   @Override
   public void saveCommit(Dot firstDot, ByteString signedCommit) {
@@ -44,6 +45,17 @@ record CommitTable(KeyValueStore store, Transactions transactions) implements Co
   public DotSet getCheckpointDots() {
     byte[] bytes = LargeValues.getValue(store, CHECKPOINT_DOTS_KEY);
     return RowCodec.parseRow(() -> WireTypes.fromProto(DotSetProto.parseFrom(bytes)));
+  }
+
+  @Override
+  public boolean isIndexChecked() {
+    return store.getValue(CHECKED_KEY) != null;
+  }
+
+  @Override
+  public void markIndexChecked() {
+    store.putValue(CHECKED_KEY, new byte[0]);
+    transactions.markDirty();
   }
 
   private List<byte[]> listKeys(DotSet dots) {

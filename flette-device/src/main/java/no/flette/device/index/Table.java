@@ -27,7 +27,7 @@ enum Table {
   INTENTS('i'),
   OUTBOX('o'),
   SIGNED_COMMITS('l'),
-  CHECKPOINT_DOTS('K'),
+  VERIFICATION('K'),
   SPOOL('s'),
   UNREAD_ROOTS('u');
 

@@ -18,6 +18,7 @@ import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Writes a checkpoint when one is due and no device earlier in the rendezvous order has written it
@@ -166,10 +167,12 @@ public final class CheckpointWriter {
   }
 
   private void retryLater(IOException error) {
-    LOGGER.info(
-        "folder {}: writing a checkpoint failed and will be retried: {}",
-        permissions.getFolderId(),
-        error.getMessage());
+    LOGGER
+        .atLevel(error instanceof StateMismatchException ? Level.ERROR : Level.INFO)
+        .log(
+            "folder {}: writing a checkpoint failed and will be retried: {}",
+            permissions.getFolderId(),
+            error.getMessage());
     failureCount++;
     finishSlot();
   }

@@ -1,12 +1,17 @@
 package no.flette.grid.checkpoint;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.core.Causality;
 import no.flette.core.CheckpointEntry;
@@ -33,6 +38,7 @@ final class LogReplay implements EntryStream {
   static final long WINDOW_BYTES = 24 << 20;
 
   private static final int SLICE_ENTRY_COUNT = 256;
+  private static final int BATCH_RECORD_COUNT = 4096;
   private static final int ENTRY_OVERHEAD_BYTES = 300;
   private static final int INTERVAL_BYTES = 3 * Long.BYTES;
 
@@ -166,11 +172,33 @@ final class LogReplay implements EntryStream {
     return AsyncLoop.repeatStep(scheduler, this::loadPredecessor)
         .thenCompose(_ -> {
           endPath = isPredecessorExhausted ? null : initialStates.states.lastKey();
-          DotSet dots = dotsWithoutSpan.computeUnion(findOverlappingDots());
+          Queue<Span> overlapping = listOverlappingSpans();
           // A segment without a record in the window counts as merged.
-          knowledge = vector.computeDifference(dots);
-          return log.readSegments(dots, this::mergeSegment);
-        })
+          knowledge =
+              vector.computeDifference(dotsWithoutSpan).computeDifference(collectDots(overlapping));
+          return mergeSegments(dotsWithoutSpan)
+              .thenCompose(_ -> AsyncLoop.repeatStep(scheduler, () -> mergeBatch(overlapping)));
+        });
+  }
+
+  /** Reads in path order, so that the segments beyond a shrunken window stay unread. */
+  private CompletableFuture<Boolean> mergeBatch(Queue<Span> overlapping) {
+    List<Span> batch = new ArrayList<>();
+    long recordCount = 0;
+    while (recordCount < BATCH_RECORD_COUNT
+        && !overlapping.isEmpty()
+        && isBeforeEnd(overlapping.element().firstPath())) {
+      batch.add(overlapping.remove());
+      recordCount += batch.getLast().dots().last() - batch.getLast().dots().first() + 1;
+    }
+    return mergeSegments(collectDots(batch)).thenApply(_ -> !batch.isEmpty());
+  }
+
+  private CompletableFuture<Void> mergeSegments(DotSet dots) {
+    if (dots.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return log.readSegments(dots, this::mergeSegment)
         .thenCompose(missing ->
             missing.isEmpty()
                 ? CompletableFuture.completedFuture(null)
@@ -190,10 +218,16 @@ final class LogReplay implements EntryStream {
         });
   }
 
-  private DotSet findOverlappingDots() {
+  private Queue<Span> listOverlappingSpans() {
     spans.removeIf(span -> isBeforeStart(span.lastPath()));
-    return DotSet.ofIntervals(
-        spans.stream().filter(span -> isBeforeEnd(span.firstPath())).map(Span::dots).toList());
+    return spans.stream()
+        .filter(span -> isBeforeEnd(span.firstPath()))
+        .sorted(Comparator.comparing(Span::firstPath, PathKeys::compareInIndexOrder))
+        .collect(Collectors.toCollection(ArrayDeque::new));
+  }
+
+  private static DotSet collectDots(Collection<Span> selected) {
+    return DotSet.ofIntervals(selected.stream().map(Span::dots).toList());
   }
 
   private void mergeSegment(CommittedSegment committed) {

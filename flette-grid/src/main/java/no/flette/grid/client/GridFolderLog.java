@@ -134,13 +134,20 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
     Environment environment = pool.getEnvironment();
     Supplier<DotSet> knowledge = getReader().listener()::getKnowledge;
     StateVerifier verifier = createVerifier();
+    CompletableFuture<Void> upgradeCheck =
+        new UpgradeCheck(
+                environment.scheduler(),
+                getReader().listener().getCommitStore(),
+                () -> awaitBarrier().thenCompose(_ -> verifier.verifyIndex(source)))
+            .startCheck(knowledge.get());
     checkpointWriter =
         new CheckpointWriter(
             environment,
             permissions,
             catalog,
             knowledge,
-            this::awaitBarrier,
+            // The source has one view at a time.
+            () -> upgradeCheck.thenCompose(_ -> awaitBarrier()),
             () -> verifier.verifyIndex(source),
             () ->
                 new CheckpointUpload(pool, identity, permissions, transfer, verifier, source)

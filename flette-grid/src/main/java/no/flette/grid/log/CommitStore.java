@@ -21,4 +21,10 @@ public interface CommitStore {
 
   /** Returns the union of the arguments of {@link #deleteCommits}. */
   DotSet getCheckpointDots();
+
+  /** Returns whether {@link #markIndexChecked} was called since the index was created. */
+  boolean isIndexChecked();
+
+  /** Records that no unverified checkpoint has made the index wrong. */
+  void markIndexChecked();
 }

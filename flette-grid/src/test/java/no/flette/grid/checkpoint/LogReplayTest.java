@@ -68,7 +68,7 @@ class LogReplayTest {
   private final Scheduler scheduler = world.addNode("device").getEnvironment().scheduler();
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<CommittedSegment> log = new ArrayList<>();
-  private int windowCount;
+  private int requestCount;
   private int readCount;
 
   @ParameterizedTest
@@ -96,7 +96,7 @@ class LogReplayTest {
 
     replayLog(predecessor, mergeAll(log).knowledge, 10_000);
 
-    assertThat(windowCount).isGreaterThan(10);
+    assertThat(requestCount).isGreaterThan(10);
     assertThat(readCount).isLessThanOrEqualTo(2 * replayedCount);
   }
 
@@ -169,7 +169,7 @@ class LogReplayTest {
   }
 
   private CompletableFuture<DotSet> readSegments(DotSet dots, Consumer<CommittedSegment> consumer) {
-    windowCount++;
+    requestCount++;
     Collections.shuffle(log, random);
     DotSet missing = dots;
     for (CommittedSegment committed : log) {

@@ -153,6 +153,14 @@ final class TestClient implements FolderLog.Listener, CommitStore {
   }
 
   @Override
+  public boolean isIndexChecked() {
+    return true;
+  }
+
+  @Override
+  public void markIndexChecked() {}
+
+  @Override
   public void onConnectivityChange() {}
 
   void waitUntil(BooleanSupplier condition) {

@@ -63,7 +63,21 @@ class WrongCheckpointScenarioTest extends BaseScenarioTest {
 
     saveOnBetaAlone();
 
+    assertThat(beta.readAllTexts()).as("files after the rebuild").isEqualTo(FILES);
     assertOnOldAndNewDevice(FILES);
+  }
+
+  @Test
+  void wrongIndexOfTheLastReleaseIsRebuiltWithoutAWrite() throws IOException {
+    editIndex(store -> {
+      store.deleteKey(getEntryKey("contract"));
+      store.deleteKey("Kchecked".getBytes(StandardCharsets.UTF_8));
+    });
+    beta.getDisk().deleteFile("contract");
+
+    beta.startProcess();
+
+    waitUntil(() -> containsText(beta, "signed"));
   }
 
   @Test
@@ -107,6 +121,7 @@ class WrongCheckpointScenarioTest extends BaseScenarioTest {
     alpha.awaitAcknowledged();
 
     assertOnOldAndNewDevice(FILES);
+    assertEverywhere(FILES);
   }
 
   /** Release 0.1.0 signed every checkpoint in this way. */
