@@ -57,6 +57,17 @@ class ClusterInitTest {
   }
 
   @Test
+  void expandsALeadingTildeInAPath() {
+    Path expected = Path.of(System.getProperty("user.home"), "missing-flette-home");
+    PrintWriter output = new PrintWriter(errorOutput, true);
+    assertThat(
+            FletteCommand.executeCommand(
+                output, output, "status", "--home", "~/missing-flette-home"))
+        .isNotZero();
+    assertThat(errorOutput.toString()).contains(expected.toString());
+  }
+
+  @Test
   void protectsPrivateKeysAndNeverOverwritesThem() throws IOException {
     assertThat(runInit("--devices 1")).isZero();
     for (String key :
