@@ -4,6 +4,10 @@ package no.flette.core;
 public sealed interface Item {
   /** A regular file. */
   record File(Content content, long modifiedNanos, Permissions permissions) implements Item {
+    public File {
+      permissions = permissions.withoutPartialMark();
+    }
+
     public File(Content content, long modifiedNanos, boolean isExecutable) {
       this(content, modifiedNanos, Permissions.of(isExecutable, false, false));
     }

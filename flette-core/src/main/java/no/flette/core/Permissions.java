@@ -44,6 +44,11 @@ public record Permissions(int bits) {
     return (bits & PARTIAL) != 0;
   }
 
+  /** Returns these flags without {@link #PARTIAL}, which only local state can store. */
+  public Permissions withoutPartialMark() {
+    return isPartial() ? of(bits & ALL_BITS) : this;
+  }
+
   /** Returns whether {@code current} agrees with each flag that this observation recorded. */
   public boolean matchesRecorded(Permissions current) {
     return ((bits ^ current.bits) & (isPartial() ? EXECUTABLE : ALL_BITS)) == 0;

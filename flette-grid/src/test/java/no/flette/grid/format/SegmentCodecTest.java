@@ -12,11 +12,13 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.zip.CRC32C;
+import no.flette.core.Content;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
 import no.flette.core.Lineage;
 import no.flette.core.LogRecord;
+import no.flette.core.Permissions;
 import no.flette.core.Segment;
 import no.flette.grid.proto.RecordProto;
 import no.flette.grid.proto.SegmentProto;
@@ -27,6 +29,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SegmentCodecTest {
   private static final Segment SEGMENT = createSegmentWithAllFields();
   private static final byte[] ENCODED = SegmentCodec.encodeSegment(SEGMENT);
+
+  @Test
+  void encodesAFileThatTheFirstReleaseSpooled() throws FormatException {
+    Item item =
+        new Item.File(
+            Content.EMPTY, 1, Permissions.of(Permissions.PARTIAL | Permissions.EXECUTABLE));
+
+    assertThat(VersionCodec.fromProto(VersionCodec.toProto(item))).isEqualTo(item);
+    assertThat(item.permissions().isExecutable()).isTrue();
+  }
 
   @Test
   void roundTripsAllFields() throws FormatException {
