@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -165,20 +164,14 @@ public final class Device implements DeviceApi, Closeable {
   public CompletableFuture<Void> awaitSynced() {
     // A blocked path that recovers while another folder is awaited is neither complete nor
     // reported.
-    Map<FolderWaits, Long> recoveryCounts = new HashMap<>();
     return Futures.composeCancellable(
-        awaitAllFolders(waits ->
-            Futures.composeCancellable(
-                waits.awaitSynced(),
-                _ -> {
-                  recoveryCounts.put(waits, waits.getInstallRecoveryCount());
-                  return CompletableFuture.completedFuture(null);
-                })),
+        awaitAllFolders(FolderWaits::awaitSynced),
         _ ->
-            recoveryCounts.entrySet().stream()
-                    .allMatch(entry -> entry.getKey().getInstallRecoveryCount() == entry.getValue())
-                ? CompletableFuture.completedFuture(null)
-                : awaitSynced());
+            folders.listOpenFolders().stream()
+                    .map(Folder::awaitStart)
+                    .anyMatch(waits -> waits.isDone() && waits.resultNow().hasResumedInstalls())
+                ? awaitSynced()
+                : awaitAllFolders(FolderWaits::requireSpace));
   }
 
   @Override

@@ -82,8 +82,8 @@ public interface DeviceApi {
 
   /**
    * Completes when every change made before the call is acknowledged, except at paths that can
-   * never be synced. If a read error blocks a path, fails with {@link UnreadableChangesException}
-   * once the other changes are acknowledged. The caller may cancel it.
+   * never be synced. If a read error blocks a path, fails with {@link BlockedPathsException} once
+   * the other changes are acknowledged. The caller may cancel it.
    */
   CompletableFuture<Void> awaitAcknowledged();
 

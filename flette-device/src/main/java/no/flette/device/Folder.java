@@ -20,9 +20,9 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.transfer.FolderTransfers;
 import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
 import no.flette.device.work.QueueBudgets;
-import no.flette.device.work.SwapLocks;
-import no.flette.device.work.WorkTracker;
+import no.flette.device.work.WriteAccess;
 import no.flette.grid.client.GridClient;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.trust.FolderAccess;
@@ -51,6 +51,7 @@ final class Folder implements Closeable {
   private final Selection selection;
   private final MassDeletes massDeletes;
   private final Supplier<Optional<String>> findWriteProblem;
+  private final WriteAccess writeAccess;
   private final FolderIndex index;
   private final CompletableFuture<FolderWaits> started = new CompletableFuture<>();
   private @Nullable FolderSync sync;
@@ -64,7 +65,9 @@ final class Folder implements Closeable {
       Selection selection,
       MassDeletes massDeletes,
       Supplier<Optional<String>> findWriteProblem,
+      WriteAccess writeAccess,
       FolderIndex index) {
+    this.writeAccess = writeAccess;
     this.findWriteProblem = findWriteProblem;
     this.massDeletes = massDeletes;
     this.selection = selection;
@@ -173,13 +176,12 @@ final class Folder implements Closeable {
             new FilterLoader(
                 environment.scheduler(), workingCopy.fileSystem(), index, content, selection),
             privateArea,
-            new SwapLocks(),
+            writeAccess,
             shared.grid().openLog(access.id()),
             content,
             new FolderTransfers(environment, workingCopy, privateArea, content),
             shared.grid().openNotices(access.id()),
-            new WorkTracker(environment.scheduler()),
-            new WorkTracker(environment.scheduler()),
+            new Generations(environment.scheduler()),
             shared.budgets());
     try {
       sync =
@@ -200,7 +202,7 @@ final class Folder implements Closeable {
             shared.grid().openSearch(access.id()),
             sync.createRestorations(),
             massDeletes,
-            sync.getWaits()::awaitReadableSynced);
+            sync.getWaits()::awaitUnblockedSynced);
     if (index.getCount(Counter.UNSETTLED) + index.getCount(Counter.CONFLICTS) == 0) {
       context.transfers().getStager().forgetIdleDownloads();
     }

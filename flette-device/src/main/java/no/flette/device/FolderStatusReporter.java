@@ -2,17 +2,14 @@ package no.flette.device;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import no.flette.device.checkpoint.CheckpointMerger;
+import no.flette.device.engine.DisplacedFileRecovery;
+import no.flette.device.engine.EngineStatus;
 import no.flette.device.filter.FilterLoader;
 import no.flette.device.filter.PathWarning;
 import no.flette.device.index.Counter;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.install.Installer;
-import no.flette.device.publish.Adoption;
-import no.flette.device.publish.ChangeQueue;
-import no.flette.device.publish.OrphanRescuer;
 import no.flette.device.scan.ChangeDetector;
 import no.flette.device.scan.Scanner;
 import no.flette.device.work.BlockedPath;
@@ -24,25 +21,19 @@ final class FolderStatusReporter {
 
   private final FolderContext context;
   private final Scanner scanner;
-  private final ChangeQueue changes;
-  private final Installer installer;
-  private final AdoptionRun adoption;
+  private final EngineStatus engine;
   private final CheckpointMerger merger;
-  private final OrphanRescuer orphans;
+  private final DisplacedFileRecovery orphans;
 
   FolderStatusReporter(
       FolderContext context,
       Scanner scanner,
-      ChangeQueue changes,
-      Installer installer,
-      AdoptionRun adoption,
+      EngineStatus engine,
       CheckpointMerger merger,
-      OrphanRescuer orphans) {
+      DisplacedFileRecovery orphans) {
     this.context = context;
     this.scanner = scanner;
-    this.changes = changes;
-    this.installer = installer;
-    this.adoption = adoption;
+    this.engine = engine;
     this.merger = merger;
     this.orphans = orphans;
   }
@@ -53,7 +44,7 @@ final class FolderStatusReporter {
     FilterLoader filterLoader = context.filterLoader();
     // A selected path may still be in the part of the log that is not merged.
     boolean isLogMerged =
-        adoption.getPhase() == Adoption.Phase.DONE
+        !context.index().getMetadata().isRebuilding()
             && !index.getKnowledge().isEmpty()
             && context.log().getUnmergedRecordCount() + merger.getRemainingEntryCount() == 0;
     List<PathWarning> selectionWarnings =
@@ -64,28 +55,18 @@ final class FolderStatusReporter {
                 context.filter().getProblem(),
                 filterLoader.findDownloadProblem(),
                 filterLoader.findSelectionProblem().filter(_ -> isLogMerged),
-                changes.findProblem(),
+                engine.findWriteProblem(),
                 detector.getPoller().getWatchProblem(),
                 detector.getSideFileState().findWorksharingWarning(),
-                findAdoptionProblem(),
+                findRebuildProblem(),
                 orphans.getProblem())
             .flatMap(Optional::stream)
             .toList();
-    List<BlockedPath> blocked =
-        Stream.of(
-                detector.getProblems().streamBlocked(),
-                changes.getBlocked().streamPaths(),
-                installer.getBlocked().streamPaths())
-            .flatMap(Function.identity())
-            .limit(MAX_REPORTED_PATH_COUNT)
-            .toList();
-    long blockedCount =
-        detector.getProblems().countBlocked()
-            + changes.getBlocked().getCount()
-            + installer.getBlocked().getCount();
+    List<BlockedPath> blocked = streamBlocked().limit(MAX_REPORTED_PATH_COUNT).toList();
+    long blockedCount = detector.getProblems().countBlocked() + engine.getBlockedCount();
     return new DeviceApi.FolderStatus(
-        Math.max(changes.getQueuedCount(), index.getCount(Counter.UNPUBLISHED) - blockedCount),
-        installer.getBacklogCount()
+        Math.max(engine.getQueuedCount(), index.getCount(Counter.UNPUBLISHED) - blockedCount),
+        engine.getInstallCount()
             + context.log().getUnmergedRecordCount()
             + merger.getRemainingEntryCount(),
         index.getCount(Counter.CONFLICTS),
@@ -104,8 +85,17 @@ final class FolderStatusReporter {
             .toList());
   }
 
-  private Optional<String> findAdoptionProblem() {
-    return adoption.getPhase() == Adoption.Phase.DONE
+  List<BlockedPath> listBlocked(BlockedPath.Kind kind) {
+    return streamBlocked().filter(blocked -> blocked.kind() == kind).toList();
+  }
+
+  private Stream<BlockedPath> streamBlocked() {
+    return Stream.concat(
+        scanner.getDetector().getProblems().streamBlocked(), engine.streamBlocked());
+  }
+
+  private Optional<String> findRebuildProblem() {
+    return !context.index().getMetadata().isRebuilding()
         ? Optional.empty()
         : Optional.of(
             "existing files are being compared with the grid; they are published after that");

@@ -3,49 +3,35 @@ package no.flette.device;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import no.flette.core.DotSet;
-import no.flette.core.Hash;
-import no.flette.device.filter.FilterLoader;
-import no.flette.device.filter.PathFilter;
-import no.flette.device.index.Entry;
-import no.flette.device.index.Snapshot;
-import no.flette.device.install.Installer;
-import no.flette.device.install.Restorations;
+import no.flette.device.engine.DisplacedFileRecovery;
+import no.flette.device.engine.FolderEngine;
+import no.flette.device.engine.Restorations;
 import no.flette.device.publish.Activity;
-import no.flette.device.publish.Adoption;
-import no.flette.device.publish.ChangeQueue;
-import no.flette.device.publish.OrphanRescuer;
-import no.flette.device.publish.Spool;
+import no.flette.device.rebuild.Rebuild;
+import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.scan.ChangeMonitor;
-import no.flette.device.scan.Scanner;
 import no.flette.device.transfer.TransferSlots;
+import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.WorkToken;
+import no.flette.device.work.Generations;
+import no.flette.device.work.ScanQueue;
 import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.grid.history.LogSearch;
 import no.flette.platform.Lane;
-import org.jspecify.annotations.Nullable;
 
-/** One running folder: connects the log, the index, and the publishing and installing sides. */
+/** One running folder: connects its scanner, its log and its engine. */
 final class FolderSync implements Closeable {
   private final FolderContext context;
-  private final Spool spool;
-  private final ChangeQueue changes;
-  private final Installer installer;
+  private final ScanQueue scans;
+  private final FolderEngine engine;
   private final ChangeMonitor monitor;
-  private final Scanner scanner;
-  private final AdoptionRun adoption;
-  private final FilterLoader filterLoader;
+  private final IndexRebuild rebuild;
   private final LogReceiver receiver;
   private final FolderWaits waits;
   private final FolderStatusReporter statusReporter;
-  private final OrphanRescuer orphans;
 
   /** Completes once every file that predates the index is matched, queued or reported. */
-  private final CompletableFuture<Void> adopted;
-
-  /** Completes once the log is followed. */
-  private final CompletableFuture<Void> subscribed = new CompletableFuture<>();
+  private final CompletableFuture<Void> recovered;
 
   FolderSync(
       FolderContext context,
@@ -53,42 +39,41 @@ final class FolderSync implements Closeable {
       TransferSlots uploadSlots,
       TransferSlots downloadSlots)
       throws IOException {
+    Rebuild rebuildState = Rebuild.loadState(context.index(), context.environment().clock());
     this.context = context;
-    this.filterLoader = context.filterLoader();
-    this.spool = new Spool(context);
-    this.changes = new ChangeQueue(context, uploadSlots, spool, new ChangeListener());
-    this.installer = new Installer(context, downloadSlots, new InstallerView());
-    this.monitor =
-        new ChangeMonitor(context, changes, installer::retryDirectory, filterLoader::reloadRules);
-    this.scanner = monitor.getScanner();
-    this.adoption =
-        new AdoptionRun(
-            context,
-            changes,
-            installer,
-            scanner,
-            search,
-            this::followLog,
-            filterLoader::reloadRules);
-    this.orphans = new OrphanRescuer(context, spool, changes);
-    this.adopted = adoption.awaitAdopted().thenCompose(_ -> orphans.rescueSaves());
-    this.receiver = new LogReceiver(context, changes, installer, adoption);
-    this.waits =
-        new FolderWaits(context, monitor, changes, installer, adoption, adopted, subscribed);
+    this.scans = new ScanQueue(context);
+    this.engine = new FolderEngine(context, scans, rebuildState, uploadSlots, downloadSlots);
+    this.monitor = new ChangeMonitor(context, engine, scans);
+    this.receiver = new LogReceiver(context, engine, rebuildState.replay());
+    DisplacedFileRecovery displacedFiles = engine.createDisplacedFileRecovery();
     this.statusReporter =
         new FolderStatusReporter(
-            context, scanner, changes, installer, adoption, receiver.getMerger(), orphans);
+            context,
+            monitor.getScanner(),
+            engine.getStatus(),
+            receiver.getMerger(),
+            displacedFiles);
+    this.rebuild =
+        new IndexRebuild(
+            context,
+            rebuildState,
+            engine,
+            scans,
+            search,
+            () -> statusReporter.listBlocked(BlockedPath.Kind.UNSAVED));
+    this.recovered = rebuild.awaitRebuilt().thenCompose(_ -> displacedFiles.recoverSaves());
+    this.waits = new FolderWaits(context, monitor, engine, rebuild, statusReporter, recovered);
   }
 
   void startSync() {
-    filterLoader.startLoading(this::applyIgnoreRules);
-    // A new index reads the log from its beginning. Installing those intermediate states would
-    // bring back files that this working copy has long replaced or deleted.
-    installer.setPaused(adoption.getPhase() != Adoption.Phase.DONE);
-    installer.startInstalls();
-    scanner.scanAll();
-    context.getScheduler().observeFuture(adopted, _ -> {});
-    adoption.startAdoption();
+    context.filterLoader().startLoading(this::applyFilter);
+    context.log().subscribeToFeeds(receiver);
+    engine.resumeWork();
+    context.log().startMaintenance(new IndexSource());
+    scans.scanAll();
+    context.writeAccess().startTracking(context.generations(), monitor::flushEvents);
+    context.getScheduler().observeFuture(recovered, _ -> {});
+    rebuild.startRebuild();
   }
 
   DeviceApi.FolderStatus getStatus() {
@@ -96,7 +81,7 @@ final class FolderSync implements Closeable {
   }
 
   Activity getActivity() {
-    return changes.getActivity();
+    return engine.getStatus().getActivity();
   }
 
   FolderWaits getWaits() {
@@ -104,29 +89,27 @@ final class FolderSync implements Closeable {
   }
 
   Restorations createRestorations() {
-    return installer.createRestorations();
+    return engine.getCommands().createRestorations();
   }
 
   CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
-    return installer.resolveConflict(path, keepPath);
+    return engine.getCommands().resolveConflict(path, keepPath);
   }
 
   @Override
   public void close() throws IOException {
-    adoption.syncBeforeClose();
+    rebuild.syncBeforeClose();
     monitor.close();
   }
 
-  private void followLog() {
-    context.log().subscribeToFeeds(receiver);
-    changes.loadChanges();
-    context.log().startMaintenance(new IndexSource());
-    subscribed.complete(null);
-  }
-
-  private void applyIgnoreRules() {
-    scanner.scanAll();
-    installer.requestAll();
+  private void applyFilter(boolean hasNewRules) {
+    engine.endWaits(WaitCondition.IGNORE_RULES);
+    if (hasNewRules) {
+      rebuild.reportNewRules();
+      // Waits must cover the paths that the old rules blocked.
+      scans.scanTree("", Lane.BULK, Generations.OLDEST);
+      engine.requestSweep(Generations.OLDEST);
+    }
   }
 
   private final class IndexSource implements CheckpointSource {
@@ -137,102 +120,12 @@ final class FolderSync implements Closeable {
 
     @Override
     public CompletableFuture<Void> awaitCommits() {
-      return changes.awaitCommits();
+      return context.generations().awaitWork(Generations.Kind.ACKNOWLEDGEMENT);
     }
 
     @Override
     public void reportDamage(String reason) {
       context.index().reportDamage(reason);
-    }
-  }
-
-  private final class ChangeListener implements ChangeQueue.Listener {
-    @Override
-    public void onPathReleased(String path, Lane lane) {
-      if (path.equals(PathFilter.IGNORE_FILE_PATH)) {
-        filterLoader.reloadRules();
-      }
-      adoption.matchPath(path);
-      installer.requestInstall(path, lane);
-    }
-
-    @Override
-    public void onRescanNeeded(String path, Lane lane, WorkToken token) {
-      scanner.scanPath(path, lane, token);
-    }
-
-    @Override
-    public void onRootMissing(IOException error) {
-      scanner.reportRootProblem(error);
-    }
-
-    @Override
-    public void onCapacityAvailable() {
-      scanner.resumeScans();
-    }
-
-    @Override
-    public CompletableFuture<Void> awaitBulkCaptures() {
-      return adoption.awaitHashingAllowed(receiver.getMerger().awaitIdle());
-    }
-
-    @Override
-    public boolean isScanning() {
-      return scanner.hasPendingListings();
-    }
-
-    @Override
-    public Adoption.Phase getAdoptionPhase(String path) {
-      return adoption.getPhase(path);
-    }
-  }
-
-  private final class InstallerView implements Installer.LocalChanges {
-    @Override
-    public boolean containsPath(String path) {
-      return changes.containsPath(path);
-    }
-
-    @Override
-    public boolean isModified(String path) {
-      return changes.isModified(path);
-    }
-
-    @Override
-    public @Nullable Hash findModifiedHash(String path) {
-      return changes.findModifiedHash(path);
-    }
-
-    @Override
-    public void rescanPath(String path, Lane lane, WorkToken token) {
-      scanner.scanPath(path, lane, token);
-    }
-
-    @Override
-    public Entry hideReplayedVersions(Entry entry) {
-      return adoption.hideReplayedVersions(entry);
-    }
-
-    @Override
-    public void promoteCapture(String path) {
-      changes.promoteCapture(path);
-    }
-
-    @Override
-    public void requestCapture(String path) {
-      changes.addChange(path);
-    }
-
-    @Override
-    public void onDirectoryInstalled(String path) {
-      scanner.addInstalledTree(path);
-    }
-
-    @Override
-    public void rescueDisplacedFile(
-        String path, String displacedPath, Snapshot snapshot, DotSet base) {
-      spool.addRescued(path, displacedPath, snapshot, base);
-      changes.addChange(path);
     }
   }
 }

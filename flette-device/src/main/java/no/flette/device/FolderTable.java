@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,7 @@ import no.flette.device.filter.Selection;
 import no.flette.device.history.MassDeletes;
 import no.flette.device.index.DamagedStores;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.work.WriteAccess;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
@@ -32,6 +34,7 @@ final class FolderTable {
   private final Map<String, Folder> openFolders = new TreeMap<>();
   private final Map<String, PendingFolder> pendingFolders = new TreeMap<>();
   private final Map<String, FolderAccess> accessByName = new TreeMap<>();
+  private final Map<String, WriteAccess> writeAccessByName = new TreeMap<>();
 
   private @Nullable String suspensionReason;
 
@@ -78,6 +81,8 @@ final class FolderTable {
     if (openFolders.containsKey(name) || pendingFolders.containsKey(name)) {
       throw new IOException("this device already has folder '" + name + "'");
     }
+    writeAccessByName.put(name, new WriteAccess(shared.environment().scheduler(), settings, name));
+    updateWriteAccess();
     PendingFolder folder = new PendingFolder(root, selection, new CompletableFuture<>());
     FolderAccess access = accessByName.get(name);
     if (access == null || suspensionReason != null) {
@@ -142,6 +147,14 @@ final class FolderTable {
         }
       }
     }
+    updateWriteAccess();
+  }
+
+  private void updateWriteAccess() {
+    writeAccessByName.forEach((name, writeAccess) -> {
+      FolderAccess access = accessByName.get(name);
+      writeAccess.setGranted(access != null && access.canWrite());
+    });
   }
 
   private void openFolder(FolderAccess access, PendingFolder pending) throws IOException {
@@ -166,6 +179,7 @@ final class FolderTable {
             pending.selection(),
             massDeletes,
             () -> findWriteProblem(access.name()),
+            Objects.requireNonNull(writeAccessByName.get(access.name())),
             index);
     openFolders.put(access.name(), folder);
     folder.openFolder();

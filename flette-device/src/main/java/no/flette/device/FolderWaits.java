@@ -1,104 +1,87 @@
 package no.flette.device;
 
+import static no.flette.device.work.Generations.Kind.ACKNOWLEDGEMENT;
+import static no.flette.device.work.Generations.Kind.INSTALLATION;
+import static no.flette.device.work.Generations.Kind.PUBLICATION;
+import static no.flette.platform.Futures.composeCancellable;
+
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import no.flette.device.install.Installer;
-import no.flette.device.publish.ChangeQueue;
+import no.flette.device.engine.FolderEngine;
 import no.flette.device.scan.ChangeMonitor;
 import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Futures;
 
-/** The waits until a running folder is acknowledged or in sync. */
-final class FolderWaits {
-  private final FolderContext context;
-  private final ChangeMonitor monitor;
-  private final ChangeQueue changes;
-  private final Installer installer;
-  private final AdoptionRun adoption;
-  private final CompletableFuture<Void> adopted;
-  private final CompletableFuture<Void> subscribed;
-
-  FolderWaits(
-      FolderContext context,
-      ChangeMonitor monitor,
-      ChangeQueue changes,
-      Installer installer,
-      AdoptionRun adoption,
-      CompletableFuture<Void> adopted,
-      CompletableFuture<Void> subscribed) {
-    this.context = context;
-    this.monitor = monitor;
-    this.changes = changes;
-    this.installer = installer;
-    this.adoption = adoption;
-    this.adopted = adopted;
-    this.subscribed = subscribed;
-  }
-
+/** The waits until a running folder is acknowledged or in sync. The caller may cancel each. */
+record FolderWaits(
+    FolderContext context,
+    ChangeMonitor monitor,
+    FolderEngine engine,
+    IndexRebuild rebuild,
+    FolderStatusReporter status,
+    CompletableFuture<Void> recovered) {
   CompletableFuture<Void> awaitFirstScan() {
     return monitor.getScanner().awaitFirstScan();
   }
 
-  /** Cancelling the result withdraws its waiter. */
   CompletableFuture<Void> awaitAcknowledged() {
-    return Futures.composeCancellable(awaitReadableChanges(), this::requireNoUnreadable);
+    return composeCancellable(awaitUnblockedChanges(), this::requireNone);
   }
 
-  /** Cancelling the result withdraws its waiters and its barrier. */
   CompletableFuture<Void> awaitSynced() {
-    return Futures.composeCancellable(awaitReadableSynced(), this::requireNoUnreadable);
+    return composeCancellable(awaitUnblockedSynced(), this::requireNone);
   }
 
-  /** Like {@link #awaitSynced}, but returns the unreadable local paths instead of failing. */
-  CompletableFuture<List<BlockedPath>> awaitReadableSynced() {
-    CompletableFuture<Void> barrier =
-        Futures.composeCancellable(subscribed.copy(), _ -> context.log().awaitBarrier());
-    CompletableFuture<List<BlockedPath>> unreadable = awaitReadableChanges();
+  /** Fails if versions are missing because the disk is full. */
+  CompletableFuture<Void> requireSpace() {
+    return requireNone(status.listBlocked(BlockedPath.Kind.NO_SPACE));
+  }
+
+  /** Like {@link #awaitSynced}, but returns the blocked local changes instead of failing. */
+  CompletableFuture<List<BlockedPath>> awaitUnblockedSynced() {
+    CompletableFuture<List<BlockedPath>> unsaved = awaitUnblockedChanges();
     CompletableFuture<Void> acknowledged =
-        Futures.composeCancellable(unreadable, _ -> CompletableFuture.completedFuture(null));
-    return Futures.composeCancellable(
+        composeCancellable(unsaved, _ -> CompletableFuture.completedFuture(null));
+    CompletableFuture<Void> barrier =
+        composeCancellable(recovered.copy(), _ -> context.log().awaitBarrier());
+    return composeCancellable(
         Futures.awaitAll(List.of(barrier, acknowledged)),
         _ -> {
           context.filterLoader().retryRules();
-          installer.retryAll();
-          return Futures.composeCancellable(awaitInstalls(), _ -> unreadable);
+          engine.retryInstalls();
+          return composeCancellable(context.generations().awaitWork(INSTALLATION), _ -> unsaved);
         });
   }
 
-  /** Returns how many times a blocked install has been unblocked. */
-  long getInstallRecoveryCount() {
-    return installer.getBlocked().getRecoveryCount();
+  /** Returns whether an install that a completed wait found blocked is now in progress. */
+  boolean hasResumedInstalls() {
+    return context.generations().hasResumedWork(INSTALLATION);
   }
 
-  private CompletableFuture<List<BlockedPath>> awaitReadableChanges() {
-    return Futures.composeCancellable(
-        adopted.thenCompose(_ -> monitor.flushEvents()),
+  private CompletableFuture<List<BlockedPath>> awaitUnblockedChanges() {
+    CompletableFuture<Void> matched =
+        recovered
+            .thenCompose(_ -> monitor.flushEvents())
+            .thenCompose(_ -> {
+              context.filterLoader().retryRules();
+              engine.retryChanges();
+              return rebuild.awaitRound();
+            });
+    return composeCancellable(
+        composeCancellable(matched, _ -> context.generations().awaitWork(PUBLICATION)),
         _ -> {
-          context.filterLoader().retryRules();
-          changes.retryWaiting();
-          return new UnreadablePaths(changes, monitor.getScanner())
-              .awaitWork(() ->
-                  Futures.composeCancellable(
-                      adoption.awaitLateMatching(), _ -> changes.awaitAcknowledged()));
+          // At this instant every earlier change is either committed or blocked.
+          List<BlockedPath> unsaved = status.listBlocked(BlockedPath.Kind.UNSAVED);
+          return composeCancellable(
+              context.generations().awaitWork(ACKNOWLEDGEMENT),
+              _ -> CompletableFuture.completedFuture(unsaved));
         });
   }
 
-  /** Repeats after a recovery, like {@link UnreadablePaths#awaitWork}. */
-  private CompletableFuture<Void> awaitInstalls() {
-    long recoveryCount = installer.getBlocked().getRecoveryCount();
-    return Futures.composeCancellable(
-        context.remoteWork().awaitOpenTokens(),
-        _ ->
-            installer.getBlocked().getRecoveryCount() != recoveryCount
-                ? awaitInstalls()
-                : CompletableFuture.completedFuture(null));
-  }
-
-  private CompletableFuture<Void> requireNoUnreadable(List<BlockedPath> unreadable) {
-    return unreadable.isEmpty()
+  private CompletableFuture<Void> requireNone(List<BlockedPath> blocked) {
+    return blocked.isEmpty()
         ? CompletableFuture.completedFuture(null)
-        : CompletableFuture.failedFuture(
-            new UnreadableChangesException(context.folderName(), unreadable));
+        : CompletableFuture.failedFuture(new BlockedPathsException(context.folderName(), blocked));
   }
 }

@@ -8,12 +8,11 @@ import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.core.Segment;
 import no.flette.device.checkpoint.CheckpointMerger;
+import no.flette.device.engine.FolderEngine;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.install.Installer;
-import no.flette.device.publish.ChangeQueue;
+import no.flette.device.rebuild.LogReplay;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
-import no.flette.device.work.WorkToken;
 import no.flette.grid.checkpoint.CheckpointReader;
 import no.flette.grid.log.CommitStore;
 import no.flette.grid.log.FolderLog;
@@ -22,22 +21,19 @@ import no.flette.platform.Lane;
 /** Merges the log's segments and checkpoints into the index, and requests their installs. */
 final class LogReceiver implements FolderLog.Listener {
   private final FolderContext context;
-  private final ChangeQueue changes;
-  private final Installer installer;
-  private final AdoptionRun adoption;
+  private final FolderEngine engine;
+  private final LogReplay replay;
   private final FolderIndex index;
   private final PostponedInstalls postponed;
   private final CheckpointMerger merger;
 
-  LogReceiver(
-      FolderContext context, ChangeQueue changes, Installer installer, AdoptionRun adoption) {
+  LogReceiver(FolderContext context, FolderEngine engine, LogReplay replay) {
     this.context = context;
-    this.changes = changes;
-    this.installer = installer;
-    this.adoption = adoption;
+    this.engine = engine;
+    this.replay = replay;
     this.index = context.index();
-    this.postponed = new PostponedInstalls(context, installer);
-    this.merger = new CheckpointMerger(context, adoption::matchEntry, this::installCheckpoint);
+    this.postponed = new PostponedInstalls(context, engine);
+    this.merger = new CheckpointMerger(context, this::installCheckpoint);
   }
 
   @Override
@@ -52,17 +48,17 @@ final class LogReceiver implements FolderLog.Listener {
       return;
     }
     boolean isSave = !committed.isImport();
-    boolean isUrgent = isSave && (isLive || installer.hasSpareInteractiveCapacity());
-    adoption.matchSegment(committed, isSave ? Lane.INTERACTIVE : Lane.BULK, isLive);
+    boolean isUrgent = isSave && (isLive || engine.hasSpareInteractiveCapacity());
+    replay.addSegment(segment, isLive);
     if (!isSave && !isLive && postponed.tryPostpone(segment)) {
       index.mergeSegment(committed, _ -> {});
       context.filterLoader().refreshRules();
       return;
     }
     index.mergeSegment(
-        committed, path -> installer.requestInstall(path, isUrgent ? Lane.INTERACTIVE : Lane.BULK));
+        committed, path -> engine.requestInstall(path, isUrgent ? Lane.INTERACTIVE : Lane.BULK));
     context.filterLoader().refreshRules();
-    installer.linkRenames(segment);
+    engine.linkRenames(segment);
     segment.records().forEach(record -> SaveTrace.MERGED.recordStage(context, record.path()));
   }
 
@@ -93,8 +89,8 @@ final class LogReceiver implements FolderLog.Listener {
 
   @Override
   public void onConnectivityChange() {
-    changes.retryWaiting();
-    installer.retryAll();
+    engine.retryChanges();
+    engine.retryInstalls();
   }
 
   CheckpointMerger getMerger() {
@@ -104,11 +100,9 @@ final class LogReceiver implements FolderLog.Listener {
   private void installCheckpoint(List<String> savedPaths) {
     context.filterLoader().refreshRules();
     for (String path : savedPaths) {
-      Lane lane = installer.hasSpareInteractiveCapacity() ? Lane.INTERACTIVE : Lane.BULK;
-      installer.requestInstall(path, lane);
-      adoption.addMergedSave(path);
+      Lane lane = engine.hasSpareInteractiveCapacity() ? Lane.INTERACTIVE : Lane.BULK;
+      engine.requestInstall(path, lane);
     }
-    WorkToken token = context.remoteWork().openToken();
-    context.budgets().merges().finishMerge(() -> installer.requestAll(token));
+    postponed.sweepAfterMerges();
   }
 }

@@ -2,9 +2,9 @@ package no.flette.device;
 
 import java.time.Duration;
 import no.flette.core.Segment;
-import no.flette.device.install.Installer;
+import no.flette.device.engine.FolderEngine;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.WorkToken;
+import no.flette.device.work.Generations;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +17,13 @@ final class PostponedInstalls {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
   private final FolderContext context;
-  private final Installer installer;
-  private @Nullable WorkToken token;
+  private final FolderEngine engine;
+  private long generation = Generations.NONE;
   private Scheduler.@Nullable Timer timer;
 
-  PostponedInstalls(FolderContext context, Installer installer) {
+  PostponedInstalls(FolderContext context, FolderEngine engine) {
     this.context = context;
-    this.installer = installer;
+    this.engine = engine;
   }
 
   /**
@@ -42,19 +42,35 @@ final class PostponedInstalls {
       timer.cancel();
     }
     timer = context.getScheduler().scheduleTask(STALL_TIMEOUT, this::startSweep);
-    // The token keeps a wait for the folder's sync open until the sweep ends.
-    if (token == null) {
-      token = context.remoteWork().openToken();
+    // A wait for the folder's sync must cover the sweep.
+    if (generation == Generations.NONE) {
+      generation = context.getGeneration();
+      context.generations().addWork(Generations.Kind.INSTALLATION, generation);
       context.budgets().merges().startMerge();
     }
     return true;
   }
 
+  /** Ends a checkpoint merge, whose changes a sweep installs once no folder is merging. */
+  void sweepAfterMerges() {
+    context.generations().addWork(Generations.Kind.INSTALLATION, context.getGeneration());
+    finishMerge(context.getGeneration());
+  }
+
   private void startSweep() {
-    WorkToken held = token;
-    if (held != null) {
-      token = null;
-      context.budgets().merges().finishMerge(() -> installer.requestAll(held));
+    if (generation != Generations.NONE) {
+      finishMerge(generation);
+      generation = Generations.NONE;
     }
+  }
+
+  private void finishMerge(long heldGeneration) {
+    context
+        .budgets()
+        .merges()
+        .finishMerge(() -> {
+          engine.requestSweep(heldGeneration);
+          context.generations().removeWork(Generations.Kind.INSTALLATION, heldGeneration);
+        });
   }
 }

@@ -43,7 +43,7 @@ public final class CheckpointMerger {
   private final Scheduler scheduler;
   private final FolderIndex index;
   private final StagedCheckpoint staged;
-  private final Consumer<CheckpointEntry> onEntry;
+
   private final Consumer<List<String>> onMerged;
 
   // The progress of the latest download, which a retry of the same checkpoint continues.
@@ -56,18 +56,16 @@ public final class CheckpointMerger {
   /**
    * Creates an idle merger.
    *
-   * @param onEntry receives each entry of a checkpoint before it is merged
    * @param onMerged receives the paths of the {@link MergedSaves} after each merge, and must finish
    *     it in the {@code MergeGate}. Installing during the application would compete with it for
    *     the event loop, and so prolong the time in which nothing is sealed.
    */
-  public CheckpointMerger(
-      FolderContext context, Consumer<CheckpointEntry> onEntry, Consumer<List<String>> onMerged) {
+  public CheckpointMerger(FolderContext context, Consumer<List<String>> onMerged) {
     this.context = context;
     this.scheduler = context.getScheduler();
     this.index = context.index();
     this.staged = index.getStagedCheckpoint();
-    this.onEntry = onEntry;
+
     this.onMerged = onMerged;
   }
 
@@ -236,9 +234,7 @@ public final class CheckpointMerger {
     }
 
     private void mergePath(String path, @Nullable CheckpointEntry entry) {
-      if (entry != null) {
-        onEntry.accept(entry);
-      }
+
       PathState local = index.getHomeState(path);
       PathState merged =
           index.mergeCheckpointEntry(

@@ -21,12 +21,12 @@ final class MergedSaves {
   private static final int MAX_SEGMENT_COUNT = 8192;
   private static final int MAX_PATH_COUNT = 4096;
 
-  private record SegmentKey(long timeMillis, long replicaId) {}
+  private record SegmentKey(long timeSeconds, long replicaId) {}
 
   /** Newest first. A segment with too many paths keeps an empty list. */
   private final NavigableMap<SegmentKey, List<String>> pathsBySegment =
       new TreeMap<>(
-          Comparator.comparingLong(SegmentKey::timeMillis)
+          Comparator.comparingLong(SegmentKey::timeSeconds)
               .thenComparingLong(SegmentKey::replicaId)
               .reversed());
 
@@ -44,7 +44,7 @@ final class MergedSaves {
             .findFirst()
             .orElseThrow()
             .getPath();
-    SegmentKey key = new SegmentKey(version.timeMillis(), version.dot().replicaId());
+    SegmentKey key = new SegmentKey(version.timeMillis() / 1000, version.dot().replicaId());
     List<String> paths = pathsBySegment.get(key);
     if (paths == null) {
       pathsBySegment.put(key, new ArrayList<>(List.of(path)));

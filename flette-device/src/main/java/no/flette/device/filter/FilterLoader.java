@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.Version;
@@ -37,7 +38,7 @@ public final class FilterLoader {
   private final IgnoreFileVersions versions;
 
   private PathFilter filter;
-  private Runnable onChange = () -> {};
+  private Consumer<Boolean> onChange = _ -> {};
   private Entry loadedEntry = Entry.ofEmpty(IGNORE_FILE_PATH);
 
   /** The file on disk and, while that is invalid, its last valid content. */
@@ -68,8 +69,11 @@ public final class FilterLoader {
     return filter;
   }
 
-  /** Loads the first filter. {@code listener} runs whenever a later one has other rules. */
-  public void startLoading(Runnable listener) {
+  /**
+   * Loads the first filter. {@code listener} runs when a later one may release paths, and receives
+   * whether it has other rules.
+   */
+  public void startLoading(Consumer<Boolean> listener) {
     reloadRules();
     onChange = listener;
   }
@@ -108,8 +112,9 @@ public final class FilterLoader {
             reloadRules();
           });
     }
-    if (!filter.hasRulesOf(previous)) {
-      onChange.run();
+    boolean hasNewRules = !filter.hasRulesOf(previous);
+    if (hasNewRules || previous.isAwaitingRules()) {
+      onChange.accept(hasNewRules);
     }
   }
 

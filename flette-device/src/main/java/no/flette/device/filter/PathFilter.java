@@ -118,14 +118,6 @@ public final class PathFilter {
     return getTier(path, false) == Tier.LOCK;
   }
 
-  /** Returns why a local path that is not indexed, and not ignored, must not be published. */
-  public Optional<String> findPublishProblem(String path, boolean isDirectory) {
-    if (classifyPath(path, isDirectory) == Verdict.UNSELECTED) {
-      return Optional.of("the path is outside this device's selection, so it is not synced");
-    }
-    return path.equals(IGNORE_FILE_PATH) ? Optional.empty() : getProblem();
-  }
-
   /** Returns the fault in the ignore file. New files wait, since it may be meant to cover them. */
   public Optional<String> getProblem() {
     return ignoreFiles.stream()

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import no.flette.core.CommittedSegment;
 import no.flette.core.LogRecord;
@@ -77,7 +78,9 @@ public final class MassDeletes {
     if (deleteCount <= 0) {
       return;
     }
-    long timeMillis = deletes.getFirst().timeMillis();
+    LongSummaryStatistics times =
+        deletes.stream().mapToLong(LogRecord::timeMillis).summaryStatistics();
+    long timeMillis = times.getMin();
     DeleteBurstProto previous = burstsByDevice.get(committed.author());
     if (previous == null
         || timeMillis - previous.getLastMillis() > MAX_BURST_GAP.toMillis()
@@ -101,7 +104,7 @@ public final class MassDeletes {
             .setDirectory(directory)
             .setDeleteCount(previous.getDeleteCount() + deleteCount)
             .setFirstMillis(Math.min(previous.getFirstMillis(), timeMillis))
-            .setLastMillis(Math.max(previous.getLastMillis(), timeMillis))
+            .setLastMillis(Math.max(previous.getLastMillis(), times.getMax()))
             .build();
     burstsByDevice.put(committed.author(), burst);
     if (burst.getDeleteCount() >= MIN_DELETE_COUNT && !isExpired(burst)) {

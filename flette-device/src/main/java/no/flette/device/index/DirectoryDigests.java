@@ -74,7 +74,9 @@ public final class DirectoryDigests {
     }
     String diskName = Objects.requireNonNullElse(local.diskName(), PathKeys.getName(path));
     long hash = hashChild(diskName, local.snapshot().stat());
-    return local.isUnpublished() || local.snapshot().isRacy() ? mixField(hash, 1) : hash;
+    return local.isUnpublished() || local.isRemoved() || local.snapshot().isRacy()
+        ? mixField(hash, 1)
+        : hash;
   }
 
   private static int encodeType(FileStat stat) {

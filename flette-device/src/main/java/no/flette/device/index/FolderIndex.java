@@ -45,7 +45,7 @@ public final class FolderIndex implements FolderState, Closeable {
   private final Journal journal;
   private final PendingSets pendingSets;
   private final StagedCheckpoint stagedCheckpoint;
-  private final UnexplainedCopies unexplainedCopies;
+  private final UnmatchedCopies unmatchedCopies;
   private final DirectoryDigests digests;
   private BiConsumer<Entry, Entry> localObserver = (_, _) -> {};
   private @Nullable IndexView view;
@@ -61,7 +61,7 @@ public final class FolderIndex implements FolderState, Closeable {
     this.homeStates = new HomeStates(entries);
     this.vacatedPaths = new VacatedPaths(store, transactions);
     this.journal = new Journal(store, transactions);
-    this.unexplainedCopies = new UnexplainedCopies(store);
+    this.unmatchedCopies = new UnmatchedCopies(store);
     this.metadata = new IndexMetadata(store, transactions);
     this.knowledgeTable = new KnowledgeTable(store, transactions);
     this.stagedCheckpoint = new StagedCheckpoint(store, transactions);
@@ -78,9 +78,9 @@ public final class FolderIndex implements FolderState, Closeable {
     localObserver = observer;
   }
 
-  /** Returns whether {@code directory} has an unexplained file that is named like a copy. */
-  public boolean hasUnexplainedCopy(String directory) {
-    return unexplainedCopies.containsDirectory(directory);
+  /** Returns whether {@code directory} has an unmatched file that is named like a copy. */
+  public boolean hasUnmatchedCopy(String directory) {
+    return unmatchedCopies.containsDirectory(directory);
   }
 
   /** Saves the lookups of {@code current}, which the caller has listed since the last write. */
@@ -278,7 +278,7 @@ public final class FolderIndex implements FolderState, Closeable {
           changed.withSourcePaths(sourcePaths.stream().filter(homeStates::hasLocalFile).toList());
     }
     putEntry(entry, changed, _ -> {});
-    unexplainedCopies.updatePath(entry, changed);
+    unmatchedCopies.updatePath(entry, changed);
     digests.replaceLocal(path, entry.local(), local);
     localObserver.accept(entry, changed);
     if (oldCopy != null) {
@@ -315,7 +315,7 @@ public final class FolderIndex implements FolderState, Closeable {
         .filter(table -> table != Table.OUTBOX)
         .forEach(table -> table.clearRows(store));
     stagedCheckpoint.endMerge();
-    unexplainedCopies.clearCopies();
+    unmatchedCopies.clearCopies();
     knowledgeTable.clearCache();
     metadata.resetValues();
   }

@@ -21,7 +21,7 @@ public final class IndexMetadata {
   private long shownLogSize = UNKNOWN_SIZE;
   private List<String> rootMarkers = List.of();
   private @Nullable RootIdentity rootIdentity;
-  private boolean isAdopting = true;
+  private boolean isRebuilding = true;
   private boolean isHashing = true;
 
   IndexMetadata(KeyValueStore store, Transactions transactions) throws IOException {
@@ -38,7 +38,7 @@ public final class IndexMetadata {
             new RootIdentity(
                 identity.getInode(), identity.getChangeNanos(), identity.getBirthNanos());
       }
-      isAdopting = metadata.getIsAdopting();
+      isRebuilding = metadata.getIsAdopting();
       isHashing = metadata.getIsHashing();
       shownLogSize = metadata.getShownLogSize();
       COUNTERS.forEach(
@@ -79,8 +79,8 @@ public final class IndexMetadata {
   }
 
   /** Returns whether files that predate this index are still being matched against the grid. */
-  public boolean isAdopting() {
-    return isAdopting;
+  public boolean isRebuilding() {
+    return isRebuilding;
   }
 
   /** Returns whether some files that predate this index may not be in it yet. */
@@ -93,8 +93,8 @@ public final class IndexMetadata {
     transactions.markDirty();
   }
 
-  public void finishAdoption() {
-    isAdopting = false;
+  public void finishRebuild() {
+    isRebuilding = false;
     transactions.markDirty();
   }
 
@@ -115,7 +115,7 @@ public final class IndexMetadata {
     counts.clear();
     rootIdentity = null;
     shownLogSize = UNKNOWN_SIZE;
-    isAdopting = true;
+    isRebuilding = true;
     isHashing = true;
     setRootMarkers(List.of());
   }
@@ -125,7 +125,7 @@ public final class IndexMetadata {
         MetadataProto.newBuilder()
             .setFormatVersion(IndexMigration.FORMAT_VERSION)
             .addAllRootMarkers(rootMarkers)
-            .setIsAdopting(isAdopting)
+            .setIsAdopting(isRebuilding)
             .setIsHashing(isHashing)
             .setShownLogSize(shownLogSize);
     if (rootIdentity != null) {

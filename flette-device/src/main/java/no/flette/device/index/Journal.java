@@ -1,7 +1,7 @@
 package no.flette.device.index;
 
+import java.nio.ByteBuffer;
 import java.util.List;
-import no.flette.core.PathKeys;
 import no.flette.device.proto.OutboxCommitProto;
 import no.flette.platform.store.KeyValueStore;
 
@@ -10,6 +10,15 @@ import no.flette.platform.store.KeyValueStore;
  * adoption could not read.
  */
 public final class Journal {
+  /**
+   * A path that the listing of {@code directory} has shown as blocked since {@code sinceMillis}.
+   */
+  public record BlockedEntry(String directory, String path, long sinceMillis) {
+    private byte[] getKey() {
+      return Table.BLOCKED_ENTRIES.getKey(directory + '\0' + path);
+    }
+  }
+
   private final KeyValueStore store;
   private final Transactions transactions;
 
@@ -38,6 +47,7 @@ public final class Journal {
         OutboxCommitProto.newBuilder()
             .setCommit(commit.commit())
             .addAllPaths(commit.paths())
+            .addAllSpoolSequences(commit.spoolSequences())
             .build()
             .toByteArray());
   }
@@ -53,7 +63,10 @@ public final class Journal {
           OutboxCommitProto proto =
               RowCodec.parseRow(() -> OutboxCommitProto.parseFrom(row.value()));
           return new OutboxCommit(
-              Table.readNumber(row.key()), proto.getCommit(), proto.getPathsList());
+              Table.readNumber(row.key()),
+              proto.getCommit(),
+              proto.getPathsList(),
+              proto.getSpoolSequencesList());
         })
         .toList();
   }
@@ -89,10 +102,21 @@ public final class Journal {
         .toList();
   }
 
-  public boolean isWithinUnreadRoot(String path) {
-    return PathKeys.findAncestor(
-            path, root -> store.getValue(Table.UNREAD_ROOTS.getKey(root)) != null)
-        != null;
+  public void putBlockedEntry(BlockedEntry entry) {
+    putRow(entry.getKey(), ByteBuffer.allocate(Long.BYTES).putLong(entry.sinceMillis()).array());
+  }
+
+  public void removeBlockedEntry(BlockedEntry entry) {
+    removeRow(entry.getKey());
+  }
+
+  public List<BlockedEntry> listBlockedEntries() {
+    return Table.BLOCKED_ENTRIES.scanAll(store).stream()
+        .map(row -> {
+          String[] paths = Table.readText(row.key(), 1).split("\0", 2);
+          return new BlockedEntry(paths[0], paths[1], ByteBuffer.wrap(row.value()).getLong());
+        })
+        .toList();
   }
 
   private void putRow(byte[] key, byte[] value) {

@@ -3,6 +3,7 @@ package no.flette.device.index;
 import no.flette.core.CopyNames;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
+import no.flette.core.Item;
 import no.flette.core.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the version whose content the file has; null if the grid has none
  * @param diskName the name on disk, if it is not in NFC
  * @param isUnpublished whether the file must be published even if it does not change
+ * @param removedMillis when the file was found absent, if its delete is pending; otherwise 0
  */
 public record LocalFile(
     @Nullable Copy copy,
@@ -21,7 +23,18 @@ public record LocalFile(
     @Nullable Version version,
     Snapshot snapshot,
     @Nullable String diskName,
-    boolean isUnpublished) {
+    boolean isUnpublished,
+    long removedMillis) {
+  public LocalFile(
+      @Nullable Copy copy,
+      DotSet base,
+      @Nullable Version version,
+      Snapshot snapshot,
+      @Nullable String diskName,
+      boolean isUnpublished) {
+    this(copy, base, version, snapshot, diskName, isUnpublished, 0);
+  }
+
   /** A conflict copy or an incoming copy of {@code ownerPath}. */
   public record Copy(String ownerPath, boolean isIncoming) {
     /** Returns where this copy shows {@code version}. Each {@code attempt} has another hash. */
@@ -51,7 +64,7 @@ public record LocalFile(
   }
 
   /** Returns whether the file has no known relation to any version. */
-  public boolean isUnexplained() {
+  public boolean hasUnknownBase() {
     return isUnpublished && base.isEmpty();
   }
 
@@ -59,21 +72,47 @@ public record LocalFile(
     return snapshot.isDirectory();
   }
 
+  public boolean isConflictCopy() {
+    return copy != null && !copy.isIncoming();
+  }
+
   /** Returns whether this is a conflict copy that shows some of {@code dots}. */
   public boolean isConflictCopyOf(DotSet dots) {
-    return copy != null && !copy.isIncoming() && !base.computeDifference(dots).equals(base);
+    return isConflictCopy() && !base.computeDifference(dots).equals(base);
   }
 
   public LocalFile withSnapshot(Snapshot newSnapshot) {
-    return new LocalFile(copy, base, version, newSnapshot, diskName, isUnpublished);
+    return new LocalFile(copy, base, version, newSnapshot, diskName, isUnpublished, removedMillis);
   }
 
   public LocalFile withDiskName(@Nullable String newDiskName) {
-    return new LocalFile(copy, base, version, snapshot, newDiskName, isUnpublished);
+    return new LocalFile(copy, base, version, snapshot, newDiskName, isUnpublished, removedMillis);
   }
 
   /** Returns this file as the pending replacement of all of {@code newBase}. */
   public LocalFile markUnpublished(DotSet newBase) {
-    return new LocalFile(null, newBase, version, snapshot, diskName, true);
+    return new LocalFile(null, newBase, version, snapshot, diskName, true, removedMillis);
+  }
+
+  public boolean isRemoved() {
+    return removedMillis != 0;
+  }
+
+  public LocalFile markRemoved(long wallMillis) {
+    return new LocalFile(
+        copy, base, version, snapshot, diskName, isUnpublished, Math.max(1, wallMillis));
+  }
+
+  public LocalFile markPresent() {
+    return new LocalFile(copy, base, version, snapshot, diskName, isUnpublished);
+  }
+
+  /** Returns whether the file is {@code item}, except perhaps for its modification time. */
+  public boolean showsContentAndMode(Item item) {
+    return snapshot.hasContentOf(item)
+        && (!(item instanceof Item.File file)
+            || (version != null
+                && version.item() instanceof Item.File shown
+                && shown.permissions().equals(file.permissions())));
   }
 }

@@ -25,6 +25,7 @@ final class LocalFileRows {
   private static final int HAS_DISK_NAME = 1 << 4;
   private static final int IS_COPY = 1 << 5;
   private static final int IS_INCOMING = 1 << 6;
+  private static final int IS_REMOVED = 1 << 7;
 
   // The flags of a snapshot, above the index of its type.
   private static final int IS_EXECUTABLE = 1 << 2;
@@ -60,6 +61,7 @@ final class LocalFileRows {
         IS_PRESENT
             | (showsLiveVersion ? SHOWS_LIVE_VERSION : version != null ? HAS_VERSION : 0)
             | (local.isUnpublished() ? IS_UNPUBLISHED : 0)
+            | (local.isRemoved() ? IS_REMOVED : 0)
             | (local.diskName() != null ? HAS_DISK_NAME : 0)
             | (copy == null ? 0 : copy.isIncoming() ? IS_COPY | IS_INCOMING : IS_COPY));
     if (!showsLiveVersion) {
@@ -74,6 +76,9 @@ final class LocalFileRows {
     writeSnapshot(row, local.snapshot(), version);
     if (local.diskName() != null) {
       row.writeText(local.diskName());
+    }
+    if (local.isRemoved()) {
+      row.writeNumber(local.removedMillis());
     }
   }
 
@@ -100,7 +105,8 @@ final class LocalFileRows {
         version,
         readSnapshot(row, version),
         (flags & HAS_DISK_NAME) != 0 ? row.readText() : null,
-        (flags & IS_UNPUBLISHED) != 0);
+        (flags & IS_UNPUBLISHED) != 0,
+        (flags & IS_REMOVED) != 0 ? row.readNumber() : 0);
   }
 
   /** Stores the size, the modification time and the hash relative to those of {@code version}. */

@@ -123,9 +123,9 @@ final class RowCodec {
     row.writeText(file.spoolPath());
     LocalFileRows.writeSnapshot(row, file.snapshot(), null);
     row.writeText(Objects.requireNonNullElse(file.diskName(), ""));
-    row.writeNumber(file.rescuedBase() == null ? 0 : 1);
-    if (file.rescuedBase() != null) {
-      row.writeBytes(WireTypes.toProto(file.rescuedBase()).toByteArray());
+    row.writeNumber(file.displacedBase() == null ? 0 : 1);
+    if (file.displacedBase() != null) {
+      row.writeBytes(WireTypes.toProto(file.displacedBase()).toByteArray());
     }
     return row.toBytes();
   }

@@ -97,6 +97,15 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
             && current.inode() == stat.inode());
   }
 
+  /**
+   * Like {@link #matchesStat}, without the inode and the ctime, which also change without an edit.
+   */
+  public boolean hasSizeAndTimeOf(FileStat current) {
+    return current.type() == stat.type()
+        && (isDirectory()
+            || (current.size() == stat.size() && current.modifiedNanos() == stat.modifiedNanos()));
+  }
+
   /** Returns whether {@code current} proves that the content is unchanged. */
   public boolean isCurrent(FileStat current) {
     // A directory has no change time that would reveal a later change of unrecorded permissions.

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A private copy of local content that waits to be published at {@code path}.
  *
  * @param snapshot the original file when it was copied
- * @param rescuedBase null for a save made offline, whose base is that of the working copy's file;
+ * @param displacedBase null for a save made offline, whose base is that of the working copy's file;
  *     otherwise the base of an edit that an install displaced
  */
 public record SpooledFile(
@@ -16,4 +16,4 @@ public record SpooledFile(
     String spoolPath,
     Snapshot snapshot,
     @Nullable String diskName,
-    @Nullable DotSet rescuedBase) {}
+    @Nullable DotSet displacedBase) {}

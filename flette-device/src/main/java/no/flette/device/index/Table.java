@@ -23,12 +23,13 @@ enum Table {
   CONFLICTS('c'),
   ORPHANS('O'),
   VACATED_PATHS('V'),
-  UNEXPLAINED_COPIES('x'),
+  UNMATCHED_COPIES('x'),
   INTENTS('i'),
   OUTBOX('o'),
   SIGNED_COMMITS('l'),
   VERIFICATION('K'),
   SPOOL('s'),
+  BLOCKED_ENTRIES('z'),
   UNREAD_ROOTS('u');
 
   private static final int DELETE_PAGE_ROW_COUNT = 4096;

@@ -10,17 +10,17 @@ import no.flette.device.filter.PathFilter;
 import no.flette.platform.fs.FileSystem;
 
 /** Detects documents that an application has open. Blocking; caches each directory's lock files. */
-final class OpenDocuments {
+public final class OpenDocuments {
   private final FileSystem fileSystem;
   private final PathFilter filter;
   private final Map<String, List<String>> lockNamesByDirectory = new HashMap<>();
 
-  OpenDocuments(FileSystem fileSystem, PathFilter filter) {
+  public OpenDocuments(FileSystem fileSystem, PathFilter filter) {
     this.filter = filter;
     this.fileSystem = fileSystem;
   }
 
-  boolean isOpen(String diskPath) throws IOException {
+  public boolean isOpen(String diskPath) throws IOException {
     String directory = PathKeys.getParent(diskPath);
     List<String> lockNames = lockNamesByDirectory.get(directory);
     if (lockNames == null) {

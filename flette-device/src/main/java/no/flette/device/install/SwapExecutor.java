@@ -19,7 +19,8 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Intent;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
-import no.flette.device.install.Outcome.Kind;
+import no.flette.device.reconcile.Outcome;
+import no.flette.device.reconcile.Outcome.Kind;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
@@ -30,27 +31,31 @@ import org.jspecify.annotations.Nullable;
  * <p>No step overwrites or deletes a user's file. The old file is moved into the private area and
  * examined there, because an application can save between any check and the step after it (I8).
  */
-final class SwapExecutor {
+public final class SwapExecutor {
   /**
    * The result of one intent.
    *
    * @param installed the new file, if the intent was applied
    * @param displaced the old file, if it is now in the private area
    */
-  record Result(Outcome outcome, @Nullable Snapshot installed, @Nullable Displaced displaced) {
+  public record Result(
+      Outcome outcome, @Nullable Snapshot installed, @Nullable Displaced displaced) {
     Result(Outcome outcome) {
       this(outcome, null, null);
     }
   }
 
   /** A file that was moved out of the working copy. */
-  record Displaced(String path, Snapshot snapshot) {}
+  public record Displaced(String path, Snapshot snapshot) {}
 
   /**
-   * A conflict copy whose version is about to take the main name. If the user has removed it, the
-   * version is deleted and must not reappear there (P2).
+   * A conflict copy beside the main file. If the user has removed it, the main file as it is now is
+   * the resolution of the conflict.
+   *
+   * @param snapshot set if the copy's version is about to take the main name, and so must be
+   *     unchanged (P2)
    */
-  record SourceCopy(String diskPath, Snapshot snapshot) {}
+  public record ConflictCopy(String diskPath, @Nullable Snapshot snapshot) {}
 
   private final WorkingCopy workingCopy;
   private final FileSystem fileSystem;
@@ -58,7 +63,7 @@ final class SwapExecutor {
   private final OpenDocuments openDocuments;
   private final Set<String> directoriesToSync = new LinkedHashSet<>();
 
-  SwapExecutor(WorkingCopy workingCopy, PathFilter filter) {
+  public SwapExecutor(WorkingCopy workingCopy, PathFilter filter) {
     this.filter = filter;
     this.workingCopy = workingCopy;
     this.fileSystem = workingCopy.fileSystem();
@@ -68,7 +73,7 @@ final class SwapExecutor {
   /**
    * Returns whether {@code intent} changes only the index, and therefore needs no journal entry.
    */
-  static boolean isRebase(Intent intent) {
+  public static boolean isRebase(Intent intent) {
     return intent.previous() != null
         && intent.next() != null
         && intent.previous().snapshot().equals(intent.next().snapshot());
@@ -77,11 +82,11 @@ final class SwapExecutor {
   /**
    * Applies or, if {@code isRecovery}, examines the intents. The results are durable on return.
    *
-   * @param sourceCopies by intent path, the conflict copies that must be unchanged
+   * @param conflictCopies by intent path, the conflict copies that must be unchanged
    * @throws IOException if no outcome is known
    */
-  List<Result> executeIntents(
-      List<Intent> intents, Map<String, List<SourceCopy>> sourceCopies, boolean isRecovery)
+  public List<Result> executeIntents(
+      List<Intent> intents, Map<String, List<ConflictCopy>> conflictCopies, boolean isRecovery)
       throws IOException {
     workingCopy.verifyRoot();
     List<Result> results = new ArrayList<>(intents.size());
@@ -90,7 +95,7 @@ final class SwapExecutor {
         results.add(
             isRecovery
                 ? recoverIntent(intent, Outcome.of(Kind.OBSOLETE))
-                : applyIntent(intent, sourceCopies.getOrDefault(intent.path(), List.of())));
+                : applyIntent(intent, conflictCopies.getOrDefault(intent.path(), List.of())));
       } catch (IOException e) {
         results.add(new Result(Outcome.of(Kind.UNKNOWN, e)));
       }
@@ -100,13 +105,14 @@ final class SwapExecutor {
     return results;
   }
 
-  private Result applyIntent(Intent intent, List<SourceCopy> sourceCopies) throws IOException {
+  private Result applyIntent(Intent intent, List<ConflictCopy> conflictCopies) throws IOException {
     try {
-      for (SourceCopy copy : sourceCopies) {
+      for (ConflictCopy copy : conflictCopies) {
         FileStat stat = fileSystem.statPath(copy.diskPath());
         if (stat == null
-            || !copy.snapshot().matchesStat(stat)
-            || !hasContent(copy.diskPath(), stat, copy.snapshot())) {
+            || (copy.snapshot() != null
+                && !(copy.snapshot().matchesStat(stat)
+                    && hasContent(copy.diskPath(), stat, copy.snapshot())))) {
           return new Result(Outcome.of(Kind.CHANGED));
         }
       }

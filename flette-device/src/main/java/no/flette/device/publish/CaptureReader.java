@@ -18,6 +18,7 @@ import no.flette.device.disk.WorkingCopy;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
+import no.flette.device.reconcile.DiskState;
 import no.flette.grid.coding.ContentHasher;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.format.VersionCodec;
@@ -28,7 +29,7 @@ import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
 
 /** Reads consistent states of files that applications may be writing. Blocking. */
-final class CaptureReader {
+public final class CaptureReader {
 
   private static final Duration RACE_RETRY_DELAY = Duration.ofMillis(50);
 
@@ -37,11 +38,11 @@ final class CaptureReader {
    *
    * @param local what the index has for the path
    * @param renamed the file under its previous name, if the grid has that content
-   * @param needsHash whether the path is being adopted, so that even a large file must be hashed
+   * @param needsHash whether the index is being rebuilt, so that even a large file must be hashed
    * @param ignoresWriters whether to read a file that is still being written
    * @param quietStat a state in which the file may be read although it is open for writing
    */
-  record Request(
+  public record Request(
       String diskPath,
       @Nullable LocalFile local,
       @Nullable Snapshot renamed,
@@ -61,36 +62,36 @@ final class CaptureReader {
   }
 
   /** Reads a batch. Fails as a whole only if the root is missing. */
-  static List<Capture> readBatch(WorkingCopy workingCopy, PathFilter filter, List<Request> requests)
-      throws IOException {
+  public static List<DiskState> readBatch(
+      WorkingCopy workingCopy, PathFilter filter, List<Request> requests) throws IOException {
     CaptureReader reader = new CaptureReader(workingCopy, filter);
-    List<Capture> captures = new ArrayList<>(requests.size());
+    List<DiskState> captures = new ArrayList<>(requests.size());
     workingCopy.verifyRoot();
     for (Request request : requests) {
       try {
         captures.add(reader.readCapture(request));
       } catch (NoSuchFileException _) {
-        captures.add(new Capture.Unsettled(RACE_RETRY_DELAY));
+        captures.add(new DiskState.Unsettled(RACE_RETRY_DELAY));
       } catch (IOException e) {
-        captures.add(new Capture.Unreadable(Errors.describeError(e), true));
+        captures.add(new DiskState.Unreadable(Errors.describeError(e), true));
       }
     }
-    reader.syncAdoptedFiles(requests, captures);
+    reader.syncHashedFiles(requests, captures);
     workingCopy.verifyRoot();
     return captures;
   }
 
   /**
-   * An adopted file gets a base without being uploaded or installed, which would have synced it. If
+   * A matched file gets a base without being uploaded or installed, which would have synced it. If
    * a power loss then undid its content or its name, that would be published as an edit or a
    * delete.
    */
-  private void syncAdoptedFiles(List<Request> requests, List<Capture> captures) {
+  private void syncHashedFiles(List<Request> requests, List<DiskState> captures) {
     List<Integer> positions =
         IntStream.range(0, requests.size())
             .filter(position ->
                 requests.get(position).needsHash()
-                    && captures.get(position) instanceof Capture.Present)
+                    && captures.get(position) instanceof DiskState.Present)
             .boxed()
             .toList();
     if (positions.isEmpty()) {
@@ -105,11 +106,11 @@ final class CaptureReader {
       fileSystem.syncPaths(paths);
     } catch (IOException e) {
       positions.forEach(position ->
-          captures.set(position, new Capture.Unreadable(Errors.describeError(e), true)));
+          captures.set(position, new DiskState.Unreadable(Errors.describeError(e), true)));
     }
   }
 
-  private Capture readCapture(Request request) throws IOException {
+  private DiskState readCapture(Request request) throws IOException {
     String path = request.diskPath();
     FileStat stat = fileSystem.statPath(path);
     if (stat == null || filter.isOmitted(path, stat, request::local)) {
@@ -118,29 +119,29 @@ final class CaptureReader {
     Optional<String> problem = WorkingCopy.findTypeProblem(stat);
     if (problem.isPresent()) {
       return request.local() == null
-          ? new Capture.Absent()
-          : new Capture.Unreadable(problem.get(), false);
+          ? new DiskState.Absent()
+          : new DiskState.Unreadable(problem.get(), false);
     }
     LocalFile local = request.local();
     if (local != null && !local.isUnpublished() && local.snapshot().isCurrent(stat)) {
-      return new Capture.Present(stat, local.snapshot().hash(), false, null);
+      return new DiskState.Present(stat, local.snapshot().hash(), false, null);
     }
     // The rename of a directory preserves its files' ctime, which proves that they are unchanged.
     Snapshot renamed = request.renamed();
     if (renamed != null && stat.changeNanos() != 0 && renamed.isCurrent(stat)) {
-      return new Capture.Present(stat, renamed.hash(), false, null);
+      return new DiskState.Present(stat, renamed.hash(), false, null);
     }
     // Decided before the read: if the tick has ended now, every later write changes the stat.
     boolean isRacy = workingCopy.isRecent(stat, WorkingCopy.getTimestampTick(stat));
     return switch (stat.type()) {
       case FILE -> readFile(request, stat, isRacy);
       case SYMLINK -> readSymlink(path, stat, isRacy);
-      case DIRECTORY, OTHER -> new Capture.Present(stat, Snapshot.DIRECTORY_HASH, false, null);
+      case DIRECTORY, OTHER -> new DiskState.Present(stat, Snapshot.DIRECTORY_HASH, false, null);
     };
   }
 
   /** A volume that is mounted over a directory hides its files; it does not delete them (I7). */
-  private Capture confirmAbsent(String path) throws IOException {
+  private DiskState confirmAbsent(String path) throws IOException {
     FileStat ancestor = null;
     for (String directory = PathKeys.getParent(path);
         ancestor == null && !directory.isEmpty();
@@ -149,40 +150,40 @@ final class CaptureReader {
     }
     workingCopy.verifyRoot();
     return ancestor != null && ancestor.type() == FileStat.Type.DIRECTORY && ancestor.isMountPoint()
-        ? new Capture.Unreadable("the path is hidden by a mount point", false)
-        : new Capture.Absent();
+        ? new DiskState.Unreadable("the path is hidden by a mount point", false)
+        : new DiskState.Absent();
   }
 
-  private Capture readSymlink(String path, FileStat stat, boolean isRacy) throws IOException {
+  private DiskState readSymlink(String path, FileStat stat, boolean isRacy) throws IOException {
     String target = fileSystem.readSymlink(path);
     byte[] bytes = target.getBytes(StandardCharsets.UTF_8);
     if (bytes.length > VersionCodec.MAX_SYMLINK_TARGET_BYTES) {
-      return new Capture.Unreadable(
+      return new DiskState.Unreadable(
           "the link target has "
               + bytes.length
               + " bytes; the limit is "
               + VersionCodec.MAX_SYMLINK_TARGET_BYTES,
           false);
     }
-    return new Capture.Present(stat, Snapshot.hashSymlink(target), isRacy, bytes);
+    return new DiskState.Present(stat, Snapshot.hashSymlink(target), isRacy, bytes);
   }
 
-  private Capture readFile(Request request, FileStat stat, boolean isRacy) throws IOException {
+  private DiskState readFile(Request request, FileStat stat, boolean isRacy) throws IOException {
     boolean isLarge = stat.size() > Content.MAX_CHUNK_BYTES;
     // A new file is empty before it shows as open, and a large one is too costly to read twice.
     if (isRacy && (isLarge || stat.size() == 0) && !request.ignoresWriters()) {
-      return new Capture.Unsettled(WorkingCopy.getTimestampTick(stat));
+      return new DiskState.Unsettled(WorkingCopy.getTimestampTick(stat));
     }
     if (!request.ignoresWriters()
         && !stat.equals(request.quietStat())
         && fileSystem.isOpenForWriting(request.diskPath())) {
-      return new Capture.OpenForWriting(stat);
+      return new DiskState.OpenForWriting(stat);
     }
     if (isLarge && !request.needsHash() && !mayBeUnchanged(request.local(), stat)) {
-      return new Capture.Present(stat, null, isRacy, null);
+      return new DiskState.Present(stat, null, isRacy, null);
     }
     if (!isLarge && stat.size() > remainingBytes) {
-      return new Capture.Unsettled(Duration.ZERO);
+      return new DiskState.Unsettled(Duration.ZERO);
     }
     try (FileHandle file = fileSystem.openFile(request.diskPath(), FileSystem.OpenMode.READ)) {
       byte[] bytes = isLarge ? null : new byte[(int) stat.size()];
@@ -191,10 +192,10 @@ final class CaptureReader {
       Hash hash =
           bytes == null ? ContentHasher.hashFile(file, stat.size()) : Hash.computeHash(bytes);
       if (!isComplete || !new Snapshot(stat, hash, isRacy).matchesStat(file.getStat())) {
-        return new Capture.Unsettled(RACE_RETRY_DELAY);
+        return new DiskState.Unsettled(RACE_RETRY_DELAY);
       }
       remainingBytes -= bytes == null ? 0 : bytes.length;
-      return new Capture.Present(stat, hash, isRacy, bytes);
+      return new DiskState.Present(stat, hash, isRacy, bytes);
     }
   }
 

@@ -1,5 +1,6 @@
 package no.flette.device.publish;
 
+import no.flette.core.DotSet;
 import no.flette.core.Item;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
@@ -7,15 +8,31 @@ import no.flette.grid.content.Upload;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A captured change whose content is stored, ready to be sealed.
+ * A local change whose content is stored, ready to be sealed.
  *
  * @param item null for a delete, as is {@code snapshot}
- * @param upload null if there is no content
+ * @param upload null if there is no new content
  * @param spooled the source, if it is not the working copy
+ * @param saveMillis when the user made the change
+ * @param isTouch whether only the modification time differs from the published file's
+ * @param isOutdated whether the file is known to have a later state
  */
-record Draft(
+public record Draft(
+    String path,
     @Nullable Item item,
     @Nullable Snapshot snapshot,
     @Nullable String diskName,
     @Nullable Upload upload,
-    @Nullable SpooledFile spooled) {}
+    @Nullable SpooledFile spooled,
+    long saveMillis,
+    boolean isTouch,
+    boolean isOutdated) {
+  /** Returns the base of a save that an install displaced; null for any other change. */
+  public @Nullable DotSet findDisplacedBase() {
+    return spooled == null ? null : spooled.displacedBase();
+  }
+
+  long getSize() {
+    return item == null ? 0 : item.getFileSize();
+  }
+}

@@ -13,7 +13,7 @@ import no.flette.grid.content.Upload;
 import no.flette.platform.Lane;
 
 /** Changes that wait to be sealed, grouped by the servers that hold their content (I4). */
-final class SealQueue {
+public final class SealQueue {
   /** Larger segments do not speed up an import: journal/bulk-throughput.md. */
   static final int MAX_CHANGE_COUNT = 512;
 
@@ -25,19 +25,26 @@ final class SealQueue {
 
   private final boolean limitsBytes;
 
+  /** Sealed apart, because a full grid accepts only segments that have nothing but deletes. */
+  private final Deque<Draft> retriedDeletes = new ArrayDeque<>();
+
   /**
    * The inner lists are sealed together. Changes without stored content are under the empty set.
    */
-  private final SequencedMap<ServerSet, Deque<List<Change>>> unitsByHolders = new LinkedHashMap<>();
+  private final SequencedMap<ServerSet, Deque<List<Draft>>> unitsByHolders = new LinkedHashMap<>();
 
-  SealQueue(Lane lane) {
+  public SealQueue(Lane lane) {
     limitsBytes = lane == Lane.INTERACTIVE;
   }
 
-  void addUnit(List<Change> unit) {
+  public void addUnit(List<Draft> unit, boolean isRetry) {
+    if (isRetry && unit.stream().allMatch(draft -> draft.item() == null)) {
+      retriedDeletes.addAll(unit);
+      return;
+    }
     ServerSet holders =
         unit.stream()
-            .map(change -> change.getDraft().upload())
+            .map(Draft::upload)
             .filter(Objects::nonNull)
             .map(Upload::getHolders)
             .filter(candidate -> !candidate.equals(ServerSet.EMPTY))
@@ -47,17 +54,23 @@ final class SealQueue {
   }
 
   /** Returns whether the next segment would have the maximum size. */
-  boolean isFull() {
+  public boolean isFull() {
     return unitsByHolders.values().stream().mapToInt(Deque::size).sum() >= MAX_CHANGE_COUNT;
   }
 
-  boolean isEmpty() {
-    return unitsByHolders.isEmpty();
+  public boolean isEmpty() {
+    return unitsByHolders.isEmpty() && retriedDeletes.isEmpty();
   }
 
   /** Removes the changes of one segment: those that fit in any, and those of the oldest group. */
-  List<Change> takeSegment() {
-    List<Change> changes = new ArrayList<>();
+  public List<Draft> takeSegment() {
+    List<Draft> changes = new ArrayList<>();
+    while (!retriedDeletes.isEmpty() && changes.size() < MAX_CHANGE_COUNT) {
+      changes.add(retriedDeletes.remove());
+    }
+    if (!changes.isEmpty()) {
+      return changes;
+    }
     drainGroup(ServerSet.EMPTY, changes, MAX_CHANGE_COUNT / 2);
     unitsByHolders.keySet().stream()
         .filter(holders -> !holders.equals(ServerSet.EMPTY))
@@ -67,21 +80,21 @@ final class SealQueue {
     return changes;
   }
 
-  private void drainGroup(ServerSet holders, List<Change> changes, int maxCount) {
-    Deque<List<Change>> units = unitsByHolders.remove(holders);
+  private void drainGroup(ServerSet holders, List<Draft> changes, int maxCount) {
+    Deque<List<Draft>> units = unitsByHolders.remove(holders);
     if (units == null) {
       return;
     }
     boolean isInline = limitsBytes && holders.equals(ServerSet.EMPTY);
     long rangeCount = changes.stream().mapToLong(SealQueue::countRanges).sum();
-    long bytes = isInline ? changes.stream().mapToLong(change -> change.size).sum() : 0;
+    long bytes = isInline ? changes.stream().mapToLong(Draft::getSize).sum() : 0;
     while (!units.isEmpty()
         && changes.size() < maxCount
         && bytes < MAX_INLINE_BYTES
         && rangeCount < MAX_RANGE_COUNT) {
-      for (Change change : units.remove()) {
+      for (Draft change : units.remove()) {
         changes.add(change);
-        bytes += isInline ? change.size : 0;
+        bytes += isInline ? change.getSize() : 0;
         rangeCount += countRanges(change);
       }
     }
@@ -90,8 +103,8 @@ final class SealQueue {
     }
   }
 
-  private static int countRanges(Change change) {
-    return change.getDraft().item() instanceof Item.File file
+  private static int countRanges(Draft change) {
+    return change.item() instanceof Item.File file
         ? file.content().chunks().size() + file.content().manifestRanges().size()
         : 0;
   }

@@ -1,6 +1,5 @@
 package no.flette.device.publish;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -10,319 +9,159 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import no.flette.core.Causality;
-import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
+import no.flette.core.RecordSealer;
 import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
-import no.flette.device.index.OutboxCommit;
-import no.flette.device.index.SpooledFile;
-import no.flette.device.work.FolderContext;
-import no.flette.device.work.SaveTrace;
-import no.flette.device.work.WorkToken;
-import no.flette.device.work.WorkTracker;
 import no.flette.grid.content.Upload;
-import no.flette.grid.log.FolderLog;
-import no.flette.grid.log.SegmentLostException;
-import no.flette.platform.Futures;
-import no.flette.platform.Lane;
-import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Turns drafts into segments, one at a time per lane, and sees each through to its acknowledgement.
- */
-final class Sealer {
-  /** Bulk changes accumulate for this long, since a segment costs 10 servers two fsyncs each. */
-  private static final Duration BULK_LINGER = Duration.ofMillis(100);
+/** Turns drafts into the records of one segment, and the committed segment into their rows. */
+public final class Sealer {
+  /** A change that is sealed sooner than this gets the segment's time. */
+  private static final long MAX_PROMPT_DELAY_MILLIS = 2000;
 
-  /** One record before sealing. A null item is a delete. */
-  private record Edit(@Nullable Item item, DotSet base) {
+  /** One path's change. A null item is a delete. */
+  private record Edit(@Nullable Item item, DotSet base, @Nullable Version shown, long saveMillis) {
     Edit combineEdits(Edit other) {
-      return new Edit(item != null ? item : other.item, base.computeUnion(other.base));
+      Edit main = item != null ? this : other;
+      return new Edit(main.item, base.computeUnion(other.base), main.shown, main.saveMillis);
     }
   }
 
-  private final FolderContext context;
   private final FolderIndex index;
-  private final ChangeQueue queue;
-  private final Spool spool;
-  private final ChangeQueue.Listener listener;
-  private final LaneSealer interactive = new LaneSealer(Lane.INTERACTIVE, Duration.ZERO);
-  private final LaneSealer bulk = new LaneSealer(Lane.BULK, BULK_LINGER);
-  private final WorkTracker commits;
+  private final RecordSealer sealer;
+  private final long wallMillis;
+  private final Map<String, Edit> edits = new LinkedHashMap<>();
+  private final Map<String, Integer> positionsByPath = new HashMap<>();
+  private final List<LogRecord> records = new ArrayList<>();
+  private final List<Upload> uploads = new ArrayList<>();
 
-  /** Unlike in {@link #commits}, the token of a lost segment closes before its replacement. */
-  private final WorkTracker transmissions;
-
-  private final RecentSaves recentSaves = new RecentSaves();
-  private long nextCommitSequence;
-  private long unacknowledgedCount;
-
-  Sealer(FolderContext context, ChangeQueue queue, Spool spool, ChangeQueue.Listener listener) {
-    this.context = context;
-    this.index = context.index();
-    this.queue = queue;
-    this.spool = spool;
-    this.listener = listener;
-    this.transmissions = new WorkTracker(context.getScheduler());
-    this.commits = new WorkTracker(context.getScheduler());
-  }
-
-  void resendCommits() {
-    for (OutboxCommit commit : index.getJournal().listCommits()) {
-      nextCommitSequence = commit.sequence() + 1;
-      unacknowledgedCount += commit.paths().size();
-      sendCommit(commit, commits.openToken(), transmissions.openToken());
-    }
-  }
-
-  /** Completes when every segment sealed so far is acknowledged. */
-  CompletableFuture<Void> awaitCommits() {
-    return commits.awaitOpenTokens();
-  }
-
-  RecentSaves getRecentSaves() {
-    return recentSaves;
-  }
-
-  long getUnacknowledgedCount() {
-    return unacknowledgedCount;
-  }
-
-  /** Queues changes that must be in the same segment. */
-  void submitUnit(List<Change> unit) {
-    (unit.getFirst().lane == Lane.INTERACTIVE ? interactive : bulk).addUnit(unit);
-  }
-
-  /** Runs {@code onDone} once the lane's next segment may be sealed. */
-  private void sealSegment(Lane lane, List<Change> changes, Runnable onDone) {
-    Map<String, Edit> edits = new LinkedHashMap<>();
-    changes.forEach(change -> addEdits(change, edits));
-    if (edits.isEmpty()) {
-      changes.forEach(change -> recordChange(change, DotSet.EMPTY, null));
-      onDone.run();
-      return;
-    }
-    edits.keySet().forEach(path -> SaveTrace.SEALED.recordStage(context, path));
-    DotSet knowledge = index.getKnowledge();
-    long wallMillis = context.environment().clock().getWallMillis();
-    List<LogRecord> records = new ArrayList<>(edits.size());
-    edits.forEach((path, edit) ->
-        records.add(
-            Causality.sealRecord(
-                path,
-                edit.item(),
-                edit.base(),
-                index.getEntry(path).state(),
-                knowledge,
-                wallMillis)));
-    // By identity: an upload's hash code covers all of its files, so distinct() would be quadratic.
+  /** Seals {@code drafts} against the current knowledge of {@code index}. */
+  public Sealer(FolderIndex index, List<Draft> drafts, long wallMillis) {
+    this.index = index;
+    this.sealer = new RecordSealer(index);
+    this.wallMillis = wallMillis;
+    // By identity: an upload's hash code covers all of its files.
     Set<Upload> seenUploads = Collections.newSetFromMap(new IdentityHashMap<>());
-    List<Upload> uploads =
-        changes.stream()
-            .map(change -> change.getDraft().upload())
-            .filter(upload -> upload != null && seenUploads.add(upload))
-            .toList();
-    context
-        .getScheduler()
-        .observeFuture(
-            context.log().prepareSegment(lane, knowledge, records, uploads),
-            prepared -> {
-              persistCommit(prepared, changes, edits);
-              onDone.run();
-            },
-            error -> {
-              changes.forEach(change -> queue.retryChange(change, error));
-              onDone.run();
-            });
+    for (Draft draft : drafts) {
+      addDraft(draft);
+      if (draft.upload() != null && seenUploads.add(draft.upload())) {
+        uploads.add(draft.upload());
+      }
+    }
+    edits.forEach((path, edit) -> {
+      positionsByPath.put(path, records.size());
+      records.addAll(
+          sealer.sealEdit(
+              path,
+              edit.item(),
+              edit.base(),
+              edit.shown(),
+              chooseTime(edit.saveMillis(), edit.shown())));
+    });
+  }
+
+  public List<LogRecord> getRecords() {
+    return records;
+  }
+
+  public List<Upload> listUploads() {
+    return uploads;
+  }
+
+  /**
+   * Returns the row of the draft's path after the commit.
+   *
+   * @param merge that of the committed segment; null if there were no records
+   */
+  public @Nullable LocalFile createRow(Draft draft, @Nullable SegmentMerge merge) {
+    LocalFile previous = index.getEntry(draft.path()).local();
+    if (draft.findDisplacedBase() != null) {
+      return previous;
+    } else if (draft.snapshot() == null) {
+      return null;
+    } else if (draft.isTouch() && previous != null) {
+      Version touched =
+          Objects.requireNonNull(previous.version())
+              .withModifiedNanos(draft.snapshot().stat().modifiedNanos());
+      return new LocalFile(
+          null,
+          previous.base(),
+          touched,
+          draft.snapshot(),
+          draft.diskName(),
+          previous.isUnpublished());
+    }
+    int position = Objects.requireNonNull(positionsByPath.get(draft.path()));
+    Version version =
+        Objects.requireNonNull(Objects.requireNonNull(merge).getVersion(position))
+            .changePath(records.get(position).path(), draft.path());
+    // A conflict that was resolved after sealing has added dots that still need replacing.
+    DotSet unsealedBase =
+        previous == null || previous.copy() != null
+            ? DotSet.EMPTY
+            : previous
+                .base()
+                .computeDifference(Objects.requireNonNull(edits.get(draft.path())).base());
+    return new LocalFile(
+        null,
+        unsealedBase.computeUnion(DotSet.of(version.dot())),
+        version,
+        draft.snapshot(),
+        draft.diskName(),
+        !unsealedBase.isEmpty());
   }
 
   /** The base is what the working copy showed at the path, never what the index merely knows. */
-  private void addEdits(Change change, Map<String, Edit> edits) {
-    Draft draft = change.getDraft();
-    LocalFile local = index.getEntry(change.path).local();
-    DotSet base = DotSet.EMPTY;
-    if (draft.spooled() != null && draft.spooled().rescuedBase() != null) {
-      base = draft.spooled().rescuedBase();
-    } else if (local != null && local.copy() == null) {
-      base = local.base();
-    } else if (local != null && local.copy() != null && !local.copy().isIncoming()) {
-      // Removing a conflict copy deletes its sibling, unless the main file shows that sibling too.
-      LocalFile main = index.getEntry(local.copy().ownerPath()).getMain();
+  private void addDraft(Draft draft) {
+    LocalFile file = index.getEntry(draft.path()).local();
+    DotSet displacedBase = draft.findDisplacedBase();
+    if (displacedBase != null || file == null) {
       addEdit(
-          edits,
-          local.copy().ownerPath(),
+          draft.path(),
           new Edit(
-              null, main == null ? local.base() : local.base().computeDifference(main.base())));
+              draft.item(),
+              Objects.requireNonNullElse(displacedBase, DotSet.EMPTY),
+              null,
+              draft.saveMillis()));
+    } else if (draft.isTouch() && draft.item() instanceof Item.File item) {
+      Version shown = Objects.requireNonNull(file.version());
+      records.addAll(
+          sealer.sealTouch(
+              draft.path(),
+              item.modifiedNanos(),
+              file.base(),
+              shown,
+              chooseTime(draft.saveMillis(), shown)));
+    } else if (file.copy() == null) {
+      addEdit(
+          draft.path(), new Edit(draft.item(), file.base(), file.version(), draft.saveMillis()));
+    } else {
+      if (!file.copy().isIncoming()) {
+        // Changing a conflict copy deletes its sibling, unless the main file shows that sibling
+        // too.
+        LocalFile main = index.getEntry(file.copy().ownerPath()).getMain();
+        DotSet base = main == null ? file.base() : file.base().computeDifference(main.base());
+        addEdit(file.copy().ownerPath(), new Edit(null, base, file.version(), draft.saveMillis()));
+      }
+      addEdit(draft.path(), new Edit(draft.item(), DotSet.EMPTY, null, draft.saveMillis()));
     }
-    addEdit(edits, change.path, new Edit(draft.item(), base));
   }
 
-  private static void addEdit(Map<String, Edit> edits, String path, Edit edit) {
+  private void addEdit(String path, Edit edit) {
     if (edit.item() != null || !edit.base().isEmpty()) {
       edits.merge(path, edit, Edit::combineEdits);
     }
   }
 
-  /** Binds the dots: the commit, the merge and the new bases become durable in one transaction. */
-  private void persistCommit(
-      FolderLog.PreparedSegment prepared, List<Change> changes, Map<String, Edit> edits) {
-    edits.keySet().forEach(path -> SaveTrace.PREPARED.recordStage(context, path));
-    CommittedSegment committed = prepared.segment();
-    List<LogRecord> records = committed.segment().records();
-    SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
-    Map<String, @Nullable Version> versionsByPath = new HashMap<>();
-    for (int position = 0; position < records.size(); position++) {
-      versionsByPath.put(records.get(position).path(), merge.getVersion(position));
-    }
-    List<String> mergedPaths = new ArrayList<>();
-    index.mergeSegment(committed, mergedPaths::add);
-    WorkToken token = commits.openToken();
-    WorkToken transmission = transmissions.openToken();
-    List<String> spoolPaths =
-        changes.stream()
-            .map(change -> change.getDraft().spooled())
-            .filter(Objects::nonNull)
-            .map(SpooledFile::spoolPath)
-            .toList();
-    Lane lane = changes.getFirst().lane;
-    for (Change change : changes) {
-      Edit edit = edits.get(change.path);
-      recordChange(
-          change, edit == null ? DotSet.EMPTY : edit.base(), versionsByPath.get(change.path));
-    }
-    mergedPaths.forEach(path -> listener.onPathReleased(path, lane));
-    OutboxCommit commit =
-        new OutboxCommit(nextCommitSequence++, prepared.commit(), List.copyOf(edits.keySet()));
-    index.getJournal().putCommit(commit);
-    unacknowledgedCount += records.size();
-    recentSaves.addCommit(commit.sequence(), records);
-    context.syncIndex(
-        Lane.INTERACTIVE,
-        () -> {
-          edits.keySet().forEach(path -> SaveTrace.COMMITTED.recordStage(context, path));
-          sendCommit(commit, token, transmission);
-          context.discardFiles(spoolPaths);
-        });
-  }
-
-  private void recordChange(Change change, DotSet sealedBase, @Nullable Version version) {
-    Draft draft = change.getDraft();
-    SpooledFile spooled = draft.spooled();
-    LocalFile previous = index.getEntry(change.path).local();
-    if (spooled == null || spooled.rescuedBase() == null) {
-      LocalFile next = null;
-      if (version != null && draft.snapshot() != null) {
-        // A conflict that was resolved after sealing has added dots that still need replacing.
-        DotSet unsealedBase =
-            previous == null || previous.copy() != null
-                ? DotSet.EMPTY
-                : previous.base().computeDifference(sealedBase);
-        next =
-            new LocalFile(
-                null,
-                unsealedBase.computeUnion(DotSet.of(version.dot())),
-                version,
-                draft.snapshot(),
-                draft.diskName(),
-                !unsealedBase.isEmpty());
-        queue.rescanIfNeeded(change, previous, draft.snapshot());
-      }
-      index.setLocal(change.path, next);
-      if (previous != null && previous.copy() != null) {
-        listener.onPathReleased(previous.copy().ownerPath(), change.lane);
-      }
-    }
-    if (spooled == null) {
-      queue.finishChange(change);
-    } else {
-      spool.removeFile(spooled);
-      change.failureCount = 0;
-      queue.requeueChange(change);
-    }
-  }
-
-  private void sendCommit(OutboxCommit commit, WorkToken token, WorkToken transmission) {
-    context
-        .getScheduler()
-        .observeFuture(
-            context
-                .log()
-                .publishCommit(commit.commit())
-                .whenComplete((_, _) -> transmission.close())
-                .exceptionallyCompose(error -> replaceLostSegment(commit, error)),
-            _ -> {
-              index.getJournal().removeCommit(commit);
-              unacknowledgedCount -= commit.paths().size();
-              recentSaves.markAcknowledged(
-                  commit.sequence(), context.environment().clock().getWallMillis());
-              token.close();
-            });
-  }
-
-  /** The commit stays in the outbox until the segments that replace it are acknowledged. */
-  private CompletableFuture<Void> replaceLostSegment(OutboxCommit commit, Throwable error) {
-    return Futures.requireIoException(error) instanceof SegmentLostException lost
-        ? new LostSegment(context, queue, lost.getDots(), commit.paths())
-            .republishPaths()
-            .thenCompose(_ -> transmissions.awaitOpenTokens())
-        : CompletableFuture.failedFuture(error);
-  }
-
-  /** The queue of one lane, and its one segment in flight. */
-  private final class LaneSealer {
-    private final Lane lane;
-    private final Duration linger;
-    private final SealQueue units;
-    private boolean isBusy;
-    private boolean isLingering;
-
-    LaneSealer(Lane lane, Duration linger) {
-      this.lane = lane;
-      this.linger = linger;
-      this.units = new SealQueue(lane);
-    }
-
-    void addUnit(List<Change> unit) {
-      units.addUnit(unit);
-      scheduleSealing();
-    }
-
-    private void scheduleSealing() {
-      if (!isBusy && !units.isEmpty() && (!isLingering || units.isFull())) {
-        isBusy = true;
-        context.getScheduler().execute(this::sealNextSegment);
-      }
-    }
-
-    private void sealNextSegment() {
-      Scheduler scheduler = context.getScheduler();
-      if (index.isMergingCheckpoint()) {
-        scheduler.observeFuture(index.awaitCheckpointMerge(), _ -> sealNextSegment());
-        return;
-      }
-      if (!isLingering && linger.isPositive()) {
-        isLingering = true;
-        scheduler.scheduleTask(
-            linger,
-            () -> {
-              isLingering = false;
-              scheduleSealing();
-            });
-      }
-      sealSegment(
-          lane,
-          units.takeSegment(),
-          () -> {
-            isBusy = false;
-            scheduleSealing();
-          });
-    }
+  /** A clock that was wrong at the save must not date a version before its predecessor. */
+  private long chooseTime(long saveMillis, @Nullable Version shown) {
+    long timeMillis = shown == null ? saveMillis : Math.max(saveMillis, shown.timeMillis());
+    return wallMillis - timeMillis < MAX_PROMPT_DELAY_MILLIS ? wallMillis : timeMillis;
   }
 }

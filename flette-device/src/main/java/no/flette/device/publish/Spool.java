@@ -3,6 +3,7 @@ package no.flette.device.publish;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,12 +11,16 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
+import no.flette.device.index.Journal;
+import no.flette.device.index.OutboxCommit;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
+import no.flette.device.reconcile.DiskState;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileStat;
@@ -37,59 +42,116 @@ public final class Spool {
 
   private final FolderContext context;
   private final Map<String, Deque<SpooledFile>> filesByPath = new LinkedHashMap<>();
+
+  /** By path, the file whose commit is not acknowledged. The path's later saves wait for that. */
+  private final Map<String, SpooledFile> committedFiles = new HashMap<>();
+
   private long nextSequence;
   private long totalBytes;
   private int fileCount;
 
   public Spool(FolderContext context) {
     this.context = context;
-    context.index().getJournal().listSpooled().forEach(this::addToMemory);
+    Journal journal = context.index().getJournal();
+    Set<Long> committed =
+        journal.listCommits().stream()
+            .flatMap(commit -> commit.spoolSequences().stream())
+            .collect(Collectors.toSet());
+    for (SpooledFile file : journal.listSpooled()) {
+      addToMemory(file);
+      if (committed.contains(file.sequence())) {
+        removeFromQueue(file);
+      }
+    }
+    committed.forEach(sequence -> nextSequence = Math.max(nextSequence, sequence + 1));
   }
 
   /** Takes ownership of a displaced edit, which was made on top of {@code base}. */
-  public void addRescued(String path, String spoolPath, Snapshot snapshot, DotSet base) {
+  public void addDisplaced(String path, String spoolPath, Snapshot snapshot, DotSet base) {
     addFile(new SpooledFile(nextSequence, path, spoolPath, snapshot, null, base));
   }
 
-  List<String> listPaths() {
+  public List<String> listPaths() {
     return List.copyOf(filesByPath.keySet());
   }
 
   /** Returns the private paths of the displaced edits. */
-  Set<String> listRescuedFiles() {
-    return filesByPath.values().stream()
-        .flatMap(Deque::stream)
-        .filter(file -> file.rescuedBase() != null)
+  public Set<String> listDisplacedFiles() {
+    return Stream.concat(
+            filesByPath.values().stream().flatMap(Deque::stream), committedFiles.values().stream())
+        .filter(file -> file.displacedBase() != null)
         .map(SpooledFile::spoolPath)
         .collect(Collectors.toSet());
   }
 
-  @Nullable SpooledFile findOldest(String path) {
+  public @Nullable SpooledFile findOldest(String path) {
     Deque<SpooledFile> files = filesByPath.get(path);
     return files == null ? null : files.getFirst();
   }
 
-  /** Removes the oldest copy of its path. The caller deletes the file once that is durable. */
-  void removeFile(SpooledFile file) {
-    Deque<SpooledFile> files = Objects.requireNonNull(filesByPath.get(file.path()));
-    files.removeFirst();
-    if (files.isEmpty()) {
-      filesByPath.remove(file.path());
+  /** Ends the publication of {@code file}, which stays on disk until {@link #deleteFiles}. */
+  public void removeFromQueue(SpooledFile file) {
+    filesByPath.computeIfPresent(
+        file.path(), (_, files) -> files.remove(file) && files.isEmpty() ? null : files);
+    committedFiles.put(file.path(), file);
+  }
+
+  public List<SpooledFile> listCommitted(OutboxCommit commit) {
+    return committedFiles.values().stream()
+        .filter(file -> commit.spoolSequences().contains(file.sequence()))
+        .toList();
+  }
+
+  public boolean hasCommitted(String path) {
+    return committedFiles.containsKey(path);
+  }
+
+  /**
+   * Queues the save of {@code path} that a lost {@code commit} published. Returns false if it had
+   * none.
+   *
+   * @param base null if the save is the base of the working copy's file
+   */
+  public boolean requeueCommitted(OutboxCommit commit, String path, @Nullable DotSet base) {
+    for (SpooledFile lost : listCommitted(commit)) {
+      if (lost.path().equals(path)) {
+        SpooledFile file =
+            new SpooledFile(
+                lost.sequence(), path, lost.spoolPath(), lost.snapshot(), lost.diskName(), base);
+        committedFiles.remove(path);
+        filesByPath.computeIfAbsent(path, _ -> new ArrayDeque<>()).addFirst(file);
+        context.index().getJournal().putSpooled(file);
+        return true;
+      }
     }
-    totalBytes -= file.snapshot().stat().size();
-    fileCount--;
-    context.index().getJournal().removeSpooled(file);
+    return false;
+  }
+
+  public void discardFile(SpooledFile file) {
+    removeFromQueue(file);
+    deleteFiles(List.of(file));
+  }
+
+  public void deleteFiles(List<SpooledFile> files) {
+    for (SpooledFile file : files) {
+      committedFiles.remove(file.path());
+      totalBytes -= file.snapshot().stat().size();
+      fileCount--;
+      context.index().getJournal().removeSpooled(file);
+    }
+    context.discardAfterSync(files.stream().map(SpooledFile::spoolPath).toList());
   }
 
   /** Copies the save that {@code capture} describes, if it is new and the budget allows. */
-  CompletableFuture<Void> copySave(Change change, Capture.Present capture, Lane lane) {
-    if (isLastCopy(change.path, capture.stat(), capture.hash())
+  public CompletableFuture<Void> copySave(
+      String path, @Nullable String diskName, DiskState.Present capture, Lane lane) {
+    if (isLastCopy(path, capture.stat(), capture.hash())
         || totalBytes + capture.stat().size() > MAX_BYTES
         || fileCount >= MAX_FILE_COUNT) {
       return CompletableFuture.completedFuture(null);
     }
-    String diskName = change.diskName;
-    String diskPath = context.index().getDiskPath(change.path, diskName);
+
+    String diskPath = context.index().getDiskPath(path, diskName);
     String spoolPath =
         context.privateArea().allocatePath(context.privateArea().chooseDirectory(lane));
     return FolderContext.recoverFromFailure(
@@ -98,12 +160,10 @@ public final class Spool {
             .offloadWork(lane, () -> copyFile(diskPath, spoolPath, capture))
             .thenAccept(snapshot -> {
               // Only the copying has computed the hash of a large file.
-              if (isLastCopy(change.path, snapshot.stat(), snapshot.hash())) {
+              if (isLastCopy(path, snapshot.stat(), snapshot.hash())) {
                 context.discardFiles(List.of(spoolPath));
               } else {
-                addFile(
-                    new SpooledFile(
-                        nextSequence, change.path, spoolPath, snapshot, diskName, null));
+                addFile(new SpooledFile(nextSequence, path, spoolPath, snapshot, diskName, null));
               }
             }),
         _ -> context.discardFiles(List.of(spoolPath)));
@@ -124,7 +184,7 @@ public final class Spool {
         : last.hash().equals(hash) && last.hasAttributesOf(stat);
   }
 
-  private Snapshot copyFile(String diskPath, String spoolPath, Capture.Present capture)
+  private Snapshot copyFile(String diskPath, String spoolPath, DiskState.Present capture)
       throws IOException {
     WorkingCopy workingCopy = context.workingCopy();
     FileSystem fileSystem = workingCopy.fileSystem();

@@ -5,285 +5,316 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import no.flette.core.Content;
 import no.flette.core.Item;
-import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.transfer.FileChangedException;
 import no.flette.device.transfer.LargeFileUploader;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.SaveTrace;
-import no.flette.device.work.WorkToken;
 import no.flette.grid.Priority;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.content.Upload;
 import no.flette.platform.Errors;
-import no.flette.platform.Lane;
+import no.flette.platform.Futures;
 import no.flette.platform.Workers;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the content of captured changes, and submits their drafts.
+ * Stores the content of a batch of local changes, and returns their drafts.
  *
  * <p>The local files are synced as well. Otherwise a power loss could restore an older or empty
  * file under an index that names the new version, and that file would be published as an edit.
  */
-final class UploadBatch {
+public final class UploadBatch {
   /**
-   * One captured change.
+   * One change, as it was read.
    *
-   * @param capture null for a delete
+   * @param content null for a delete
+   * @param indexed the path's row
+   * @param predecessor a version whose stored content may be reused
+   * @param isSettled false if the read did not wait for the file's writers
    */
-  record Source(
-      Change change,
+  public record Source(
+      String path,
       String diskPath,
       @Nullable String diskName,
-      Capture.@Nullable Present capture,
-      @Nullable SpooledFile spooled) {
-    Capture.Present getCapture() {
-      return Objects.requireNonNull(capture);
+      DiskState.@Nullable Present content,
+      @Nullable SpooledFile spooled,
+      @Nullable LocalFile indexed,
+      @Nullable Version predecessor,
+      Permissions permissions,
+      boolean isSettled,
+      long saveMillis) {
+    DiskState.Present getContent() {
+      return Objects.requireNonNull(content);
     }
   }
 
-  private record Reuse(Source source, Content content) {}
+  /**
+   * The draft or the error of one source.
+   *
+   * @param reusesContent whether the attempt relied on the predecessor's stored content
+   */
+  public record Result(
+      String path, @Nullable Draft draft, @Nullable IOException error, boolean reusesContent) {}
 
   private final FolderContext context;
-  private final ChangeQueue queue;
-  private final Lane lane;
-  private final Set<String> pathsToSync = new LinkedHashSet<>();
-  private final List<Source> withoutContent = new ArrayList<>();
-  private final List<Source> smallFiles = new ArrayList<>();
-  private final List<Source> largeFiles = new ArrayList<>();
-  private final Map<ServerSet, List<Reuse>> reusesByHolders = new LinkedHashMap<>();
+  private final Priority priority;
+  private final CompletableFuture<Void> synced;
+  private final List<CompletableFuture<List<Result>>> results = new ArrayList<>();
 
-  UploadBatch(FolderContext context, ChangeQueue queue, Lane lane) {
+  private UploadBatch(FolderContext context, Priority priority, Set<String> pathsToSync) {
     this.context = context;
-    this.queue = queue;
-    this.lane = lane;
-  }
-
-  void addSource(Source source) {
-    SaveTrace.CAPTURED.recordStage(context, source.change().path);
-    addPathsToSync(source);
-    Capture.Present capture = source.capture();
-    if (capture == null
-        || capture.stat().type() != FileStat.Type.FILE
-        || capture.stat().size() == 0) {
-      withoutContent.add(source);
-      return;
-    }
-    Version predecessor = findPredecessor(source.change());
-    if (predecessor != null
-        && predecessor.item() instanceof Item.File file
-        && file.content().hash().equals(capture.hash())) {
-      reusesByHolders
-          .computeIfAbsent(predecessor.holders(), _ -> new ArrayList<>())
-          .add(new Reuse(source, file.content()));
-    } else if (capture.stat().size() > Content.MAX_CHUNK_BYTES) {
-      largeFiles.add(source);
-    } else if (capture.bytes() != null) {
-      smallFiles.add(source);
-    } else {
-      // The capture relied on a rename source that the change no longer has.
-      source.change().isReuseDisabled = true;
-      queue.requeueChange(source.change());
-    }
-  }
-
-  /** Completes when every change is submitted or scheduled for a retry. */
-  CompletableFuture<Void> startUpload() {
-    if (pathsToSync.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    FolderContent content = context.content();
-    CompletableFuture<Void> synced =
+    this.priority = priority;
+    this.synced =
         Workers.runAction(
-            context.getScheduler(), lane, () -> context.getFileSystem().syncPaths(pathsToSync));
-    List<CompletableFuture<Void>> futures = new ArrayList<>();
-    futures.add(
-        FolderContext.recoverFromFailure(
-            synced.thenRun(
-                () -> withoutContent.forEach(source -> submitSource(source, Content.EMPTY, null))),
-            error -> retrySources(withoutContent, error)));
-    if (!smallFiles.isEmpty()) {
-      List<FolderContent.SmallFile> files =
-          smallFiles.stream()
-              .map(Source::getCapture)
-              .map(capture ->
-                  new FolderContent.SmallFile(
-                      Objects.requireNonNull(capture.bytes()),
-                      Objects.requireNonNull(capture.hash())))
-              .toList();
-      futures.add(submitSmallFiles(content.uploadBatch(Priority.of(lane, 0), files), synced));
+            context.getScheduler(),
+            priority.getLane(),
+            () -> {
+              try {
+                context.getFileSystem().syncPaths(pathsToSync);
+              } catch (IOException e) {
+                // The type tells a failure of the disk from one of the grid.
+                throw (IOException)
+                    new FileSystemException(null, null, Errors.describeError(e)).initCause(e);
+              }
+            });
+  }
+
+  /**
+   * Returns one result per source, in groups that end independently. None of the futures fails.
+   *
+   * @param isRetry whether one of {@code sources} has failed before
+   */
+  public static List<CompletableFuture<List<Result>>> storeChanges(
+      FolderContext context,
+      Priority priority,
+      List<Source> sources,
+      Set<String> pathsToSync,
+      boolean isRetry) {
+    UploadBatch batch = new UploadBatch(context, priority, pathsToSync);
+    List<Source> withoutContent = new ArrayList<>();
+    List<Source> smallFiles = new ArrayList<>();
+    Map<ServerSet, List<Source>> reusesByHolders = new LinkedHashMap<>();
+    for (Source source : sources) {
+      FileStat stat = source.content() == null ? null : source.content().stat();
+      Content stored = findStoredContent(source);
+      if (stat == null
+          || stat.type() != FileStat.Type.FILE
+          || stat.size() == 0
+          || (stored != null && isTouch(source, createItem(source, stat, stored)))) {
+        withoutContent.add(source);
+      } else if (stored != null && source.predecessor() != null) {
+        reusesByHolders
+            .computeIfAbsent(source.predecessor().holders(), _ -> new ArrayList<>())
+            .add(source);
+      } else if (stat.size() > Content.MAX_CHUNK_BYTES) {
+        batch.storeLargeFile(source);
+      } else if (source.getContent().bytes() != null) {
+        smallFiles.add(source);
+      } else {
+        // The read relied on a rename source that the change no longer has.
+        batch.addGroup(
+            List.of(source),
+            true,
+            CompletableFuture.failedFuture(new FileChangedException(source.diskPath())));
+      }
     }
-    reusesByHolders.forEach((holders, reuses) -> {
-      // If the grid has lost the content, the retry sends it again.
-      reuses.forEach(reuse -> reuse.source().change().isReuseDisabled = true);
-      futures.add(
-          submitWhenStored(
-              reuses.stream().map(Reuse::source).toList(),
-              content.reuseContents(lane, reuses.stream().map(Reuse::content).toList(), holders),
-              synced));
-    });
-    largeFiles.forEach(source -> futures.add(uploadLargeFile(source, synced)));
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+    // This group also keeps the batch's slot during the sync, which bounds the blocked workers.
+    batch.addGroup(
+        withoutContent,
+        false,
+        batch.synced.thenApply(_ ->
+            withoutContent.stream()
+                .map(source ->
+                    createDraft(
+                        source,
+                        source.content(),
+                        Objects.requireNonNullElse(findStoredContent(source), Content.EMPTY),
+                        null,
+                        false))
+                .toList()));
+    batch.storeSmallFiles(smallFiles, isRetry);
+    reusesByHolders.forEach(batch::reuseContents);
+    return batch.results;
   }
 
   /**
    * The sync of a save overlaps its Prepare, which publishes nothing. A retry syncs first, so that
    * a file that cannot be synced is reported and fails no further segment.
    */
-  private CompletableFuture<Void> submitSmallFiles(
-      CompletableFuture<Upload> stored, CompletableFuture<Void> synced) {
-    if (lane == Lane.BULK
-        || smallFiles.stream().anyMatch(source -> source.change().failureCount > 0)) {
-      return submitWhenStored(smallFiles, stored, synced);
+  private void storeSmallFiles(List<Source> sources, boolean isRetry) {
+    if (sources.isEmpty()) {
+      return;
     }
-    CompletableFuture<Void> submitted =
-        submitWhenStored(
-            smallFiles,
-            stored.thenApply(upload -> upload.withPrecondition(synced)),
-            CompletableFuture.completedFuture(null));
-    // The batch keeps its permit during the sync, which bounds the number of blocked workers.
-    return CompletableFuture.allOf(submitted, FolderContext.recoverFromFailure(synced, _ -> {}));
-  }
-
-  private CompletableFuture<Void> submitWhenStored(
-      List<Source> sources, CompletableFuture<Upload> stored, CompletableFuture<Void> synced) {
-    return FolderContext.recoverFromFailure(
-        stored.thenAcceptBoth(
-            synced,
-            (upload, _) -> {
-              for (int index = 0; index < sources.size(); index++) {
-                submitSource(sources.get(index), upload.getContents().get(index), upload);
-              }
-            }),
-        error -> retrySources(sources, error));
-  }
-
-  private void retrySources(List<Source> sources, IOException error) {
-    for (Source source : sources) {
-      if (error instanceof FileSystemException) {
-        queue.blockChange(source.change(), Errors.describeError(error), true);
-      } else {
-        queue.retryChange(source.change(), error);
-      }
+    List<FolderContent.SmallFile> files =
+        sources.stream()
+            .map(Source::getContent)
+            .map(content ->
+                new FolderContent.SmallFile(
+                    Objects.requireNonNull(content.bytes()),
+                    Objects.requireNonNull(content.hash())))
+            .toList();
+    Supplier<CompletableFuture<Upload>> upload =
+        () -> context.content().uploadBatch(priority, files);
+    if (isRetry) {
+      addUpload(sources, false, synced.thenCompose(_ -> upload.get()));
+    } else if (priority == Priority.IMPORT) {
+      addUpload(sources, false, upload.get().thenCombine(synced, (stored, _) -> stored));
+    } else {
+      addUpload(sources, false, upload.get().thenApply(stored -> stored.withPrecondition(synced)));
     }
   }
 
-  private CompletableFuture<Void> uploadLargeFile(Source source, CompletableFuture<Void> synced) {
-    Change change = source.change();
-    Capture.Present capture = source.getCapture();
+  private void reuseContents(ServerSet holders, List<Source> sources) {
+    List<Content> contents =
+        sources.stream().map(source -> Objects.requireNonNull(findStoredContent(source))).toList();
+    addUpload(
+        sources,
+        true,
+        context
+            .content()
+            .reuseContents(priority.getLane(), contents, holders)
+            .thenCombine(synced, (stored, _) -> stored));
+  }
+
+  private void storeLargeFile(Source source) {
     LargeFileUploader.Request request =
         new LargeFileUploader.Request(
-            change.path,
+            source.path(),
             source.diskPath(),
-            capture.stat(),
-            !context.hasElapsed(change.createdNanos, Capturer.MAX_WRITER_WAIT)
-                || source.spooled() != null,
-            findPredecessor(change),
-            Priority.of(change.lane, capture.stat().size()));
-    return FolderContext.recoverFromFailure(
+            source.getContent().stat(),
+            source.isSettled(),
+            source.predecessor(),
+            priority);
+    addGroup(
+        List.of(source),
+        false,
         context
             .transfers()
             .getUploader()
             .uploadFile(request)
-            .thenAcceptBoth(
+            .thenCombine(
                 synced,
                 (result, _) -> {
                   Snapshot snapshot = result.snapshot();
-                  if (result.isOutdated()) {
-                    change.rescanToken =
-                        WorkToken.mergeTokens(change.rescanToken, change.forkToken());
-                  }
-                  Capture.Present uploaded =
-                      new Capture.Present(
-                          snapshot.stat(), snapshot.hash(), snapshot.isRacy(), null);
-                  submitSource(
-                      new Source(
-                          change, source.diskPath(), source.diskName(), uploaded, source.spooled()),
-                      result.upload().getContents().getFirst(),
-                      result.upload());
-                }),
-        error -> retrySources(List.of(source), error));
+                  DiskState.Present uploaded =
+                      new DiskState.Present(
+                          snapshot.stat(),
+                          snapshot.hash(),
+                          snapshot.isRacy() || !snapshot.matchesStat(request.stat()),
+                          null);
+                  return List.of(
+                      createDraft(
+                          source,
+                          uploaded,
+                          result.upload().getContents().getFirst(),
+                          result.upload(),
+                          result.isOutdated()));
+                }));
   }
 
-  private void submitSource(Source source, Content content, @Nullable Upload upload) {
-    Change change = source.change();
-    Capture.Present capture = source.capture();
-    Item item = null;
-    Snapshot snapshot = null;
-    if (capture != null) {
-      FileStat stat =
-          source.spooled() == null ? capture.stat() : source.spooled().snapshot().stat();
-      item =
-          switch (stat.type()) {
-            case FILE ->
-                new Item.File(content, stat.modifiedNanos(), derivePermissions(change, stat));
-            case SYMLINK ->
-                new Item.Symlink(
-                    new String(Objects.requireNonNull(capture.bytes()), StandardCharsets.UTF_8));
-            case DIRECTORY, OTHER -> new Item.Directory(derivePermissions(change, stat));
-          };
-      snapshot =
-          item instanceof Item.Directory
-              ? Snapshot.ofDirectory(stat.permissions())
-              : new Snapshot(
-                  stat, Snapshot.getHash(item), capture.isRacy() || source.spooled() != null);
-    }
-    change.draft = new Draft(item, snapshot, source.diskName(), upload, source.spooled());
-    SaveTrace.STORED.recordStage(context, change.path);
-    queue.getRenamePairs().submitChange(change);
+  private void addUpload(
+      List<Source> sources, boolean reusesContent, CompletableFuture<Upload> stored) {
+    addGroup(
+        sources,
+        reusesContent,
+        stored.thenApply(upload ->
+            IntStream.range(0, sources.size())
+                .mapToObj(index ->
+                    createDraft(
+                        sources.get(index),
+                        sources.get(index).content(),
+                        upload.getContents().get(index),
+                        upload,
+                        false))
+                .toList()));
   }
 
-  private Permissions derivePermissions(Change change, FileStat stat) {
-    if (change.renamedFrom != null) {
-      return change.renamedFrom.snapshot().derivePermissions(change.renamedFrom.version(), stat);
-    }
-    LocalFile local = context.index().getEntry(change.path).local();
-    return local == null
-        ? stat.permissions()
-        : local.snapshot().derivePermissions(local.version(), stat);
+  private void addGroup(
+      List<Source> sources, boolean reusesContent, CompletableFuture<List<Draft>> drafts) {
+    results.add(
+        drafts.handle((list, error) ->
+            error == null
+                ? list.stream()
+                    .map(draft -> new Result(draft.path(), draft, null, reusesContent))
+                    .toList()
+                : sources.stream()
+                    .map(source ->
+                        new Result(
+                            source.path(), null, Futures.requireIoException(error), reusesContent))
+                    .toList()));
   }
 
-  private @Nullable Version findPredecessor(Change change) {
-    LocalFile local = context.index().getEntry(change.path).local();
-    Version predecessor =
-        change.renamedFrom != null
-            ? change.renamedFrom.version()
-            : local == null ? null : local.version();
-    return !change.isReuseDisabled && predecessor != null && predecessor.item() instanceof Item.File
-        ? predecessor
+  private static @Nullable Content findStoredContent(Source source) {
+    return source.content() != null
+            && source.predecessor() != null
+            && source.predecessor().item() instanceof Item.File file
+            && file.content().hash().equals(source.content().hash())
+        ? file.content()
         : null;
   }
 
-  /**
-   * Adds the file unless only an ancestor was renamed, its directory, and the directory of each
-   * ancestor that has itself changed.
-   */
-  private void addPathsToSync(Source source) {
-    RenameTracker.RenameSource renameSource = source.change().renamedFrom;
-    Capture.Present capture = source.capture();
-    if (capture != null
-        && (renameSource == null || !renameSource.snapshot().isCurrent(capture.stat()))) {
-      pathsToSync.add(source.diskPath());
+  private static Draft createDraft(
+      Source source,
+      DiskState.@Nullable Present read,
+      Content content,
+      @Nullable Upload upload,
+      boolean isOutdated) {
+    if (read == null) {
+      return new Draft(
+          source.path(), null, null, null, null, null, source.saveMillis(), false, false);
     }
-    String path = source.change().path;
-    do {
-      path = PathKeys.getParent(path);
-    } while (pathsToSync.add(context.index().getDiskPath(path))
-        && !path.isEmpty()
-        && queue.containsPath(path));
+    FileStat stat = source.spooled() == null ? read.stat() : source.spooled().snapshot().stat();
+    Item item = createItem(source, stat, content);
+    Snapshot snapshot =
+        new DiskState.Present(
+                stat, Snapshot.getHash(item), read.isRacy() || source.spooled() != null, null)
+            .toSnapshot();
+    return new Draft(
+        source.path(),
+        item,
+        snapshot,
+        source.diskName(),
+        upload,
+        source.spooled(),
+        source.saveMillis(),
+        isTouch(source, item),
+        isOutdated);
+  }
+
+  private static Item createItem(Source source, FileStat stat, Content content) {
+    return switch (stat.type()) {
+      case FILE -> new Item.File(content, stat.modifiedNanos(), source.permissions());
+      case SYMLINK ->
+          new Item.Symlink(
+              new String(
+                  Objects.requireNonNull(source.getContent().bytes()), StandardCharsets.UTF_8));
+      case DIRECTORY, OTHER -> new Item.Directory(source.permissions());
+    };
+  }
+
+  private static boolean isTouch(Source source, Item item) {
+    LocalFile file = source.indexed();
+    return (source.spooled() == null || source.spooled().displacedBase() == null)
+        && item instanceof Item.File
+        && file != null
+        && file.isPublished()
+        && file.copy() == null
+        && file.showsContentAndMode(item);
   }
 }

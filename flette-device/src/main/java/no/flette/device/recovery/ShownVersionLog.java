@@ -65,7 +65,7 @@ public final class ShownVersionLog {
     index.setLocalObserver(this::recordChange);
     CompletableFuture<ShownVersionTable> table = new CompletableFuture<>();
     long expectedSize = index.getMetadata().getShownLogSize();
-    if (index.getMetadata().isAdopting()) {
+    if (index.getMetadata().isRebuilding()) {
       needsRewrite = true;
       loadTable(table, 0);
     } else {
@@ -76,7 +76,7 @@ public final class ShownVersionLog {
   }
 
   /** Drops the records of the previous index. */
-  public void finishAdoption() {
+  public void finishRebuild() {
     scheduleStep();
   }
 
@@ -131,7 +131,7 @@ public final class ShownVersionLog {
     unwritten = new ArrayList<>();
     long neededSize = index.getCount(Counter.PUBLISHED) * ShownVersion.RECORD_BYTES;
     needsRewrite |= size > Math.max(MAX_SMALL_LOG_BYTES, neededSize * 3 / 2);
-    if (needsRewrite && !index.getMetadata().isAdopting()) {
+    if (needsRewrite && !index.getMetadata().isRebuilding()) {
       rewriteSlice(records);
     } else if (!records.isEmpty()) {
       runStep(Lane.INTERACTIVE, () -> file.appendRecords(records), _ -> scheduleSync());
@@ -203,7 +203,7 @@ public final class ShownVersionLog {
           size = newSize;
           failureCount = 0;
           onSuccess.accept(newSize);
-          if (needsRewrite && !index.getMetadata().isAdopting()) {
+          if (needsRewrite && !index.getMetadata().isRebuilding()) {
             advanceLog();
           } else {
             isBusy = false;

@@ -8,13 +8,12 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import no.flette.core.PathKeys;
+import no.flette.device.engine.FolderEngine;
 import no.flette.device.filter.PathFilter;
-import no.flette.device.publish.ChangeQueue;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
-import no.flette.device.work.WorkToken;
+import no.flette.device.work.ScanQueue;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.Workers;
@@ -38,8 +37,8 @@ public final class ChangeMonitor implements Closeable {
   private static final String COOKIE_DIRECTORY = PathKeys.METADATA_DIRECTORY;
 
   private final FolderContext context;
-  private final Consumer<String> onDirectoryActivity;
-  private final Runnable onIgnoreFileChange;
+  private final FolderEngine engine;
+  private final ScanQueue scans;
   private final Watcher watcher;
   private final Scanner scanner;
   private final Set<String> writtenDiskPaths = new LinkedHashSet<>();
@@ -48,20 +47,12 @@ public final class ChangeMonitor implements Closeable {
   private boolean isWriteTimerRunning;
   private @Nullable Long overflowLogNanos;
 
-  /**
-   * Starts watching. The first scan is up to the caller.
-   *
-   * @param onDirectoryActivity receives a directory in which a file was closed or removed
-   */
-  public ChangeMonitor(
-      FolderContext context,
-      ChangeQueue changes,
-      Consumer<String> onDirectoryActivity,
-      Runnable onIgnoreFileChange)
+  /** Starts watching. The first scan is up to the caller. */
+  public ChangeMonitor(FolderContext context, FolderEngine engine, ScanQueue scans)
       throws IOException {
-    this.onIgnoreFileChange = onIgnoreFileChange;
     this.context = context;
-    this.onDirectoryActivity = onDirectoryActivity;
+    this.engine = engine;
+    this.scans = scans;
     FileStat marker =
         context.getFileSystem().statPath(context.workingCopy().marker().getIdentityPath());
     this.hasChangeTime = marker != null && marker.changeNanos() != 0;
@@ -69,7 +60,7 @@ public final class ChangeMonitor implements Closeable {
         context
             .getFileSystem()
             .createWatcher(context.getScheduler(), events -> events.forEach(this::handleEvent));
-    this.scanner = new Scanner(context, changes, watcher);
+    this.scanner = new Scanner(context, engine, scans, watcher);
     scheduleFullScan();
   }
 
@@ -78,8 +69,8 @@ public final class ChangeMonitor implements Closeable {
   }
 
   /**
-   * Completes when every change made before the call holds a token. It creates a file and waits for
-   * that file's event, which the watcher delivers after all earlier events.
+   * Completes when every change made before the call has a generation. It creates a file and waits
+   * for that file's event, which the watcher delivers after all earlier events.
    */
   public CompletableFuture<Void> flushEvents() {
     Scheduler scheduler = context.getScheduler();
@@ -89,7 +80,7 @@ public final class ChangeMonitor implements Closeable {
     Runnable scanInstead =
         () -> {
           if (cookies.containsKey(cookie)) {
-            scanner.scanAll();
+            scans.scanAll();
             completeCookie(cookie);
           }
         };
@@ -122,8 +113,8 @@ public final class ChangeMonitor implements Closeable {
     if (event.kind() == Watcher.Kind.OVERFLOW
         || diskPath.isEmpty()
         || diskPath.equals(PathKeys.METADATA_DIRECTORY)) {
-      onIgnoreFileChange.run();
-      scanner.scanAll();
+      context.filterLoader().reloadRules();
+      scans.scanAll();
     } else if (diskPath.startsWith(COOKIE_DIRECTORY + "/")) {
       completeCookie(diskPath);
     } else if (event.kind() == Watcher.Kind.WRITING) {
@@ -157,27 +148,27 @@ public final class ChangeMonitor implements Closeable {
     String path = PathKeys.normalizePath(diskPath);
     String name = PathKeys.getName(path);
     if (path.equals(PathFilter.IGNORE_FILE_PATH)) {
-      onIgnoreFileChange.run();
-      if (context.swapLocks().isLocked(path)) {
-        context.swapLocks().awaitUnlock(path, onIgnoreFileChange);
-      }
+      context.filterLoader().reloadRules();
     }
-    onDirectoryActivity.accept(PathKeys.getParent(path));
-    if (SideFileState.isSign(context.filter(), path)) {
-      scanner.scanDirectory(PathKeys.getParent(path), Lane.BULK, context.localWork().openToken());
+    engine.reportActivity(PathKeys.getParent(path));
+    if (SideFileState.isSideFile(context.filter(), path)) {
+      scans.scanDirectory(PathKeys.getParent(path), Lane.BULK, context.getGeneration());
     }
     SaveTrace.EVENT.recordStage(context, path);
+    long generation = context.getGeneration();
     // An event during a swap is almost always the echo of that swap.
-    Lane lane = context.swapLocks().isLocked(path) ? Lane.BULK : scanner.classifyPath(path);
-    WorkToken token = context.localWork().openToken();
+    boolean isEcho = engine.deferScanDuringSwap(path, generation);
+    Lane lane = isEcho ? Lane.BULK : scans.classifyPath(path);
     if (!name.equals(PathKeys.getName(diskPath))) {
-      scanner.scanDirectory(PathKeys.getParent(path), lane, token.forkToken());
+      scans.scanDirectory(PathKeys.getParent(path), lane, generation);
     }
-    if (!hasChangeTime && !context.swapLocks().isLocked(path)) {
-      // Without a change time, only the event shows a write that restored the size and mtime.
-      context.index().markRacy(path);
+    if (!isEcho) {
+      if (!hasChangeTime) {
+        // Without a change time, only the event shows a write that restored the size and mtime.
+        context.index().markRacy(path);
+      }
+      scans.scanPath(path, lane, generation);
     }
-    scanner.scanPath(path, lane, token);
   }
 
   private void scanWrittenFiles() {
@@ -200,7 +191,7 @@ public final class ChangeMonitor implements Closeable {
         .scheduleTask(
             FULL_SCAN_INTERVAL,
             () -> {
-              scanner.scanAll();
+              scans.scanAll();
               scheduleFullScan();
             });
   }

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.ScanQueue;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
@@ -15,14 +16,14 @@ public final class DirectoryPoller {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(10);
 
   private final FolderContext context;
-  private final Scanner scanner;
+  private final ScanQueue scans;
   private final Set<String> polledDirectories = new TreeSet<>();
   private boolean isRetryScheduled;
   private @Nullable String watchProblem;
 
-  DirectoryPoller(FolderContext context, Scanner scanner) {
+  DirectoryPoller(FolderContext context, ScanQueue scans) {
     this.context = context;
-    this.scanner = scanner;
+    this.scans = scans;
   }
 
   public Optional<String> getWatchProblem() {
@@ -37,7 +38,7 @@ public final class DirectoryPoller {
   /** Scans the directories whose changes the watcher cannot report. */
   public void pollDirectories() {
     polledDirectories.forEach(
-        directory -> scanner.scanDirectory(directory, Lane.BULK, context.localWork().openToken()));
+        directory -> scans.scanDirectory(directory, Lane.BULK, context.getGeneration()));
   }
 
   void startPolling(String directory) {

@@ -7,7 +7,9 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.scan.DirectoryListing.Child;
-import no.flette.device.scan.ScanQueue.Request;
+import no.flette.device.work.Generations;
+import no.flette.device.work.ScanQueue;
+import no.flette.device.work.ScanQueue.Request;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.DirectoryEntry;
 
@@ -21,7 +23,7 @@ final class ListingComparison {
   private final FolderIndex index;
   private final PathFilter filter;
   private final ChangeDetector detector;
-  private final Scanner scanner;
+  private final ScanQueue scans;
   private final Executor steps;
   private final Request request;
   private final Observation.Listing observation;
@@ -32,16 +34,21 @@ final class ListingComparison {
   ListingComparison(
       FolderIndex index,
       PathFilter filter,
-      Scanner scanner,
+      ChangeDetector detector,
+      ScanQueue scans,
       Executor steps,
       Request request,
       Observation.Listing observation) {
     this.index = index;
     this.filter = filter;
-    this.detector = scanner.getDetector();
-    this.scanner = scanner;
+    this.detector = detector;
+    this.scans = scans;
     this.steps = steps;
-    this.request = new Request(request.path(), request.scope(), request.token().forkToken());
+    // A wait that no longer reports the directory as unreadable must cover what it hid.
+    this.request =
+        detector.getProblems().hasUnsavedPaths(request.path())
+            ? new Request(request.path(), request.scope(), Generations.OLDEST)
+            : request;
     this.observation = observation;
     // A directory that was polled may have subdirectories that were never reached.
     this.isRecursive =
@@ -58,7 +65,7 @@ final class ListingComparison {
     detector
         .getSideFileState()
         .updateDirectory(
-            filter, request.path(), observation.hasSigns() ? observation.entries() : List.of());
+            filter, request.path(), observation.hasSideFiles() ? observation.entries() : List.of());
     if (observation.digest() != index.getDirectoryDigest(request.path())
         || detector.hasPendingChildren(request.path())) {
       classifyEntries(0);
@@ -87,7 +94,7 @@ final class ListingComparison {
     for (Entry entry : page) {
       hasUnknownEntry |= listing.unknownPaths().contains(entry.path());
       if (entry.local() != null && listing.isAbsent(entry.path())) {
-        detector.compareAbsent(entry, scanner.classifyPath(entry.path()), request.token());
+        detector.compareAbsent(entry, scans.classifyPath(entry.path()), request.generation());
       }
     }
     for (Entry entry : page) {
@@ -110,18 +117,16 @@ final class ListingComparison {
     }
     if (listing.children().isEmpty()) {
       recordProblems();
-      request.token().close();
+
     } else {
       scheduleStep(this::compareRemainingChildren);
     }
   }
 
   private void compareChild(Entry entry, Child child) {
-    detector
-        .findFilterProblem(entry, child.stat())
-        .ifPresent(problem -> listing.blockedReasons().put(entry.path(), problem));
+
     detector.comparePresent(
-        entry, child, isRecursive, () -> scanner.classifyPath(entry.path()), request.token());
+        entry, child, isRecursive, () -> scans.classifyPath(entry.path()), request.generation());
   }
 
   private void recordProblems() {
@@ -148,7 +153,7 @@ final class ListingComparison {
         step.run();
       } else {
         detector.getProblems().forgetDirectory(request.path());
-        scanner.scanPath(request.path(), Lane.BULK, request.token());
+        scans.scanPath(request.path(), Lane.BULK, request.generation());
       }
     });
   }

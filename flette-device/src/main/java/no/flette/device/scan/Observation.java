@@ -9,6 +9,7 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.filter.PathWarning;
 import no.flette.device.filter.WarningFinder;
 import no.flette.device.index.DirectoryDigests;
+import no.flette.device.work.ScanQueue;
 import no.flette.platform.Errors;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileStat;
@@ -28,14 +29,14 @@ sealed interface Observation {
    * @param digest the {@linkplain DirectoryDigests digest} of the entries that are not ignored by
    *     default
    * @param subdirectories the directories among those entries
-   * @param hasSigns whether an entry matters to {@link SideFileState}
+   * @param hasSideFiles whether an entry matters to {@link SideFileState}
    * @param watchProblem why the directory is not watched, if so
    */
   record Listing(
       List<DirectoryEntry> entries,
       long digest,
       List<DirectoryEntry> subdirectories,
-      boolean hasSigns,
+      boolean hasSideFiles,
       List<PathWarning> warnings,
       @Nullable String watchProblem)
       implements Observation {
@@ -51,11 +52,11 @@ sealed interface Observation {
         @Nullable String watchProblem) {
       long digest = 0;
       List<DirectoryEntry> subdirectories = new ArrayList<>();
-      boolean hasSigns = false;
+      boolean hasSideFiles = false;
       for (DirectoryEntry entry : entries) {
         FileStat stat = Objects.requireNonNullElse(entry.stat(), UNREADABLE_STAT);
         String path = PathKeys.joinPath(directory, entry.name());
-        hasSigns |= SideFileState.isSign(filter, path);
+        hasSideFiles |= SideFileState.isSideFile(filter, path);
         if (!filter.isIgnoredByDefault(path, stat.type() == FileStat.Type.DIRECTORY)) {
           digest += DirectoryDigests.hashChild(entry.name(), stat);
           if (stat.type() == FileStat.Type.DIRECTORY) {
@@ -63,7 +64,7 @@ sealed interface Observation {
           }
         }
       }
-      return new Listing(entries, digest, subdirectories, hasSigns, warnings, watchProblem);
+      return new Listing(entries, digest, subdirectories, hasSideFiles, warnings, watchProblem);
     }
   }
 

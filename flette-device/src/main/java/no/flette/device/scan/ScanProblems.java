@@ -1,17 +1,19 @@
 package no.flette.device.scan;
 
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.engine.FolderEngine;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.filter.PathWarning;
 import no.flette.device.work.BlockedPath;
-import no.flette.device.work.BlockedPaths;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.fs.DirectoryEntry;
 import org.jspecify.annotations.Nullable;
@@ -21,30 +23,27 @@ public final class ScanProblems {
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
   private final FolderContext context;
+  private final FolderEngine engine;
   private final DirectoryPoller poller;
 
   /** By directory, the children that cannot be synced. Each listing replaces its directory's. */
-  private final NavigableMap<String, Map<String, String>> blockedByDirectory = new TreeMap<>();
-
-  /** The subset of those paths that may hide a local change until a read error ends. */
-  private final BlockedPaths unreadable = new BlockedPaths();
+  private final NavigableMap<String, List<BlockedPath>> blockedByDirectory = new TreeMap<>();
 
   /** By directory and name on disk. Each listing replaces its directory's. */
   private final Map<String, Map<String, PathWarning>> warningsByDirectory = new TreeMap<>();
 
-  ScanProblems(FolderContext context, DirectoryPoller poller) {
+  ScanProblems(FolderContext context, FolderEngine engine, DirectoryPoller poller) {
+    this.engine = engine;
     this.context = context;
     this.poller = poller;
   }
 
   public long countBlocked() {
-    return blockedByDirectory.values().stream().mapToLong(Map::size).sum();
+    return blockedByDirectory.values().stream().mapToLong(List::size).sum();
   }
 
   public Stream<BlockedPath> streamBlocked() {
-    return blockedByDirectory.values().stream()
-        .flatMap(reasons -> reasons.entrySet().stream())
-        .map(entry -> new BlockedPath(entry.getKey(), entry.getValue()));
+    return blockedByDirectory.values().stream().flatMap(List::stream);
   }
 
   public long countWarnings() {
@@ -55,8 +54,10 @@ public final class ScanProblems {
     return warningsByDirectory.values().stream().flatMap(warnings -> warnings.values().stream());
   }
 
-  public BlockedPaths getUnreadable() {
-    return unreadable;
+  /** Returns whether a read error in {@code directory} may hide a local change. */
+  boolean hasUnsavedPaths(String directory) {
+    return blockedByDirectory.getOrDefault(directory, List.of()).stream()
+        .anyMatch(blocked -> blocked.kind() == BlockedPath.Kind.UNSAVED);
   }
 
   /** Returns whether the last listing of {@code directory} failed or had a blocked child. */
@@ -79,21 +80,49 @@ public final class ScanProblems {
 
   void recordListing(
       String directory, List<DirectoryEntry> entries, Map<String, String> blockedReasons) {
-    replaceBlocked(
-        directory, blockedReasons, findUnreadableChildren(directory, entries, blockedReasons));
+    List<BlockedPath> blocked = new ArrayList<>();
+    Set<String> moveTargets = new TreeSet<>();
+    for (DirectoryEntry entry : blockedReasons.isEmpty() ? List.<DirectoryEntry>of() : entries) {
+      String path = PathKeys.joinPath(directory, entry.name());
+      String reason = blockedReasons.get(path);
+      if (reason == null) {
+        continue;
+      }
+      boolean isReadError = entry.stat() == null && isValidName(entry.name());
+      boolean isReported = isReported(path, false);
+      blocked.add(
+          new BlockedPath(
+              path,
+              reason,
+              isReadError && isReported ? BlockedPath.Kind.UNSAVED : BlockedPath.Kind.NOTICE));
+      if (isReported
+          && (entry.stat() == null || WorkingCopy.findTypeProblem(entry.stat()).isEmpty())
+          && context.index().getEntry(path).local() == null) {
+        moveTargets.add(path);
+      }
+      if (isReadError) {
+        poller.startPolling(directory);
+      }
+    }
+    replaceBlocked(directory, blocked, moveTargets);
   }
 
   void recordListingFailure(String directory, String reason) {
+    boolean isReported = isReported(directory, true);
     replaceBlocked(
         directory,
-        Map.of(directory, reason),
-        isReported(directory, true) ? Set.of(directory) : Set.of());
+        List.of(
+            new BlockedPath(
+                directory,
+                reason,
+                isReported ? BlockedPath.Kind.UNSAVED : BlockedPath.Kind.NOTICE)),
+        isReported ? Set.of(directory) : Set.of());
     poller.startPolling(directory);
   }
 
   void forgetDirectory(String directory) {
     warningsByDirectory.remove(directory);
-    replaceBlocked(directory, Map.of(), Set.of());
+    replaceBlocked(directory, List.of(), Set.of());
     poller.stopPolling(directory);
   }
 
@@ -106,31 +135,6 @@ public final class ScanProblems {
     }
   }
 
-  /** Returns the entries whose metadata is unreadable, and those that wait for the ignore file. */
-  private Set<String> findUnreadableChildren(
-      String directory, List<DirectoryEntry> entries, Map<String, String> blockedReasons) {
-    if (blockedReasons.isEmpty()) {
-      return Set.of();
-    }
-    Set<String> paths = new HashSet<>();
-    for (DirectoryEntry entry : entries) {
-      String path = PathKeys.joinPath(directory, entry.name());
-      if (blockedReasons.containsKey(path) && entry.stat() == null && isValidName(entry.name())) {
-        if (isReported(path, false)) {
-          paths.add(path);
-        }
-        poller.startPolling(directory);
-      }
-    }
-    String filterProblem = context.filter().getProblem().orElse(null);
-    blockedReasons.forEach((path, reason) -> {
-      if (reason.equals(filterProblem)) {
-        paths.add(path);
-      }
-    });
-    return paths;
-  }
-
   /** A listing shows the invalid bytes of a name as replacement characters. */
   private boolean isValidName(String name) {
     return name.indexOf(REPLACEMENT_CHARACTER) < 0
@@ -141,24 +145,9 @@ public final class ScanProblems {
     return context.filter().classifyPath(path, isDirectory) != PathFilter.Verdict.IGNORED;
   }
 
-  /**
-   * A path that stays unreadable is not cleared in between, which waits would take for a recovery.
-   */
   private void replaceBlocked(
-      String directory, Map<String, String> reasons, Set<String> unreadablePaths) {
-    Map<String, String> previous =
-        reasons.isEmpty()
-            ? blockedByDirectory.remove(directory)
-            : blockedByDirectory.put(directory, reasons);
-    if (previous != null) {
-      previous.keySet().stream()
-          .filter(path -> !unreadablePaths.contains(path))
-          .forEach(path -> unreadable.setReason(path, null));
-    }
-    reasons.forEach((path, reason) -> {
-      if (unreadablePaths.contains(path)) {
-        unreadable.setReason(path, reason);
-      }
-    });
+      String directory, List<BlockedPath> blocked, Set<String> moveTargets) {
+    blockedByDirectory.compute(directory, (_, _) -> blocked.isEmpty() ? null : blocked);
+    engine.setBlockedTargets(directory, moveTargets);
   }
 }

@@ -29,7 +29,7 @@ public final class SideFileState {
   }
 
   /** Returns whether a change of the file {@code path} can change the state of its directory. */
-  static boolean isSign(PathFilter filter, String path) {
+  static boolean isSideFile(PathFilter filter, String path) {
     return filter.isLockFile(path) || isRevitLog(PathKeys.getName(path));
   }
 

@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class FileChangedException extends IOException {
   private static final long serialVersionUID = 1;
 
-  FileChangedException(String diskPath) {
+  public FileChangedException(String diskPath) {
     super(diskPath + " changed while it was uploaded");
   }
 }

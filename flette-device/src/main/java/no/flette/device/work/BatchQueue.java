@@ -36,6 +36,10 @@ public final class BatchQueue<T> {
     this.processor = processor;
   }
 
+  public void addValue(T value) {
+    addValue(value, 0);
+  }
+
   /** Adds a value whose processing holds {@code bytes} of content in memory. */
   public void addValue(T value, long bytes) {
     elements.add(new Element<>(value, bytes));

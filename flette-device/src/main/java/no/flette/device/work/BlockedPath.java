@@ -1,4 +1,14 @@
 package no.flette.device.work;
 
 /** A path that cannot be synced now. */
-public record BlockedPath(String path, String reason) {}
+public record BlockedPath(String path, String reason, Kind kind) {
+  /** What the blockage means for the user. */
+  public enum Kind {
+    /** The path is held or can never be synced. It is only listed. */
+    NOTICE,
+    /** Local work may stay unsaved until the user fixes an error. */
+    UNSAVED,
+    /** A version is missing because the disk is full. */
+    NO_SPACE
+  }
+}

@@ -4,14 +4,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.filter.FilterLoader;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.Snapshot;
 import no.flette.device.transfer.FolderTransfers;
 import no.flette.grid.client.OpenNotices;
 import no.flette.grid.content.FolderContent;
@@ -23,12 +24,7 @@ import no.flette.platform.Scheduler;
 import no.flette.platform.Workers;
 import no.flette.platform.fs.FileSystem;
 
-/**
- * What the components of one running folder share.
- *
- * @param localWork tracks local changes from the first hint until acknowledgement
- * @param remoteWork tracks merged changes until they are in the working copy
- */
+/** What the components of one running folder share. */
 public record FolderContext(
     Environment environment,
     String deviceName,
@@ -37,13 +33,12 @@ public record FolderContext(
     WorkingCopy workingCopy,
     FilterLoader filterLoader,
     PrivateArea privateArea,
-    SwapLocks swapLocks,
+    WriteAccess writeAccess,
     FolderLog log,
     FolderContent content,
     FolderTransfers transfers,
     OpenNotices notices,
-    WorkTracker localWork,
-    WorkTracker remoteWork,
+    Generations generations,
     QueueBudgets budgets) {
   /** Returns the current filter, which may be passed to workers. */
   public PathFilter filter() {
@@ -62,6 +57,10 @@ public record FolderContext(
     return environment.clock().getMonotonicNanos();
   }
 
+  public Duration getElapsed(long startNanos) {
+    return Duration.ofNanos(getMonotonicNanos() - startNanos);
+  }
+
   /** Returns whether {@code duration} has passed since the monotonic time {@code startNanos}. */
   public boolean hasElapsed(long startNanos, Duration duration) {
     return getMonotonicNanos() - startNanos >= duration.toNanos();
@@ -72,15 +71,27 @@ public record FolderContext(
     getScheduler().observeFuture(index.getTransactions().syncStore(lane), _ -> onDurable.run());
   }
 
+  /** Returns the generation of work that begins now. */
+  public long getGeneration() {
+    return generations.getCurrent();
+  }
+
   /**
-   * Passes a new local token to {@code rescan} once a write would change the timestamps of {@code
-   * snapshot}.
+   * Runs work on a worker until it succeeds, as it does once a missing root is back.
+   *
+   * @param createWork receives the number of failed attempts
    */
-  public void scheduleRacyRescan(Snapshot snapshot, Consumer<WorkToken> rescan) {
-    getScheduler()
-        .scheduleTask(
-            WorkingCopy.getTimestampTick(snapshot.stat()).multipliedBy(2),
-            () -> rescan.accept(localWork.openToken()));
+  public <T> CompletableFuture<T> retryOnWorker(Lane lane, IntFunction<Callable<T>> createWork) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    startAttempt(lane, createWork, 0, result);
+    return result;
+  }
+
+  /** Deletes private files once no durable row refers to them. */
+  public void discardAfterSync(List<String> privatePaths) {
+    if (!privatePaths.isEmpty()) {
+      getScheduler().execute(() -> syncIndex(Lane.BULK, () -> discardFiles(privatePaths)));
+    }
   }
 
   /** Deletes private files in the background. No durable row may refer to them. */
@@ -102,5 +113,21 @@ public record FolderContext(
     return future
         .handle((_, error) -> Optional.ofNullable(error))
         .thenAccept(error -> error.map(Futures::requireIoException).ifPresent(onFailure));
+  }
+
+  private <T> void startAttempt(
+      Lane lane,
+      IntFunction<Callable<T>> createWork,
+      int failureCount,
+      CompletableFuture<T> result) {
+    getScheduler()
+        .observeFuture(
+            getScheduler().offloadWork(lane, createWork.apply(failureCount)),
+            result::complete,
+            _ ->
+                getScheduler()
+                    .scheduleTask(
+                        Backoff.getDelay(failureCount),
+                        () -> startAttempt(lane, createWork, failureCount + 1, result)));
   }
 }

@@ -28,9 +28,20 @@ public enum SaveTrace {
 
   /** Records that {@code path} has reached this stage. */
   public void recordStage(FolderContext context, String path) {
-    if (PATH_PREFIX != null && path.startsWith(PATH_PREFIX)) {
+    if (isTraced(path)) {
       LOGGER.info(
           "stage {} {} {} {}", this, context.getMonotonicNanos(), context.folderName(), path);
     }
+  }
+
+  /** Records the reconciler's decision for {@code path}, at the debug level. */
+  public static void recordStep(FolderContext context, String path, Object step) {
+    if (isTraced(path)) {
+      LOGGER.debug("step {} {} {}: {}", context.deviceName(), context.folderName(), path, step);
+    }
+  }
+
+  private static boolean isTraced(String path) {
+    return PATH_PREFIX != null && path.startsWith(PATH_PREFIX);
   }
 }

@@ -32,9 +32,19 @@ class SealQueueTest {
     List<PackRange> ranges = Collections.nCopies(rangeCount, new PackRange(new PackId(1, 1), 0, 1));
     Content content = new Content(1L << 30, Content.EMPTY.hash(), List.of(), ranges);
     for (int index = 0; index < fileCount; index++) {
-      Change change = new Change("f" + index, Lane.BULK, 0);
-      change.draft = new Draft(new Item.File(content, 0, false), null, null, null, null);
-      queue.addUnit(List.of(change));
+      queue.addUnit(
+          List.of(
+              new Draft(
+                  "f" + index,
+                  new Item.File(content, 0, false),
+                  null,
+                  null,
+                  null,
+                  null,
+                  0,
+                  false,
+                  false)),
+          false);
     }
   }
 }

@@ -10,8 +10,8 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import no.flette.core.PathKeys;
+import no.flette.device.BlockedPathsException;
 import no.flette.device.DeviceApi;
-import no.flette.device.UnreadableChangesException;
 import no.flette.device.work.BlockedPath;
 import no.flette.platform.fs.FileStat;
 import no.flette.testkit.simulator.Violation.Invariant;
@@ -57,7 +57,7 @@ final class DeviceChecks {
                 onCompletion.run();
               },
               error -> {
-                if (error instanceof UnreadableChangesException failure) {
+                if (error instanceof BlockedPathsException failure) {
                   complete.accept(failure.getPaths());
                 } else {
                   context.world.traceMessage(label + callSequence + " fails: " + error);

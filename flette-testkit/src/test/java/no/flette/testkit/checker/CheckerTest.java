@@ -277,7 +277,7 @@ class CheckerTest {
   void excusesOnlyPathsThatAFullDiskBlocks(
       String path, String reason, long blockedCount, boolean isExcused) {
     addEvent(FIRST, new Event.NodeDown(advanceTime(), Fault.Kind.FULL_DISK));
-    syncWithBlockedPath(new BlockedPath(path, reason), blockedCount);
+    syncWithBlockedPath(new BlockedPath(path, reason, BlockedPath.Kind.NOTICE), blockedCount);
     addEvent(FIRST, new Event.NodeUp(advanceTime()));
 
     assertThat(finishWith(Map.of(PATH, "v2")))
@@ -289,7 +289,7 @@ class CheckerTest {
     addEvent(FIRST, new Event.NodeDown(advanceTime(), Fault.Kind.FULL_DISK));
     addEvent(FIRST, new Event.NodeUp(advanceTime()));
     nowMillis += 61_000;
-    syncWithBlockedPath(new BlockedPath(PATH, NO_SPACE), 1);
+    syncWithBlockedPath(new BlockedPath(PATH, NO_SPACE, BlockedPath.Kind.NOTICE), 1);
 
     assertThat(finishWith(Map.of(PATH, "v2"))).containsExactly(Promise.P2);
   }

@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import no.flette.device.DeviceApi;
+import no.flette.device.DeviceConfig;
+import no.flette.device.filter.Selection;
 import no.flette.grid.FolderId;
+import no.flette.grid.proto.Frame;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
@@ -54,6 +60,31 @@ abstract class BaseScenarioTest {
   final void writeAndSync(SimulatedDevice device, String path, String text) throws IOException {
     device.writeText(path, text);
     cluster.awaitSynced();
+  }
+
+  /** Writes {@code textsByPath} and syncs all devices. */
+  final void writeFiles(SimulatedDevice device, Map<String, String> textsByPath)
+      throws IOException {
+    for (Map.Entry<String, String> file : new TreeMap<>(textsByPath).entrySet()) {
+      device.writeText(file.getKey(), file.getValue());
+    }
+    cluster.awaitSynced();
+  }
+
+  /** Syncs, lets timers and retries run, and syncs whatever they changed. */
+  final void syncAfterDelay() throws IOException {
+    cluster.awaitSynced();
+    runFor(60);
+    cluster.awaitSynced();
+  }
+
+  static void restartWithSelection(
+      SimulatedDevice device, List<String> includedPaths, List<String> excludedPaths)
+      throws IOException {
+    device.setConfig(
+        new DeviceConfig(
+            Map.of(SimulatedCluster.FOLDER, new Selection(includedPaths, excludedPaths))));
+    device.restartProcess();
   }
 
   final void runFor(int seconds) {
@@ -152,6 +183,28 @@ abstract class BaseScenarioTest {
             device.getNode().crashNode();
           }
         });
+  }
+
+  final void crashAlphaAtNextCommit() {
+    AtomicBoolean hasCrashed = new AtomicBoolean();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((sender, _, _, message) -> {
+          if (((Frame) message).getRequest().hasPutCommit() && !hasCrashed.getAndSet(true)) {
+            sender.crashNode();
+          }
+        });
+    waitUntil(hasCrashed::get);
+  }
+
+  /** Repair restores every committed segment between two wipes, but no prepared one. */
+  final void wipeServersSequentially() throws IOException {
+    for (SimulatedServer server : cluster.getServers()) {
+      server.getNode().wipeDisks();
+      cluster.startServers();
+      runFor(5);
+    }
   }
 
   static void losePowerAtStep(SimulatedDevice device, int step) {

@@ -298,28 +298,6 @@ class CollectionFaultScenarioTest extends BaseHistoryScenarioTest {
     crashAlphaAtNextCommit();
   }
 
-  private void crashAlphaAtNextCommit() {
-    AtomicBoolean hasCrashed = new AtomicBoolean();
-    cluster
-        .getWorld()
-        .getNetwork()
-        .addFrameObserver((sender, _, _, message) -> {
-          if (((Frame) message).getRequest().hasPutCommit() && !hasCrashed.getAndSet(true)) {
-            sender.crashNode();
-          }
-        });
-    waitUntil(hasCrashed::get);
-  }
-
-  /** Repair restores every committed segment between two wipes, but no prepared one. */
-  private void wipeServersSequentially() throws IOException {
-    for (SimulatedServer server : cluster.getServers()) {
-      server.getNode().wipeDisks();
-      cluster.startServers();
-      runFor(5);
-    }
-  }
-
   private void awaitTruncation() throws IOException {
     runFor(COLLECTION_SECONDS);
     SimulatedServer host = cluster.getServer(0);

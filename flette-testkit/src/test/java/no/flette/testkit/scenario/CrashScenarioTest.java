@@ -1,6 +1,7 @@
 package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,7 +37,7 @@ class CrashScenarioTest extends BaseScenarioTest {
   void fullDiskKeepsOldBytesAndPublishesNothing() throws IOException {
     writeAndSync(alpha, "f", "old");
     beta.getDisk().setUsableBytes(0);
-    writeAndSync(alpha, "f", "new");
+    assertThatThrownBy(() -> writeAndSync(alpha, "f", "new")).hasMessageContaining("No space left");
     beta.restartProcess();
     runFor(30);
     assertThat(beta.readAllTexts()).isEqualTo(Map.of("f", "old"));

@@ -7,11 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import no.flette.device.DeviceConfig;
 import no.flette.device.filter.PathWarning;
-import no.flette.device.filter.Selection;
-import no.flette.device.work.BlockedPath;
-import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,10 +20,7 @@ class FilterScenarioTest extends BaseScenarioTest {
 
   @BeforeEach
   void createFiles() throws IOException {
-    for (Map.Entry<String, String> file : FILES.entrySet()) {
-      alpha.writeText(file.getKey(), file.getValue());
-    }
-    cluster.awaitSynced();
+    writeFiles(alpha, FILES);
   }
 
   @Test
@@ -65,10 +58,9 @@ class FilterScenarioTest extends BaseScenarioTest {
     beta.writeText("Q/new", "never synced");
     selectPaths(List.of(), List.of("Q"));
     assertThat(alpha.readText("Q/q")).isEqualTo("edited");
-    assertThat(beta.readAllTexts()).containsKey("Q/new").doesNotContainKey("Q/q");
-    assertThat(beta.getFolderStatus().blocked())
-        .extracting(BlockedPath::path)
-        .containsExactly("Q/new");
+    assertThat(alpha.readText("Q/new")).isEqualTo("never synced");
+    assertThat(beta.readAllTexts()).doesNotContainKeys("Q/new", "Q/q");
+    assertThat(beta.getFolderStatus().blocked()).isEmpty();
   }
 
   @ParameterizedTest
@@ -251,9 +243,7 @@ class FilterScenarioTest extends BaseScenarioTest {
   }
 
   private void selectPaths(List<String> included, List<String> excluded) throws IOException {
-    beta.setConfig(
-        new DeviceConfig(Map.of(SimulatedCluster.FOLDER, new Selection(included, excluded))));
-    beta.restartProcess();
+    restartWithSelection(beta, included, excluded);
     cluster.awaitSynced();
   }
 }

@@ -44,7 +44,7 @@ class RaceScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void conflictCopyDeletedDuringItsPromotionStaysDeleted() throws IOException {
+  void conflictCopyDeletedDuringItsPromotionIsAConcurrentResolution() throws IOException {
     createConflict("plan.dwg");
     String copy = findPath(alpha, "from beta");
     alpha
@@ -58,7 +58,7 @@ class RaceScenarioTest extends BaseScenarioTest {
         });
     beta.getDisk().deleteFile(findPath(beta, "from alpha"));
     runFor(10);
-    assertEverywhere(Map.of());
+    assertConflictEverywhere("plan.dwg", "from alpha", "from beta");
   }
 
   @Test

@@ -88,10 +88,13 @@ class RetentionScenarioTest extends BaseScenarioTest {
     long retainedFloor = computeFloor(LIVE_FILE_COUNT + 2 + RETENTION_DAYS);
     System.out.println("floor " + retainedFloor + ", every 30 days: " + samples);
     Sizes early = samples.get(2);
+    // The index also holds the commits since the last checkpoint, whose age varies among samples.
+    long earlyIndexBytes =
+        samples.stream().limit(3).mapToLong(Sizes::deviceIndexBytes).max().orElseThrow();
     for (Sizes sizes : samples.subList(3, samples.size())) {
       assertThat(sizes.volumeBytes()).isLessThan(early.volumeBytes() * 115 / 100);
       assertThat(sizes.serverIndexBytes()).isLessThan(early.serverIndexBytes() * 125 / 100);
-      assertThat(sizes.deviceIndexBytes()).isLessThan(early.deviceIndexBytes() * 110 / 100);
+      assertThat(sizes.deviceIndexBytes()).isLessThan(earlyIndexBytes * 110 / 100);
       assertThat(sizes.checkpointEntryCount())
           .isLessThanOrEqualTo(early.checkpointEntryCount() + 2);
       assertThat(sizes.checkpointBytes()).isLessThan(early.checkpointBytes() * 110 / 100);

@@ -48,7 +48,7 @@ class SlowRebuildScenarioTest extends BaseScenarioTest {
     waitUntil(() -> containsText(gamma, "second") && !containsText(gamma, "first 9"));
 
     assertThat(gamma.readAllTexts())
-        .containsOnlyKeys(DEEP_PATH, "a/edited", "a/diverged", "gone", "new/directory/file");
+        .containsOnlyKeys(DEEP_PATH, "a/edited", "a/diverged", "new/directory/file");
     finishRebuild();
     assertEverywhere(expected);
   }

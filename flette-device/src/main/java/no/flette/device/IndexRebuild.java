@@ -1,0 +1,218 @@
+package no.flette.device;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import no.flette.device.engine.FolderEngine;
+import no.flette.device.index.Counter;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.IndexCursor;
+import no.flette.device.rebuild.HistorySearch;
+import no.flette.device.rebuild.Rebuild;
+import no.flette.device.reconcile.RebuildPhase;
+import no.flette.device.reconcile.Step;
+import no.flette.device.reconcile.WaitCondition;
+import no.flette.device.recovery.ShownVersionLog;
+import no.flette.device.recovery.ShownVersionTable;
+import no.flette.device.work.BlockedPath;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
+import no.flette.device.work.ScanQueue;
+import no.flette.grid.history.LogSearch;
+import no.flette.platform.Futures;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the roots of a {@link Rebuild} through their phases. The engine hashes, matches and updates
+ * each file like any other path; this class only supplies what concerns the whole log.
+ */
+final class IndexRebuild {
+  /** How long a device that reaches too few servers for a barrier delays its installs (P5). */
+  private static final Duration PARTIAL_VIEW_DELAY = Duration.ofSeconds(10);
+
+  private static final Duration UNREADABLE_POLL_INTERVAL = Duration.ofSeconds(2);
+  private static final int PAGE_ENTRY_COUNT = 256;
+
+  private final FolderContext context;
+  private final Scheduler scheduler;
+  private final FolderIndex index;
+  private final Rebuild rebuild;
+  private final FolderEngine engine;
+  private final ScanQueue scans;
+  private final LogSearch search;
+  private final Supplier<List<BlockedPath>> listUnsaved;
+  private final ShownVersionLog shownLog;
+  private final CompletableFuture<Void> rebuilt = new CompletableFuture<>();
+  private final List<CompletableFuture<Void>> proposals = new ArrayList<>();
+  private CompletableFuture<Void> lastRound = new CompletableFuture<>();
+
+  IndexRebuild(
+      FolderContext context,
+      Rebuild rebuild,
+      FolderEngine engine,
+      ScanQueue scans,
+      LogSearch search,
+      Supplier<List<BlockedPath>> listUnsaved) {
+    this.context = context;
+    this.scheduler = context.getScheduler();
+    this.index = context.index();
+    this.rebuild = rebuild;
+    this.engine = engine;
+    this.scans = scans;
+    this.search = search;
+    this.listUnsaved = listUnsaved;
+    this.shownLog = new ShownVersionLog(context);
+  }
+
+  /** Starts after the subscription, and after the first scan was requested. */
+  void startRebuild() {
+    CompletableFuture<Void> loaded =
+        shownLog.openLog().thenAccept(rebuild.matcher()::setShownVersions);
+    lastRound = loaded;
+    if (index.getMetadata().isRebuilding()) {
+      scheduler.observeFuture(
+          loaded.thenCompose(_ -> context.log().awaitBarrier()), _ -> finishReplay());
+      scheduler.observeFuture(loaded, _ -> schedulePartialView());
+    } else {
+      rebuilt.complete(null);
+    }
+    pollRoots();
+  }
+
+  void reportNewRules() {
+    rebuild.scope().clearIgnoredPaths();
+  }
+
+  void syncBeforeClose() {
+    shownLog.syncBeforeClose();
+  }
+
+  /** Completes once every readable file that predates the index is matched or queued. */
+  CompletableFuture<Void> awaitRebuilt() {
+    return rebuilt;
+  }
+
+  /** The same for the files that have become readable since. */
+  CompletableFuture<Void> awaitRound() {
+    if (rebuild.scope().hasSyncedRoots()) {
+      lastRound =
+          lastRound
+              .thenCompose(_ -> context.generations().awaitWork(Generations.Kind.EXAMINATION))
+              .thenCompose(_ -> finishReadRoots());
+    }
+    return lastRound.copy();
+  }
+
+  private void pollRoots() {
+    if (!rebuild.scope().isEmpty()) {
+      scheduler.observeFuture(
+          awaitRound(), _ -> scheduler.scheduleTask(UNREADABLE_POLL_INTERVAL, this::pollRoots));
+    }
+  }
+
+  private CompletableFuture<Void> finishReadRoots() {
+    List<String> roots =
+        rebuild.scope().finishHashing(listUnsaved.get().stream().map(BlockedPath::path).toList());
+    if (roots.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    engine.endWaits(WaitCondition.HISTORY_SEARCH, WaitCondition.LOG_REPLAY);
+    // A file that kept its path from being installed may have vanished before its scan.
+    engine.requestSweep(Generations.OLDEST);
+    boolean isEmpty =
+        index.getCount(Counter.UNPUBLISHED) == 0
+            && (index.getCount(Counter.PUBLISHED) == 0 || !index.getMetadata().isRebuilding());
+    return (isEmpty ? CompletableFuture.<Void>completedFuture(null) : matchFiles())
+        .thenCompose(_ -> finishRoots(roots));
+  }
+
+  private CompletableFuture<Void> matchFiles() {
+    BooleanSupplier isNeeded = () -> index.getCount(Counter.UNPUBLISHED) > 0;
+    return context
+        .log()
+        .awaitBarrier()
+        .thenCompose(_ ->
+            new IndexCursor(index, PAGE_ENTRY_COUNT)
+                .visitEntries(
+                    nextPage ->
+                        scheduler.observeFuture(
+                            awaitProposals(), _ -> scheduler.executeDeferred(nextPage)),
+                    isNeeded,
+                    entry -> proposeMatch(entry.path(), rebuild.matcher().findMatch(entry))))
+        .thenCompose(_ ->
+            new HistorySearch(
+                    context,
+                    search,
+                    isNeeded,
+                    (path, version) ->
+                        rebuild.matcher().findMatches(path, version, this::proposeMatch))
+                .visitVersions())
+        .thenCompose(_ -> awaitProposals());
+  }
+
+  private void proposeMatch(String path, Step.@Nullable Match match) {
+    if (match != null && rebuild.scope().getPhase(path) != RebuildPhase.DONE) {
+      proposals.add(engine.proposeMatch(path, match));
+    }
+  }
+
+  private CompletableFuture<Void> awaitProposals() {
+    CompletableFuture<Void> decided = Futures.awaitAll(List.copyOf(proposals));
+    proposals.clear();
+    return decided;
+  }
+
+  private CompletableFuture<Void> finishRoots(List<String> roots) {
+    rebuild.scope().finishSearch(roots);
+    if (!rebuild.scope().hasSyncedRoots()) {
+      rebuild.matcher().setShownVersions(ShownVersionTable.EMPTY);
+    }
+    shownLog.finishRebuild();
+    finishReplay();
+    engine.endWaits(WaitCondition.HISTORY_SEARCH);
+    if (index.getCount(Counter.UNPUBLISHED) > 0) {
+      scans.scanTree("", Lane.BULK, Generations.OLDEST);
+    }
+    // A power loss must not repeat the matching, which cannot tell later deletes and edits.
+    return index
+        .getTransactions()
+        .syncStore(Lane.INTERACTIVE)
+        .thenRun(() -> rebuilt.complete(null));
+  }
+
+  /** Without a barrier, installs start once the reachable part of the log is merged. */
+  private void schedulePartialView() {
+    scheduler.scheduleTask(
+        PARTIAL_VIEW_DELAY,
+        () -> {
+          if (rebuild.replay().isHidingVersions()) {
+            scheduler.observeFuture(
+                context.log().awaitPartialBarrier(),
+                _ -> {
+                  rebuild
+                      .replay()
+                      .showVersionsAfter(rebuild.matcher().getShownVersions().getModifiedMillis());
+                  showVersions();
+                },
+                _ -> schedulePartialView());
+          }
+        });
+  }
+
+  private void finishReplay() {
+    if (rebuild.replay().isHidingVersions()) {
+      rebuild.replay().finishReplay();
+      showVersions();
+    }
+  }
+
+  private void showVersions() {
+    engine.requestSweep(Generations.OLDEST);
+    engine.endWaits(WaitCondition.LOG_REPLAY);
+  }
+}

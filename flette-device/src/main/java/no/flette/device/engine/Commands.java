@@ -1,0 +1,106 @@
+package no.flette.device.engine;
+
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.PathKeys;
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.Operation;
+import no.flette.device.reconcile.Outcome;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.Lane;
+
+/** Applies a user's choices to the working copy. Their results are then published as edits. */
+public final class Commands {
+  private final EngineState state;
+  private final FolderContext context;
+  private final PathTable table;
+
+  Commands(EngineState state) {
+    this.state = state;
+    this.context = state.context();
+    this.table = state.table();
+  }
+
+  public Restorations createRestorations() {
+    return new Restorations(state, this);
+  }
+
+  /** See {@code DeviceApi.resolveConflict}. */
+  public CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
+    Resolution resolution = Resolution.createResolution(context.index(), path, keepPath);
+    LocalFile main = Objects.requireNonNull(context.index().getEntry(path).getMain());
+    PathTask task = table.findTask(path);
+    CompletableFuture<Outcome> outcome;
+    if (task != null && task.install.command != null) {
+      throw new IOException("another resolution of " + path + " is in progress");
+    } else if (resolution.kept().copy() == null && !table.isSwapping(path)) {
+      table.setRow(
+          table.requestRead(path, Lane.INTERACTIVE, context.getGeneration()),
+          main.markUnpublished(resolution.shownDots()));
+      outcome = CompletableFuture.completedFuture(Outcome.of(Outcome.Kind.APPLIED));
+    } else if (main.isUnpublished() || isModified(state, path)) {
+      throw new IOException(
+          path
+              + " has a change that is not published yet; keep that file, or wait until it is published");
+    } else {
+      outcome =
+          runOperation(
+              new Operation(
+                  path,
+                  main,
+                  new Operation.Target(
+                      null, resolution.shownDots(), resolution.kept().version(), true)),
+              Lane.INTERACTIVE);
+    }
+    return outcome.thenCompose(result ->
+        switch (result.kind()) {
+          case APPLIED -> context.index().getTransactions().syncStore(Lane.INTERACTIVE);
+          case OPEN -> createFailure(path + " is open in an application; close it first");
+          case CHANGED, OBSOLETE -> createFailure(path + " changed; list the conflict again");
+          default -> createFailure(result.reason());
+        });
+  }
+
+  /** Makes one attempt at {@code operation}, in place of what the path's plan has. */
+  CompletableFuture<Outcome> runOperation(Operation operation, Lane lane) {
+    InstallProgress install =
+        table.requestInstall(operation.path(), lane, context.getGeneration()).install;
+    install.failure = null;
+    install.command = new InstallProgress.Command(operation, new CompletableFuture<>());
+    return install.command.result();
+  }
+
+  /** Ends the task's command if the path is no longer what the user chose to replace. */
+  static void endIfObsolete(EngineState state, PathTask task, Entry entry) {
+    InstallProgress.Command command = task.install.command;
+    if (command == null || task.status == PathTask.Status.SWAPPING) {
+      return;
+    }
+    Outcome.Kind kind = null;
+    if (task.change != null && task.change.getState() instanceof DiskState.OpenForWriting) {
+      kind = Outcome.Kind.OPEN;
+    } else if (isModified(state, task.path)
+        || (task.change != null && task.change.failureCount > 0)) {
+      kind = Outcome.Kind.CHANGED;
+    } else if (!command.operation().expectsBaseOf(entry.local())
+        || !state.isUsableDirectory(PathKeys.getParent(task.path))) {
+      kind = Outcome.Kind.OBSOLETE;
+    }
+    if (kind != null) {
+      task.install.recordOutcome(Outcome.of(kind), state.context().getScheduler());
+    }
+  }
+
+  private static boolean isModified(EngineState state, String path) {
+    PathTask task = state.table().findTask(path);
+    return state.spool().findOldest(path) != null
+        || (task != null && task.change != null && task.change.isModified);
+  }
+
+  private static CompletableFuture<Void> createFailure(String reason) {
+    return CompletableFuture.failedFuture(new IOException(reason));
+  }
+}

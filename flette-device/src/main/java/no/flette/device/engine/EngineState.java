@@ -1,0 +1,96 @@
+package no.flette.device.engine;
+
+import no.flette.core.DotSet;
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import no.flette.device.publish.Spool;
+import no.flette.device.rebuild.Rebuild;
+import no.flette.device.reconcile.DeleteBurst;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.InstallFacts;
+import no.flette.device.reconcile.LocalState;
+import no.flette.device.recovery.RestoreBurst;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
+import no.flette.device.work.ScanQueue;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/** What the facts of a path are read from, and what its steps update. */
+record EngineState(
+    FolderContext context,
+    PathTable table,
+    ScanQueue scans,
+    PathPlans plans,
+    Spool spool,
+    Outbox outbox,
+    RenamePairs renamePairs,
+    LocalMoves moves,
+    DeleteBurst deleteBurst,
+    RestoreBurst restoreBurst,
+    BlockedTargets blockedTargets,
+    Rebuild rebuild) {
+  LocalState getLocalState(Entry entry) {
+    LocalFile file = entry.local();
+    String versionPath =
+        file == null || file.copy() == null ? entry.path() : file.copy().ownerPath();
+    return LocalState.of(
+        file, rebuild.scope().getPhase(entry.path()), outbox.containsPath(versionPath));
+  }
+
+  /** Ends the task's local change, once the index describes what was read. */
+  void endChange(PathTask task) {
+    renamePairs.splitPair(task);
+    long generation = task.getChange().generation;
+    task.change = null;
+    if (spool.findOldest(task.path) != null) {
+      table
+          .requireChange(task, generation)
+          .setHint(new DiskState.Queued(), context.getMonotonicNanos());
+    }
+    task.changeEndNanos = context.getMonotonicNanos();
+    task.install.name = InstallFacts.Name.FREE;
+    context.transfers().getUploader().forgetUpload(task.path);
+    table.repeatScan(task);
+    table.wakeDependents(task.path);
+    requestIfUnsettled(task.path, task.lane);
+  }
+
+  void requestIfUnsettled(String path, Lane lane) {
+    if (plans.needsTask(context.index().getEntry(path))) {
+      table.requestInstall(path, lane, context.getGeneration());
+    }
+  }
+
+  /** Schedules the scan that a state needs after a read has indexed it, if it needs one. */
+  void scanIndexedState(PathTask task, @Nullable LocalFile previous, Snapshot snapshot) {
+    if (snapshot.isDirectory()
+        && (previous == null || !previous.isDirectory() || previous.isRemoved())) {
+      scans.scanPath(task.path, task.lane, task.getChange().generation);
+    } else if (snapshot.isRacy()) {
+      scans.scanAfterTick(task.path, task.lane, snapshot);
+    }
+  }
+
+  boolean isUsableDirectory(String path) {
+    LocalFile file = path.isEmpty() ? null : context.index().getEntry(path).local();
+    return path.isEmpty() || (file != null && file.isDirectory() && !file.isRemoved());
+  }
+
+  /** Indexes a new directory at once, so that its children need not wait until it is published. */
+  void addDirectory(PathTask task, FileStat stat, @Nullable String diskName, long generation) {
+    table.setRow(task, LocalFile.ofUnpublished(Snapshot.ofDirectory(stat.permissions()), diskName));
+    table.requestRead(task.path, task.lane, generation);
+    scans.getClassifier().addTree(task.path, context.getMonotonicNanos());
+    scans.scanNewTree(task.path, task.lane, generation);
+  }
+
+  /** Publishes the private file {@code privatePath} at {@code path}, as an edit of {@code base}. */
+  void addDisplacedSave(String path, String privatePath, Snapshot snapshot, DotSet base) {
+    spool.addDisplaced(path, privatePath, snapshot, base);
+    // The save may be older than a wait that is in progress.
+    table.requestRead(path, Lane.INTERACTIVE, Generations.OLDEST);
+  }
+}

@@ -1,0 +1,210 @@
+package no.flette.device.engine;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import no.flette.core.Content;
+import no.flette.core.Item;
+import no.flette.core.PathKeys;
+import no.flette.core.Version;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.reconcile.Operation;
+import no.flette.device.reconcile.Outcome;
+import no.flette.device.reconcile.Step;
+import no.flette.device.reconcile.WaitCondition;
+import no.flette.device.transfer.FileStager;
+import no.flette.device.transfer.TransferQueue;
+import no.flette.device.transfer.TransferSlots;
+import no.flette.device.work.BatchQueue;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.SaveTrace;
+import no.flette.grid.Priority;
+import no.flette.platform.Futures;
+import no.flette.platform.Lane;
+import no.flette.platform.Permits;
+import no.flette.platform.Scheduler;
+import no.flette.platform.Workers;
+import org.jspecify.annotations.Nullable;
+
+/** Runs {@link Step.Fetch}: stages an operation's content in the private area, and syncs it. */
+final class FetchSteps {
+  private record Fetch(PathTask task, FileStager.Result result) {}
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final PathTable table;
+  private final TransferQueue<PathTask> downloads;
+  private final BatchQueue<Fetch> interactiveSyncs;
+  private final BatchQueue<Fetch> bulkSyncs;
+
+  FetchSteps(EngineState state, TransferSlots slots) {
+    this.context = state.context();
+    this.index = context.index();
+    this.table = state.table();
+    this.downloads = slots.createQueue(this::downloadBatch);
+    this.interactiveSyncs = createSyncQueue(Lane.INTERACTIVE, 4, 64);
+    // A bulk sync covers the whole file system, so few large ones are the cheapest.
+    this.bulkSyncs = createSyncQueue(Lane.BULK, 2, 8192);
+  }
+
+  void fetchContent(PathTask task, Operation operation, InstallView view) {
+    discardStaged(task);
+    task.install.fetched = operation;
+    // A version that was staged for an open document becomes its incoming copy.
+    PathTask donor =
+        view.findRelative(relative ->
+                relative.status != PathTask.Status.SWAPPING
+                    && relative.install.staged != null
+                    && relative.install.hasContentOf(operation))
+            .map(table::findTask)
+            .orElse(null);
+    if (donor != null) {
+      task.install.staged = donor.install.staged;
+      donor.install.staged = null;
+      donor.install.fetched = null;
+      table.wakeTask(task);
+      return;
+    }
+    long size = operation.getVersion().item().getFileSize();
+    task.install.hasLargeDownload = size > Content.MAX_CHUNK_BYTES;
+    downloads.addElement(task, Priority.of(task.lane, size), size);
+    table.startWait(task, new Step.Wait(WaitCondition.DOWNLOAD));
+    SaveTrace.PLANNED.recordStage(context, task.path);
+  }
+
+  /** Withdraws the task's download if it has not started. */
+  void withdrawFetch(PathTask task) {
+    if (task.install.isFetching() && !task.install.isDownloading) {
+      downloads.removeElement(task);
+      task.install.fetched = null;
+    }
+  }
+
+  /** Drops what was fetched for a task that ends. */
+  void discardContent(PathTask task) {
+    discardStaged(task);
+    task.install.isDownloading = false;
+    context.transfers().getStager().forgetDownload(task.path);
+  }
+
+  private void discardStaged(PathTask task) {
+    if (task.install.staged != null) {
+      context.discardAfterSync(List.of(task.install.staged.privatePath()));
+      task.install.staged = null;
+    }
+  }
+
+  private CompletableFuture<Void> downloadBatch(Priority priority, List<PathTask> tasks) {
+    List<FileStager.Request> requests = new ArrayList<>(tasks.size());
+    for (PathTask task : tasks) {
+      task.install.isDownloading = true;
+      Version version = Objects.requireNonNull(task.install.fetched).getVersion();
+      requests.add(new FileStager.Request(task.path, version, findSource(task, version.item())));
+    }
+    return context
+        .transfers()
+        .getStager()
+        .stageBatch(priority, requests)
+        .thenAccept(results -> {
+          for (int position = 0; position < tasks.size(); position++) {
+            Fetch fetch = new Fetch(tasks.get(position), results.get(position));
+            if (fetch.result() instanceof FileStager.Staged) {
+              (fetch.task().lane == Lane.INTERACTIVE ? interactiveSyncs : bulkSyncs)
+                  .addValue(fetch);
+            } else {
+              finishFetch(fetch.task(), fetch.result());
+            }
+          }
+        });
+  }
+
+  /** Returns a local file with the same content or, failing that, the file being replaced. */
+  private FileStager.@Nullable LocalSource findSource(PathTask task, Item item) {
+    if (task.install.failureCount > 1 && task.install.hasFailed(Outcome.Kind.FAILED)) {
+      return null; // The source may be what fails.
+    }
+    String ownerPath = Objects.requireNonNullElse(task.install.ownerPath, task.path);
+    List<String> paths = new ArrayList<>(index.getEntry(ownerPath).copyPaths());
+    paths.addFirst(ownerPath);
+    if (task.install.incomingMove != null) {
+      paths.add(task.install.incomingMove.sourcePath);
+    }
+    FileStager.LocalSource source = null;
+    for (String path : paths) {
+      LocalFile file = index.getEntry(path).local();
+      if (file != null
+          && file.version() != null
+          && file.snapshot().isFile()
+          && (source == null || file.snapshot().hasContentOf(item))) {
+        source = new FileStager.LocalSource(index.getDiskPath(path), file.version());
+      }
+    }
+    return source;
+  }
+
+  private BatchQueue<Fetch> createSyncQueue(Lane lane, int concurrentCount, int maxBatchSize) {
+    Scheduler scheduler = context.getScheduler();
+    return new BatchQueue<>(
+        scheduler,
+        new Permits(scheduler, concurrentCount),
+        maxBatchSize,
+        batch -> syncBatch(lane, batch));
+  }
+
+  /** A save syncs files and directories in parallel. A bulk batch can become one syncfs. */
+  private CompletableFuture<Void> syncBatch(Lane lane, List<Fetch> batch) {
+    List<String> files =
+        batch.stream().map(fetch -> ((FileStager.Staged) fetch.result()).privatePath()).toList();
+    List<String> directories = files.stream().map(PathKeys::getParent).distinct().toList();
+    Stream<List<String>> groups =
+        lane == Lane.INTERACTIVE
+            ? Stream.of(files, directories)
+            : Stream.of(Stream.concat(files.stream(), directories.stream()).toList());
+    return FolderContext.recoverFromFailure(
+        Futures.awaitAll(
+                groups
+                    .map(paths ->
+                        Workers.runAction(
+                            context.getScheduler(),
+                            lane,
+                            () -> context.getFileSystem().syncPaths(paths)))
+                    .toList())
+            .thenRun(() -> batch.forEach(fetch -> finishFetch(fetch.task(), fetch.result()))),
+        error -> {
+          // After a failed fsync the page cache no longer tells what is on disk.
+          context.discardFiles(files);
+          batch.forEach(fetch ->
+              finishFetch(
+                  fetch.task(), new FileStager.Failed(FileStager.Cause.FILE_SYSTEM, error)));
+        });
+  }
+
+  private void finishFetch(PathTask task, FileStager.Result result) {
+    boolean hasEnded = !task.install.isDownloading;
+    task.install.isDownloading = false;
+    switch (result) {
+      case FileStager.Staged staged -> task.install.staged = staged;
+      case FileStager.Failed(FileStager.Cause cause, IOException error) -> {
+        Outcome.Kind kind =
+            switch (cause) {
+              case UNAVAILABLE -> Outcome.Kind.UNAVAILABLE;
+              case NO_SPACE -> Outcome.Kind.NO_SPACE;
+              case FILE_SYSTEM -> Outcome.Kind.FAILED;
+            };
+        task.install.fetched = null;
+        task.install.recordOutcome(Outcome.of(kind, error), context.getScheduler());
+      }
+    }
+    if (hasEnded) {
+      discardStaged(task);
+    } else {
+      SaveTrace.STAGED.recordStage(context, task.path);
+      table.wakeTask(task);
+      table.wakeDependents(task.path);
+    }
+  }
+}

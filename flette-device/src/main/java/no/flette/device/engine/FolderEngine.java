@@ -1,0 +1,260 @@
+package no.flette.device.engine;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import no.flette.core.Segment;
+import no.flette.device.index.Counter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.rebuild.Rebuild;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.LocalState;
+import no.flette.device.reconcile.Step;
+import no.flette.device.reconcile.WaitCondition;
+import no.flette.device.transfer.TransferSlots;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
+import no.flette.device.work.SaveTrace;
+import no.flette.device.work.ScanQueue;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reconciles one folder's working copy with its index and the grid. Scans, merges and commands only
+ * mark paths here; the {@link Reconciler} decides what each needs. Confined to the event loop.
+ */
+public final class FolderEngine {
+  private static final int MAX_INTERACTIVE_INSTALL_COUNT = 512;
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final StepRunner runner;
+  private final EngineState state;
+  private final PathTable table;
+
+  public FolderEngine(
+      FolderContext context,
+      ScanQueue scans,
+      Rebuild rebuild,
+      TransferSlots uploadSlots,
+      TransferSlots downloadSlots) {
+    this.context = context;
+    this.index = context.index();
+    this.runner = new StepRunner(context, scans, rebuild, uploadSlots, downloadSlots);
+    this.state = runner.getState();
+    this.table = state.table();
+  }
+
+  /** Resumes the intents, commits, spooled saves and installs of earlier runs. */
+  public void resumeWork() {
+    runner.recoverIntents();
+    state.outbox().resendCommits();
+    state
+        .spool()
+        .listPaths()
+        .forEach(path -> table.requestRead(path, Lane.INTERACTIVE, Generations.OLDEST));
+    index.listConflictPaths("", Integer.MAX_VALUE).forEach(path -> requestInstall(path, Lane.BULK));
+    if (index.getCount(Counter.UNSETTLED) > 0 || !context.filter().hasOnlyDefaults()) {
+      requestSweep(Generations.OLDEST);
+    }
+  }
+
+  public EngineStatus getStatus() {
+    return new EngineStatus(state, runner.getSweep());
+  }
+
+  public Commands getCommands() {
+    return new Commands(state);
+  }
+
+  public DisplacedFileRecovery createDisplacedFileRecovery() {
+    return new DisplacedFileRecovery(state);
+  }
+
+  public LocalState getLocalState(Entry entry) {
+    return state.getLocalState(entry);
+  }
+
+  /**
+   * Reports that a scan found a path different from the index.
+   *
+   * @param stat null if the path was absent
+   */
+  public void markChanged(
+      Entry entry, @Nullable FileStat stat, @Nullable String diskName, Lane lane, long generation) {
+    PathTask task = table.requireTask(entry.path(), lane);
+    if (task.status == PathTask.Status.RUNNING || task.status == PathTask.Status.SWAPPING) {
+      deferScan(task, generation);
+      return;
+    }
+    SaveTrace.DETECTED.recordStage(context, task.path);
+    LocalChange change = table.requireChange(task, generation);
+    long nowNanos = context.getMonotonicNanos();
+    if (stat == null) {
+      if (entry.local() != null
+          && !entry.local().isRemoved()
+          && !(change.getState() instanceof DiskState.Absent)) {
+        state.deleteBurst().recordRemoval(nowNanos);
+      }
+      change.setHint(new DiskState.Absent(), nowNanos);
+    } else {
+      change.size = stat.size();
+      change.diskName = diskName;
+      // The next read tells whether an open file is still quiet.
+      change.setHint(
+          change.getState() instanceof DiskState.OpenForWriting open
+              ? open
+              : new DiskState.Suspected(),
+          nowNanos);
+    }
+    state.renamePairs().observeScan(task, entry.local(), stat);
+    // A file that keeps changing must not shorten its own backoff.
+    if (stat == null || !task.isWaitingFor(WaitCondition.UPLOAD_RETRY)) {
+      table.retryTask(task);
+    }
+  }
+
+  /** Reports a directory that the index lacks. */
+  public void addDirectory(
+      String path, FileStat stat, @Nullable String diskName, Lane lane, long generation) {
+    state.addDirectory(table.requireTask(path, lane), stat, diskName, generation);
+  }
+
+  /** Reports an ignored file or directory that the index lacks. */
+  public void reportIgnored(String path) {
+    state.rebuild().scope().addIgnoredPath(path);
+  }
+
+  public void setDirectorySpelling(String path, @Nullable String diskName) {
+    table.setRow(path, Objects.requireNonNull(index.getEntry(path).local()).withDiskName(diskName));
+  }
+
+  /** Returns true, and scans {@code path} after the swap, if an install is changing it. */
+  public boolean deferScanDuringSwap(String path, long generation) {
+    boolean isSwapping = table.isSwapping(path);
+    if (isSwapping) {
+      deferScan(table.requireTask(path, Lane.BULK), generation);
+    }
+    return isSwapping;
+  }
+
+  public boolean hasChange(String path) {
+    PathTask task = table.findTask(path);
+    return task != null && task.change != null;
+  }
+
+  /** Returns the children whose rows a local change or a swap is about to change. */
+  public List<String> listChangingChildren(String directory) {
+    return table.getRowChanges().listTasks(directory).stream().map(task -> task.path).toList();
+  }
+
+  /** Returns whether bulk scans must pause. Changes not yet found stay in the working copy. */
+  public boolean isFull() {
+    return table.getCounts().getChanges().isExhausted();
+  }
+
+  /** Reports the paths in {@code directory} whose content the scanner cannot tell. */
+  public void setBlockedTargets(String directory, Set<String> paths) {
+    if (state
+        .blockedTargets()
+        .setPaths(directory, paths, context.environment().clock().getWallMillis())) {
+      retryTasks(task -> task.isWaitingFor(WaitCondition.MOVE_TARGET));
+    }
+  }
+
+  /** Reports a watch event, which may have closed a file or emptied {@code directory}. */
+  public void reportActivity(String directory) {
+    table.listHeldTasks(directory).forEach(table::retryTask);
+    if (isFull()) {
+      // The paused scanner cannot tell whether a removal of the root is still going on.
+      state.deleteBurst().recordRemoval(context.getMonotonicNanos());
+    }
+  }
+
+  /** Reports that the grid's state at {@code path} may have changed. */
+  public void requestInstall(String path, Lane lane) {
+    boolean hasTask = table.findTask(path) != null;
+    if (!hasTask && !state.plans().needsTask(index.getEntry(path))) {
+      return;
+    }
+    boolean isInteractive =
+        lane == Lane.INTERACTIVE && countInteractiveInstalls() < MAX_INTERACTIVE_INSTALL_COUNT;
+    if (hasTask || isInteractive || !table.getCounts().getInstalls().isExhausted()) {
+      table.requestInstall(
+          path, isInteractive ? Lane.INTERACTIVE : Lane.BULK, context.getGeneration());
+    } else {
+      requestSweep(context.getGeneration());
+    }
+  }
+
+  /** Reports that the grid's state, or what this device shows of it, may have changed anywhere. */
+  public void requestSweep(long generation) {
+    runner.getSweep().requestSweep(generation);
+  }
+
+  /** Returns whether older saves can use the interactive lane and leave capacity for new ones. */
+  public boolean hasSpareInteractiveCapacity() {
+    return countInteractiveInstalls() < MAX_INTERACTIVE_INSTALL_COUNT / 2;
+  }
+
+  /** Lets the files that a merged segment renames be moved instead of downloaded. */
+  public void linkRenames(Segment segment) {
+    state.moves().linkTasks(segment);
+  }
+
+  /** Completes once the unmatched file at {@code path} has taken or refused {@code match}. */
+  public CompletableFuture<Void> proposeMatch(String path, Step.Match match) {
+    PathTask task = table.requireTask(path, Lane.BULK);
+    if (task.install.proposal == null) {
+      task.install.proposal = new InstallProgress.Proposal(match, new CompletableFuture<>());
+      table.wakeTask(task);
+    }
+    return Objects.requireNonNull(task.install.proposal).result();
+  }
+
+  /** Decides again for the paths that wait for one of {@code conditions}. */
+  public void endWaits(WaitCondition... conditions) {
+    List<WaitCondition> ended = List.of(conditions);
+    retryTasks(task -> task.wait != null && ended.contains(task.wait.condition()));
+  }
+
+  /** Retries the local changes that have failed or wait for the servers or for write access. */
+  public void retryChanges() {
+    boolean canWrite = context.log().findWriteProblem().isEmpty();
+    retryTasks(task ->
+        task.change != null
+            && (canWrite || task.change.getState() instanceof DiskState.Absent)
+            && (task.isStalled()
+                || task.isWaitingFor(WaitCondition.READ_RETRY)
+                || (!canWrite && task.change.partner != null)));
+  }
+
+  /** Retries the installs that have failed or are held. */
+  public void retryInstalls() {
+    runner.getSweep().retryPostponed();
+    for (PathTask task :
+        table
+            .streamTasks()
+            .filter(task -> task.change == null && task.install.failure != null)
+            .toList()) {
+      table.requestInstall(task.path, task.lane, task.installGeneration);
+    }
+  }
+
+  private void retryTasks(Predicate<PathTask> filter) {
+    table.streamTasks().filter(filter).toList().forEach(table::retryTask);
+  }
+
+  private void deferScan(PathTask task, long generation) {
+    task.rescanGeneration = Math.min(task.rescanGeneration, generation);
+    table.updateCounts(task);
+  }
+
+  private int countInteractiveInstalls() {
+    return table.getCounts().getCount(TaskCounts.Group.INTERACTIVE_INSTALLS);
+  }
+}

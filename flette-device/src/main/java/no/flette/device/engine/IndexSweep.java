@@ -1,0 +1,95 @@
+package no.flette.device.engine;
+
+import java.time.Duration;
+import java.util.List;
+import no.flette.device.index.Entry;
+import no.flette.device.index.IndexCursor;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a task to every path of the index that needs one, as far as the budget allows. */
+final class IndexSweep {
+  private static final int PAGE_SIZE = 256;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(15);
+
+  private final EngineState state;
+  private final FolderContext context;
+  private @Nullable IndexCursor cursor;
+  private long runningGeneration = Generations.NONE;
+  private long nextGeneration = Generations.NONE;
+
+  /** The oldest generation of the failed paths that have no task. */
+  private long postponedGeneration = Generations.NONE;
+
+  private boolean isScheduled;
+
+  IndexSweep(EngineState state) {
+    this.state = state;
+    this.context = state.context();
+  }
+
+  void requestSweep(long generation) {
+    nextGeneration = moveWork(nextGeneration, Math.min(nextGeneration, generation));
+    scheduleSlice();
+  }
+
+  /** Retries a failed path later. Until then, the failed paths that have tasks stand for it. */
+  void requestLaterSweep(long generation) {
+    if (postponedGeneration == Generations.NONE) {
+      context.getScheduler().scheduleTask(RETRY_DELAY, this::retryPostponed);
+    }
+    postponedGeneration =
+        Math.min(postponedGeneration, Math.min(generation, context.getGeneration()));
+  }
+
+  void retryPostponed() {
+    long generation = postponedGeneration;
+    postponedGeneration = Generations.NONE;
+    requestSweep(generation);
+  }
+
+  /** Returns whether paths without a task may need one. */
+  boolean hasWork() {
+    return Math.min(Math.min(runningGeneration, nextGeneration), postponedGeneration)
+        != Generations.NONE;
+  }
+
+  void scheduleSlice() {
+    TaskCounts counts = state.table().getCounts();
+    if (postponedGeneration != Generations.NONE && counts.getCount(TaskCounts.Group.FAILED) == 0) {
+      retryPostponed();
+    } else if (!isScheduled
+        && Math.min(runningGeneration, nextGeneration) != Generations.NONE
+        && counts.getInstalls().isMostlyUnused()) {
+      isScheduled = true;
+      context.getScheduler().executeDeferred(this::runSlice);
+    }
+  }
+
+  private void runSlice() {
+    if (cursor == null) {
+      cursor = new IndexCursor(context.index(), PAGE_SIZE);
+      runningGeneration = nextGeneration;
+      nextGeneration = Generations.NONE;
+    }
+    List<Entry> unsettled = cursor.readPage().stream().filter(state.plans()::needsTask).toList();
+    boolean isExhausted = cursor.isExhausted();
+    context.index().cacheEntries(unsettled);
+    unsettled.forEach(
+        entry -> state.table().requestInstall(entry.path(), Lane.BULK, runningGeneration));
+    if (isExhausted) {
+      cursor = null;
+      runningGeneration = moveWork(runningGeneration, Generations.NONE);
+    }
+    isScheduled = false;
+    scheduleSlice();
+  }
+
+  private long moveWork(long oldGeneration, long newGeneration) {
+    return context
+        .generations()
+        .moveWork(Generations.Kind.INSTALLATION, oldGeneration, newGeneration);
+  }
+}

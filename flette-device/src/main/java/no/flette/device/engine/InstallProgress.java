@@ -1,0 +1,79 @@
+package no.flette.device.engine;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import no.flette.device.reconcile.InstallFacts;
+import no.flette.device.reconcile.Operation;
+import no.flette.device.reconcile.Outcome;
+import no.flette.device.reconcile.Step;
+import no.flette.device.transfer.FileStager;
+import org.jspecify.annotations.Nullable;
+
+/** The results of one path's install steps so far. */
+final class InstallProgress {
+  /** An operation that a user asked for, whose result is then published as an edit. */
+  record Command(Operation operation, CompletableFuture<Outcome> result) {}
+
+  /** A match from the search of the history. {@code result} completes once it is decided. */
+  record Proposal(Step.Match match, CompletableFuture<Void> result) {}
+
+  /** The path whose plan has an operation for this copy. */
+  @Nullable String ownerPath;
+
+  @Nullable Command command;
+  @Nullable Proposal proposal;
+  boolean isMatchRejected;
+  InstallFacts.Name name = InstallFacts.Name.UNKNOWN;
+
+  /** The operation whose content is queued, being downloaded or staged. */
+  @Nullable Operation fetched;
+
+  boolean isDownloading;
+
+  /** Whether a partial download may exist, which ends with the task. */
+  boolean hasLargeDownload;
+
+  /** Durable, and kept across failed attempts, so that a retry downloads nothing. */
+  FileStager.@Nullable Staged staged;
+
+  @Nullable Outcome failure;
+  boolean isFailureFresh;
+  int failureCount;
+
+  /** Whether the path was requested after its running step began. */
+  boolean isRequestedAgain;
+
+  /** Whether descendants were left in the index because this directory could not be created. */
+  boolean hasSkippedChildren;
+
+  LocalMoves.@Nullable Link incomingMove;
+  LocalMoves.@Nullable Link outgoingMove;
+
+  boolean hasFailed(Outcome.Kind kind) {
+    return failure != null && failure.kind() == kind;
+  }
+
+  /** Returns whether a download is queued or running. */
+  boolean isFetching() {
+    return fetched != null && staged == null;
+  }
+
+  boolean hasContentOf(Operation operation) {
+    return fetched != null && fetched.getVersion().equals(operation.getVersion());
+  }
+
+  /** A command is attempted once. Any other operation is retried. */
+  void recordOutcome(Outcome outcome, Executor executor) {
+    Command ended = command;
+    command = null;
+    if (ended != null) {
+      // A new task, because the index may be in the middle of a batch update.
+      executor.execute(() -> ended.result().complete(outcome));
+    }
+    boolean isRetried = ended == null && outcome.kind() != Outcome.Kind.APPLIED;
+    failure = isRetried ? outcome : null;
+    failureCount = isRetried ? failureCount + 1 : 0;
+    isFailureFresh = !(outcome.isHold() && isRequestedAgain);
+    isRequestedAgain = false;
+  }
+}

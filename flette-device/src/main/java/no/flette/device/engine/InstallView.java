@@ -1,0 +1,259 @@
+package no.flette.device.engine;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import no.flette.core.PathKeys;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.reconcile.InstallFacts;
+import no.flette.device.reconcile.LocalState;
+import no.flette.device.reconcile.Operation;
+import no.flette.device.reconcile.Outcome;
+import no.flette.device.reconcile.Plan;
+import no.flette.device.reconcile.Planner;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the {@link InstallFacts} of one task. */
+final class InstallView implements InstallFacts {
+  private final EngineState state;
+  private final FolderIndex index;
+  private final PathTable table;
+  private final PathTask task;
+  private final Entry entry;
+  private final Plan plan;
+
+  /** The entry whose plan has the operation: that of the copy's owner, or else the path's own. */
+  private final Entry owner;
+
+  private final @Nullable Operation operation;
+
+  InstallView(EngineState state, PathTask task, Entry entry) {
+    this.state = state;
+    this.index = state.context().index();
+    this.table = state.table();
+    this.task = task;
+    this.entry = entry;
+    this.plan = state.plans().planPath(entry);
+    Entry copyOwner =
+        task.install.ownerPath == null ? null : index.getEntry(task.install.ownerPath);
+    Operation copyOperation =
+        copyOwner == null ? null : chooseOperation(copyOwner, state.plans().planPath(copyOwner));
+    this.owner = copyOwner != null && copyOperation != null ? copyOwner : entry;
+    InstallProgress.Command command = task.install.command;
+    if (command != null) {
+      this.operation = new Operation(task.path, entry.local(), command.operation().target());
+    } else {
+      this.operation = copyOperation != null ? copyOperation : chooseOperation(entry, plan);
+    }
+  }
+
+  boolean isCopyOperation() {
+    return !owner.path().equals(task.path);
+  }
+
+  @Override
+  public String getPath() {
+    return task.path;
+  }
+
+  @Override
+  public Lane getLane() {
+    return task.lane;
+  }
+
+  @Override
+  public LocalState getLocalState() {
+    return state.getLocalState(entry);
+  }
+
+  @Override
+  public Plan getPlan() {
+    return plan;
+  }
+
+  @Override
+  public @Nullable Operation findOperation() {
+    return operation;
+  }
+
+  @Override
+  public boolean isEviction() {
+    return state.context().filter().canEvict(owner);
+  }
+
+  @Override
+  public Optional<Duration> findTimeSinceChange() {
+    return Optional.ofNullable(task.changeEndNanos).map(state.context()::getElapsed);
+  }
+
+  @Override
+  public Duration getAge() {
+    return state.context().getElapsed(task.createdNanos);
+  }
+
+  @Override
+  public Optional<String> findChangingOwner() {
+    return Optional.of(owner.path())
+        .filter(_ -> isCopyOperation() && state.plans().isChanging(owner));
+  }
+
+  @Override
+  public boolean isRequired() {
+    return table.hasDependents(task.path) || task.install.hasSkippedChildren || isCopyOperation();
+  }
+
+  @Override
+  public @Nullable Outcome findFailure() {
+    return task.install.failure;
+  }
+
+  @Override
+  public boolean isFailureFresh() {
+    return task.install.isFailureFresh;
+  }
+
+  @Override
+  public int getFailureCount() {
+    return task.install.failureCount;
+  }
+
+  @Override
+  public boolean isAwaitingIgnoreRules() {
+    return state.context().filter().isAwaitingRules()
+        && !owner.path().equals(PathFilter.IGNORE_FILE_PATH);
+  }
+
+  @Override
+  public Name getName() {
+    return task.install.name;
+  }
+
+  @Override
+  public Optional<String> findNameProblem() {
+    return state.context().getFileSystem().findNameProblem(PathKeys.getName(task.path));
+  }
+
+  @Override
+  public Parent getParent() {
+    Parent parent = new Parent.Present();
+    for (String path = PathKeys.getParent(task.path);
+        !state.isUsableDirectory(path);
+        path = PathKeys.getParent(path)) {
+      PathTask ancestor = table.findTask(path);
+      if (state.context().filter().classifyEntry(index.getEntry(path))
+          != PathFilter.Verdict.SYNCED) {
+        return new Parent.Filtered();
+      } else if (ancestor != null && ancestor.isStalled()) {
+        return new Parent.Blocked(path);
+      }
+      parent = new Parent.Pending();
+    }
+    return parent;
+  }
+
+  @Override
+  public Children getChildren() {
+    boolean isEmpty = true;
+    List<String> pendingPaths = new ArrayList<>();
+    for (Entry child : index.listChildren(task.path)) {
+      LocalFile file = child.local();
+      if (file != null) {
+        isEmpty = false;
+        Entry childOwner = file.copy() == null ? child : index.getEntry(file.copy().ownerPath());
+        if (state.plans().needsTask(childOwner) && !isStalled(child) && !isStalled(childOwner)) {
+          pendingPaths.add(childOwner.path());
+        }
+      }
+    }
+    return new Children(isEmpty, pendingPaths);
+  }
+
+  @Override
+  public Download getDownload() {
+    if (task.install.isDownloading) {
+      return Download.RUNNING;
+    }
+    return task.install.staged != null && task.install.hasContentOf(getOperation())
+        ? Download.STAGED
+        : Download.NOT_STARTED;
+  }
+
+  @Override
+  public Optional<String> findFetchPrerequisite() {
+    return state
+        .moves()
+        .findAwaitedSource(task)
+        .or(() ->
+            findRelative(relative -> {
+              Operation fetched = relative.install.fetched;
+              return fetched != null
+                  && relative.install.isDownloading
+                  && (relative.install.hasContentOf(getOperation())
+                      || !owner.getLive().contains(fetched.getVersion()));
+            }));
+  }
+
+  @Override
+  public Optional<String> findSwapPrerequisite() {
+    Operation.Target target = getOperation().target();
+    return findRelative(relative -> relative.status == PathTask.Status.SWAPPING)
+        .or(() ->
+            target == null
+                ? state.moves().findAwaitedTarget(task)
+                : findChangedConflictCopy(target));
+  }
+
+  /** Returns the main file's or a copy's task, other than this one, that {@code filter} accepts. */
+  Optional<String> findRelative(Predicate<PathTask> filter) {
+    List<PathTask> copies = table.listCopyTasks(owner.path());
+    return copies.isEmpty()
+        ? Optional.empty()
+        : Stream.concat(Stream.ofNullable(table.findTask(owner.path())), copies.stream())
+            .filter(relative -> !relative.equals(task) && filter.test(relative))
+            .map(relative -> relative.path)
+            .findFirst();
+  }
+
+  /** The main file stays while the user's change of a conflict copy is pending. */
+  private Optional<String> findChangedConflictCopy(Operation.Target target) {
+    for (String path :
+        target.copy() != null || target.isUnpublished() ? List.<String>of() : entry.copyPaths()) {
+      PathTask copy = table.findTask(path);
+      LocalFile file = Objects.requireNonNull(index.getEntry(path).local());
+      if (copy != null
+          && copy.change != null
+          && (file.isConflictCopyOf(target.base())
+              || (file.isConflictCopy() && file.isRemoved()))) {
+        return Optional.of(path);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Operation getOperation() {
+    return Objects.requireNonNull(operation);
+  }
+
+  private @Nullable Operation chooseOperation(Entry planned, Plan ownerPlan) {
+    Operation fetched =
+        task.install.isDownloading || task.install.staged != null ? task.install.fetched : null;
+    return fetched != null && Planner.isWorthFinishing(fetched, entry.local(), planned, ownerPlan)
+        ? new Operation(task.path, entry.local(), fetched.target())
+        : ownerPlan.findOperation(task.path);
+  }
+
+  private boolean isStalled(Entry child) {
+    PathTask childTask = table.findTask(child.path());
+    return childTask != null
+        ? childTask.isStalled()
+        : state.getLocalState(child) instanceof LocalState.Unmatched;
+  }
+}

@@ -1,0 +1,101 @@
+package no.flette.device.engine;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.DotSet;
+import no.flette.core.Hash;
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.OutboxCommit;
+import no.flette.device.index.Snapshot;
+import no.flette.device.publish.Spool;
+import no.flette.device.work.Backoff;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Publishes the paths of a segment again after the servers lost it before its commit (P6). Servers
+ * do not repair a prepared segment, so replacing its holders during the writer's absence loses it.
+ *
+ * <p>The new records replace the lost dots, so a copy of the segment that reappears is harmless.
+ */
+record LostSegment(
+    FolderContext context, PathTable table, Spool spool, DotSet dots, OutboxCommit commit) {
+  /** The index has forgotten what a deleted file was. This matches nothing on disk. */
+  private static final Snapshot UNKNOWN_FILE =
+      new Snapshot(
+          new FileStat(FileStat.Type.FILE, 0, 0, 0, 0, false, false),
+          Hash.computeHash(new byte[0]),
+          true);
+
+  /** Completes when the replacements are sealed and no version of the segment is live. */
+  CompletableFuture<Void> republishPaths() {
+    LoggerFactory.getLogger(LostSegment.class)
+        .warn(
+            "folder {}: the servers lost the uncommitted segment {}; publishing its {} paths again",
+            context.folderName(),
+            dots,
+            commit.paths().size());
+    // An index that was reset has none of the dots, and its rebuild publishes the files.
+    List<String> paths =
+        context.index().getKnowledge().containsAll(dots) ? commit.paths() : List.of();
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    republishIdlePaths(paths, 0, result);
+    return result;
+  }
+
+  /** Repeats, because a swap owns its row, and a blocked path ends its wait without a commit. */
+  private void republishIdlePaths(List<String> paths, int attempt, CompletableFuture<Void> result) {
+    List<String> swapping = paths.stream().filter(table::isSwapping).toList();
+    paths.stream().filter(path -> !table.isSwapping(path)).forEach(this::republishPath);
+    context
+        .getScheduler()
+        .observeFuture(
+            context.generations().awaitWork(Generations.Kind.PUBLICATION),
+            _ -> {
+              if (swapping.isEmpty() && commit.paths().stream().noneMatch(this::hasLostVersion)) {
+                result.complete(null);
+              } else {
+                context
+                    .getScheduler()
+                    .scheduleTask(
+                        Backoff.getDelay(attempt),
+                        () -> republishIdlePaths(swapping, attempt + 1, result));
+              }
+            });
+  }
+
+  private void republishPath(String path) {
+    Entry entry = context.index().getEntry(path);
+    LocalFile main = entry.getMain();
+
+    boolean isInMain = main != null && !main.base().computeDifference(dots).equals(main.base());
+
+    if (hasLostVersion(path) && spool.requeueCommitted(commit, path, isInMain ? null : dots)) {
+      requestRead(path);
+    } else {
+      spool.deleteFiles(
+          spool.listCommitted(commit).stream().filter(file -> file.path().equals(path)).toList());
+    }
+    PathTask task = table.findTask(path);
+    if (main != null && isInMain) {
+      table.setRow(requestRead(path), main.markUnpublished(main.base()));
+    } else if (entry.local() == null && !entry.isLive() && (task == null || task.change == null)) {
+      LocalFile deleted = new LocalFile(null, dots, null, UNKNOWN_FILE, null, true);
+      table.setRow(
+          requestRead(path), deleted.markRemoved(context.environment().clock().getWallMillis()));
+    }
+  }
+
+  private PathTask requestRead(String path) {
+    return table.requestRead(path, Lane.INTERACTIVE, context.getGeneration());
+  }
+
+  private boolean hasLostVersion(String path) {
+    return context.index().getEntry(path).getLive().stream()
+        .anyMatch(version -> dots.containsDot(version.dot()));
+  }
+}

@@ -1,0 +1,118 @@
+package no.flette.device.engine;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import no.flette.core.Hash;
+import no.flette.core.PathState;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.publish.Spool;
+import no.flette.device.rebuild.Rebuild;
+import no.flette.device.reconcile.Outcome;
+import no.flette.device.reconcile.Plan;
+import no.flette.device.reconcile.Planner;
+import no.flette.device.reconcile.RebuildPhase;
+import no.flette.device.work.FolderContext;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the input of the {@link Planner}: what this device is to show, and what holds it. */
+final class PathPlans {
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final PathTable table;
+  private final Spool spool;
+  private final Rebuild rebuild;
+
+  PathPlans(FolderContext context, PathTable table, Spool spool, Rebuild rebuild) {
+    this.context = context;
+    this.index = context.index();
+    this.table = table;
+    this.spool = spool;
+    this.rebuild = rebuild;
+  }
+
+  /** Returns whether the working copy may differ from what this device is to show. */
+  boolean needsTask(Entry entry) {
+    return switch (context.filter().classifyEntry(entry)) {
+      case SYNCED ->
+          !entry.isSettled()
+              && !entry.isLocalOnly()
+              && (entry.local() != null
+                  || rebuild.replay().hideVersions(entry).isLive()
+                  || !entry.copyPaths().isEmpty());
+      case IGNORED -> false;
+      case UNSELECTED ->
+          (entry.local() != null || !entry.copyPaths().isEmpty())
+              && context.filter().canEvict(entry);
+    };
+  }
+
+  Plan planPath(Entry indexed) {
+    if (!needsTask(indexed)) {
+      return Plan.COMPLETE;
+    }
+    Entry entry =
+        context.filter().canEvict(indexed)
+            ? new Entry(indexed.path(), PathState.EMPTY, 0, indexed.local(), indexed.copyPaths())
+            : rebuild.replay().hideVersions(indexed);
+    Map<String, LocalFile> copies = new LinkedHashMap<>();
+    entry
+        .copyPaths()
+        .forEach(path -> copies.put(path, Objects.requireNonNull(index.getEntry(path).local())));
+    return Planner.planPath(
+        new Planner.Input(
+            entry,
+            copies,
+            context.deviceName(),
+            getHold(entry),
+            findHeldHash(entry),
+            path ->
+                !copies.containsKey(path)
+                    ? isTaken(index.getEntry(path))
+                    : index.getEntry(path).isLive()));
+  }
+
+  /** Returns whether the main file is held by a local change that may turn out to be none. */
+  boolean isChanging(Entry entry) {
+    LocalFile main = entry.getMain();
+    PathTask task = table.findTask(entry.path());
+    if (main != null && main.isUnpublished()) {
+      return main.base().isEmpty();
+    }
+    return task != null && task.change != null;
+  }
+
+  /** An unmatched file under a copy's name is probably that copy. */
+  private boolean isTaken(Entry entry) {
+    LocalFile file = entry.local();
+    return entry.isLive()
+        || (file != null
+            && !(file.hasUnknownBase()
+                && rebuild.scope().getPhase(entry.path()) != RebuildPhase.DONE));
+  }
+
+  private Planner.HoldReason getHold(Entry entry) {
+    LocalFile main = entry.getMain();
+    PathTask task = table.findTask(entry.path());
+    if ((main != null && main.isUnpublished() && !main.base().isEmpty())
+        || spool.findOldest(entry.path()) != null
+        || (task != null && task.change != null && task.change.isModified)
+        || (task != null && task.install.hasFailed(Outcome.Kind.NOT_EMPTY))) {
+      return Planner.HoldReason.MODIFIED;
+    }
+    return isChanging(entry) || (task != null && task.install.hasFailed(Outcome.Kind.OPEN))
+        ? Planner.HoldReason.IN_USE
+        : Planner.HoldReason.NONE;
+  }
+
+  private @Nullable Hash findHeldHash(Entry entry) {
+    PathTask task = table.findTask(entry.path());
+    if (task != null && task.change != null) {
+      return task.change.modifiedHash;
+    }
+    LocalFile main = entry.getMain();
+    return main == null || main.isDirectory() ? null : main.snapshot().hash();
+  }
+}

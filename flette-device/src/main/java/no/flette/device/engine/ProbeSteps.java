@@ -1,0 +1,177 @@
+package no.flette.device.engine;
+
+import java.io.IOException;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.PathKeys;
+import no.flette.device.filter.OsMetadata;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.install.OpenDocuments;
+import no.flette.device.reconcile.InstallFacts;
+import no.flette.device.reconcile.Outcome;
+import no.flette.device.reconcile.Step;
+import no.flette.device.work.BatchQueue;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Slices;
+import no.flette.platform.Lane;
+import no.flette.platform.Permits;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the steps that read only metadata: of matches, unscanned names and holds. */
+final class ProbeSteps {
+  private static final int MAX_BATCH_SIZE = 4 * Slices.ELEMENT_COUNT;
+  private static final int CONCURRENT_BATCH_COUNT = 4;
+
+  /**
+   * A blocking read that returns the update of its task.
+   *
+   * @param onError the update if the read fails
+   */
+  private record Probe(PathTask task, Reader reader, Runnable onError) {}
+
+  private interface Reader {
+    Runnable readDisk() throws IOException;
+  }
+
+  private final EngineState state;
+  private final FolderContext context;
+  private final FileSystem fileSystem;
+  private final PathTable table;
+  private final Map<Lane, BatchQueue<Probe>> queues = new EnumMap<>(Lane.class);
+
+  ProbeSteps(EngineState state) {
+    this.state = state;
+    this.context = state.context();
+    this.fileSystem = context.getFileSystem();
+    this.table = state.table();
+  }
+
+  void verifyMatch(PathTask task, Step.Match match) {
+    Runnable accept =
+        () -> {
+          table.setRow(task, match.file());
+          table.requestInstall(task.path, task.lane, task.installGeneration);
+        };
+    if (match.isProven()) {
+      accept.run();
+      return;
+    }
+    String diskPath = context.index().getDiskPath(task.path);
+    Runnable reject = () -> task.install.isMatchRejected = true;
+    addProbe(
+        task,
+        () -> {
+          FileStat stat = fileSystem.statPath(diskPath);
+          return stat != null && match.file().snapshot().hasSizeAndTimeOf(stat) ? accept : reject;
+        },
+        () -> {
+          reject.run();
+          state.rebuild().scope().addRoot(task.path);
+          table.requireChange(task, context.getGeneration());
+        });
+  }
+
+  void endProposal(PathTask task) {
+    InstallProgress.Proposal proposal = task.install.proposal;
+    if (proposal != null) {
+      task.install.proposal = null;
+      context.getScheduler().execute(() -> proposal.result().complete(null));
+    }
+  }
+
+  void probeName(PathTask task) {
+    String directory = context.index().getDiskPath(PathKeys.getParent(task.path));
+    Runnable markTaken = () -> task.install.name = InstallFacts.Name.TAKEN;
+    addProbe(
+        task,
+        () -> {
+          String name = PathKeys.getName(task.path);
+          String decomposed = Normalizer.normalize(name, Normalizer.Form.NFD);
+          for (String spelling :
+              name.equals(decomposed) ? List.of(name) : List.of(name, decomposed)) {
+            FileStat stat = fileSystem.statPath(PathKeys.joinPath(directory, spelling));
+            if (stat != null) {
+              return () -> recordTakenName(task, stat, spelling.equals(name) ? null : spelling);
+            }
+          }
+          return () -> task.install.name = InstallFacts.Name.FREE;
+        },
+        markTaken);
+  }
+
+  void probeHold(PathTask task) {
+    Outcome hold = Objects.requireNonNull(task.install.failure);
+    String diskPath = context.index().getDiskPath(task.path);
+    PathFilter filter = context.filter();
+    Runnable release = () -> task.install.failure = null;
+    addProbe(
+        task,
+        () -> {
+          boolean isHeld =
+              hold.kind() == Outcome.Kind.NOT_EMPTY
+                  ? !OsMetadata.hasOnlyMetadata(fileSystem, filter, diskPath)
+                  : new OpenDocuments(fileSystem, filter).isOpen(diskPath);
+          return isHeld ? () -> task.install.recordOutcome(hold, context.getScheduler()) : release;
+        },
+        release);
+  }
+
+  /** A directory needs no hashing, and its missing descendants wait for its row. */
+  private void recordTakenName(PathTask task, FileStat stat, @Nullable String diskName) {
+    task.install.name = InstallFacts.Name.TAKEN;
+    if (stat.type() == FileStat.Type.DIRECTORY && !stat.isMountPoint()) {
+      state.addDirectory(task, stat, diskName, context.getGeneration());
+    } else if (diskName != null) {
+      table.requireChange(task, context.getGeneration()).diskName = diskName;
+    }
+  }
+
+  private void addProbe(PathTask task, Reader reader, Runnable onError) {
+    Scheduler scheduler = context.getScheduler();
+    table.startStep(task, PathTask.Status.RUNNING);
+    queues
+        .computeIfAbsent(
+            task.lane,
+            _ ->
+                new BatchQueue<>(
+                    scheduler,
+                    new Permits(scheduler, CONCURRENT_BATCH_COUNT),
+                    MAX_BATCH_SIZE,
+                    this::runBatch))
+        .addValue(new Probe(task, reader, onError));
+  }
+
+  /** Avoids the bulk workers, which may be hashing large files. */
+  private CompletableFuture<Void> runBatch(List<Probe> probes) {
+    return context
+        .retryOnWorker(Lane.INTERACTIVE, _ -> () -> readBatch(probes))
+        .thenAccept(updates -> {
+          for (int position = 0; position < probes.size(); position++) {
+            updates.get(position).run();
+            table.finishStep(probes.get(position).task());
+          }
+        });
+  }
+
+  private List<Runnable> readBatch(List<Probe> probes) throws IOException {
+    List<Runnable> updates = new ArrayList<>(probes.size());
+    context.workingCopy().verifyRoot();
+    for (Probe probe : probes) {
+      try {
+        updates.add(probe.reader().readDisk());
+      } catch (IOException _) {
+        updates.add(probe.onError());
+      }
+    }
+    context.workingCopy().verifyRoot();
+    return updates;
+  }
+}

@@ -1,0 +1,232 @@
+package no.flette.device.engine;
+
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
+import no.flette.core.Version;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.SpooledFile;
+import no.flette.device.publish.UploadBatch;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.transfer.FileChangedException;
+import no.flette.device.work.Backoff;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.SaveTrace;
+import no.flette.grid.Priority;
+import no.flette.platform.Errors;
+import no.flette.platform.Futures;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the steps between the read of a local change and its seal. */
+final class PublishSteps {
+  private final EngineState state;
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final PathTable table;
+
+  // The steps that were decided for the batch that has just been read.
+
+  private final List<UploadBatch.Source> sources = new ArrayList<>();
+  private final List<CompletableFuture<Void>> spoolCopies = new ArrayList<>();
+
+  PublishSteps(EngineState state) {
+    this.state = state;
+    this.context = state.context();
+    this.index = context.index();
+    this.table = state.table();
+  }
+
+  void updateRow(PathTask task, @Nullable LocalFile file) {
+    if (task.getChange().getState() instanceof DiskState.Present present
+        && context.filter().classifyPath(task.path, present.isDirectory())
+            == PathFilter.Verdict.IGNORED) {
+      state.rebuild().scope().addIgnoredPath(task.path);
+    } else if (file != null) {
+      state.scanIndexedState(task, index.getEntry(task.path).local(), file.snapshot());
+    }
+    table.setRow(task, file);
+    state.endChange(task);
+    table.wakeTask(task);
+  }
+
+  void markRemoved(PathTask task) {
+    table.setRow(
+        task, getRow(task.path).markRemoved(context.environment().clock().getWallMillis()));
+    table.wakeTask(task);
+  }
+
+  void resolveForCopy(PathTask task) {
+    LocalFile copy = getRow(task.path);
+    String ownerPath = Objects.requireNonNull(copy.copy()).ownerPath();
+    LocalFile main = getRow(ownerPath);
+    table.setRow(
+        table.requestRead(ownerPath, task.lane, task.getChange().generation),
+        main.markUnpublished(main.base().computeUnion(copy.base())));
+    updateRow(task, null);
+  }
+
+  void spoolSave(PathTask task, DiskState.Present content) {
+    table.startStep(task, PathTask.Status.RUNNING);
+    LocalChange change = task.getChange();
+    spoolCopies.add(
+        state
+            .spool()
+            .copySave(
+                task.path, change.diskName, content, Priority.of(task.lane, change.size).getLane())
+            .thenRun(() -> {
+              change.setResult(new DiskState.Queued(), context.getMonotonicNanos());
+              table.finishStep(task);
+            }));
+  }
+
+  void addUpload(PathTask task) {
+    SaveTrace.CAPTURED.recordStage(context, task.path);
+    table.startStep(task, PathTask.Status.RUNNING);
+    LocalChange change = task.getChange();
+    SpooledFile spooled =
+        change.getState() instanceof DiskState.Spooled(SpooledFile file, _) ? file : null;
+    DiskState.Present content =
+        switch (change.getState()) {
+          case DiskState.Present present -> present;
+          case DiskState.Spooled(_, DiskState.Present present) -> present;
+          default -> null;
+        };
+    LocalFile file = index.getEntry(task.path).local();
+    Version predecessor =
+        change.renamedFrom != null
+            ? change.renamedFrom.version()
+            : file == null ? null : file.version();
+    String diskPath =
+        spooled != null ? spooled.spoolPath() : index.getDiskPath(task.path, change.diskName);
+    FileStat stat =
+        spooled != null ? spooled.snapshot().stat() : content == null ? null : content.stat();
+
+    sources.add(
+        new UploadBatch.Source(
+            task.path,
+            diskPath,
+            spooled != null ? spooled.diskName() : change.diskName,
+            content,
+            spooled,
+            file,
+            change.isReuseDisabled ? null : predecessor,
+            stat == null ? Permissions.DEFAULT : derivePermissions(change, file, stat),
+            !change.ignoresWriters,
+            estimateSaveMillis(change, file, stat, spooled != null)));
+  }
+
+  private static Permissions derivePermissions(
+      LocalChange change, @Nullable LocalFile file, FileStat stat) {
+    if (change.renamedFrom != null) {
+      return change.renamedFrom.snapshot().derivePermissions(change.renamedFrom.version(), stat);
+    }
+    return file == null
+        ? stat.permissions()
+        : file.snapshot().derivePermissions(file.version(), stat);
+  }
+
+  /** A new file keeps its change time when its directory is moved into the folder. */
+  private long estimateSaveMillis(
+      LocalChange change, @Nullable LocalFile file, @Nullable FileStat stat, boolean isSpooled) {
+    long detectionMillis =
+        context.environment().clock().getWallMillis()
+            - context.getElapsed(change.startNanos).toMillis();
+    if (stat == null) {
+      return file != null && file.isRemoved() ? file.removedMillis() : detectionMillis;
+    }
+    long changeMillis = TimeUnit.NANOSECONDS.toMillis(stat.changeNanos());
+    boolean isEdit =
+        isSpooled || (file != null && file.isPublished() && change.renamedFrom == null);
+    return isEdit && changeMillis != 0 ? changeMillis : Math.max(changeMillis, detectionMillis);
+  }
+
+  /** Starts the uploads of a batch. Completes when they and its spool copies have ended. */
+  CompletableFuture<Void> startUploads(Priority priority) {
+    List<CompletableFuture<Void>> futures = new ArrayList<>(spoolCopies);
+    // After a failure of the disk each file is synced alone, so that one cannot fail the others.
+    Map<String, List<UploadBatch.Source>> groups =
+        sources.stream()
+            .collect(
+                Collectors.groupingBy(
+                    source ->
+                        getTask(source.path()).getChange().readFailureCount > 0
+                            ? source.path()
+                            : "",
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    for (List<UploadBatch.Source> group : groups.values()) {
+      Set<String> pathsToSync = new LinkedHashSet<>();
+      group.forEach(source -> addPathsToSync(getTask(source.path()), source, pathsToSync));
+      boolean isRetry =
+          group.stream().anyMatch(source -> getTask(source.path()).getChange().failureCount > 0);
+      for (var results : UploadBatch.storeChanges(context, priority, group, pathsToSync, isRetry)) {
+        futures.add(results.thenAccept(list -> list.forEach(this::recordUpload)));
+      }
+    }
+    sources.clear();
+    spoolCopies.clear();
+    return Futures.awaitAll(futures);
+  }
+
+  /**
+   * Adds the file unless only an ancestor was renamed, its directory, and the directory of each
+   * ancestor that has itself changed.
+   */
+  private void addPathsToSync(PathTask task, UploadBatch.Source source, Set<String> pathsToSync) {
+    RenameTracker.RenameSource renamedFrom = task.getChange().renamedFrom;
+    if (source.content() != null
+        && (renamedFrom == null || !renamedFrom.snapshot().isCurrent(source.content().stat()))) {
+      pathsToSync.add(source.diskPath());
+    }
+    for (PathTask changed = task; changed != null && changed.change != null; ) {
+      String directory = PathKeys.getParent(changed.path);
+      pathsToSync.add(index.getDiskPath(directory));
+      changed = table.findTask(directory);
+    }
+  }
+
+  private void recordUpload(UploadBatch.Result result) {
+    PathTask task = getTask(result.path());
+    LocalChange change = task.getChange();
+    change.isReuseDisabled |= result.reusesContent();
+    DiskState next =
+        switch (result.error()) {
+          case null -> new DiskState.Stored();
+          case FileChangedException _ ->
+              new DiskState.Unsettled(Backoff.getDelay(change.failureCount++));
+          case FileSystemException error ->
+              new DiskState.Unreadable(Errors.describeError(error), true);
+          case IOException error -> {
+            state.outbox().setLastFailure(error);
+            yield new DiskState.Rejected();
+          }
+        };
+    change.setResult(next, context.getMonotonicNanos());
+    change.draft = result.draft();
+    SaveTrace.STORED.recordStage(context, task.path);
+    table.wakeDependents(task.path);
+    table.finishStep(task);
+  }
+
+  private LocalFile getRow(String path) {
+    return Objects.requireNonNull(index.getEntry(path).local());
+  }
+
+  private PathTask getTask(String path) {
+    return Objects.requireNonNull(table.findTask(path));
+  }
+}

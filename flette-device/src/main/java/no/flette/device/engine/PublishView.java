@@ -1,0 +1,202 @@
+package no.flette.device.engine;
+
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.SpooledFile;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.LocalState;
+import no.flette.device.reconcile.PublishFacts;
+import no.flette.device.reconcile.RebuildPhase;
+import no.flette.device.reconcile.Step;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the {@link PublishFacts} of one task. */
+record PublishView(EngineState state, PathTask task, Entry entry) implements PublishFacts {
+  @Override
+  public String getPath() {
+    return task.path;
+  }
+
+  @Override
+  public @Nullable String getDiskName() {
+    return task.getChange().diskName;
+  }
+
+  @Override
+  public Lane getLane() {
+    return task.lane;
+  }
+
+  @Override
+  public LocalState getLocalState() {
+    return state.getLocalState(entry);
+  }
+
+  @Override
+  public RebuildPhase getRebuildPhase() {
+    return state.rebuild().scope().getPhase(task.path);
+  }
+
+  @Override
+  public DiskState getDiskState() {
+    return task.change == null ? new DiskState.Unchanged() : task.change.getState();
+  }
+
+  @Override
+  public boolean isFresh() {
+    return task.getChange().isFresh;
+  }
+
+  @Override
+  public Duration getDiskStateAge() {
+    return state.context().getElapsed(task.getChange().getStateStartNanos());
+  }
+
+  @Override
+  public Duration getChangeAge() {
+    return state.context().getElapsed(task.getChange().startNanos);
+  }
+
+  @Override
+  public int getFailureCount() {
+    return task.getChange().failureCount;
+  }
+
+  @Override
+  public int getReadFailureCount() {
+    return task.getChange().readFailureCount;
+  }
+
+  @Override
+  public PathFilter.Verdict getVerdict() {
+    PathFilter filter = state.context().filter();
+    return switch (getDiskState()) {
+      case DiskState.Present present -> filter.classifyPath(task.path, present.isDirectory());
+      case DiskState.Spooled _ -> filter.classifyPath(task.path, false);
+      default -> filter.classifyEntry(entry);
+    };
+  }
+
+  @Override
+  public Optional<String> findIgnoreFileProblem() {
+    return state.context().filter().getProblem();
+  }
+
+  @Override
+  public boolean isAwaitingIgnoreRules() {
+    return state.context().filter().isAwaitingRules();
+  }
+
+  @Override
+  public boolean hasSpooledSave() {
+    return state.spool().findOldest(task.path) != null;
+  }
+
+  @Override
+  public boolean isSpooledBaseKnown() {
+    return !(hasSpooledPredecessor() && getLocalState() instanceof LocalState.Unmatched);
+  }
+
+  @Override
+  public boolean hasSpooledPredecessor() {
+    SpooledFile spooled = state.spool().findOldest(task.path);
+    return spooled != null && spooled.displacedBase() == null;
+  }
+
+  @Override
+  public Duration getRestoreDelay(FileStat stat) {
+    return state.restoreBurst().getHoldDelay(stat);
+  }
+
+  @Override
+  public boolean canWrite() {
+    return state.context().log().findWriteProblem().isEmpty()
+        && !state.spool().hasCommitted(task.path);
+  }
+
+  @Override
+  public boolean mayDelete() {
+    return state.context().writeAccess().isContinuousSince(task.getChange().generation);
+  }
+
+  @Override
+  public boolean isScanning() {
+    return state.scans().hasPendingListings();
+  }
+
+  @Override
+  public boolean isReplayingLog() {
+    return state.rebuild().replay().isRunning();
+  }
+
+  @Override
+  public Duration getDeleteBurstDelay() {
+    return state.deleteBurst().getDelay(state.context().getMonotonicNanos());
+  }
+
+  @Override
+  public Optional<String> findBlockedTarget() {
+    return state.blockedTargets().findTarget(Objects.requireNonNull(entry.local()).removedMillis());
+  }
+
+  @Override
+  public @Nullable Partner findPartner() {
+    PathTask partner = task.getChange().partner;
+    return partner == null
+        ? null
+        : new Partner(partner.path, partner.getChange().draft != null, partner.isExempt);
+  }
+
+  @Override
+  public Children getChildren() {
+    if (state.table().getRowChanges().hasTasks(task.path)) {
+      return Children.CHANGED;
+    }
+    return state.context().index().listChildren(task.path).stream()
+            .anyMatch(child -> child.local() != null)
+        ? Children.UNOBSERVED
+        : Children.NONE;
+  }
+
+  @Override
+  public Owner getOwner() {
+    String ownerPath =
+        Objects.requireNonNull(Objects.requireNonNull(entry.local()).copy()).ownerPath();
+    if (state.table().isSwapping(ownerPath)) {
+      return Owner.SWAPPING;
+    }
+    Entry owner = state.context().index().getEntry(ownerPath);
+    LocalFile main = owner.getMain();
+    return main != null
+            && !main.isDirectory()
+            && !main.isRemoved()
+            && !(state.getLocalState(owner) instanceof LocalState.Unmatched)
+            && !main.base().containsAll(entry.local().base())
+        ? Owner.OTHER_VERSION
+        : Owner.NO_OTHER_VERSION;
+  }
+
+  @Override
+  public Step.@Nullable Match findMatch() {
+    if (task.install.isMatchRejected) {
+      return null;
+    }
+    Step.Match match = state.rebuild().matcher().findMatch(entry);
+    InstallProgress.Proposal proposal = task.install.proposal;
+    return match == null
+            && proposal != null
+            && proposal
+                .match()
+                .file()
+                .snapshot()
+                .hasContentOf(Objects.requireNonNull(entry.local()).snapshot())
+        ? proposal.match()
+        : match;
+  }
+}

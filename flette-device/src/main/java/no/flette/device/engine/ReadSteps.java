@@ -1,0 +1,155 @@
+package no.flette.device.engine;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.Content;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.SpooledFile;
+import no.flette.device.publish.CaptureReader;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.PublishFacts;
+import no.flette.device.reconcile.RebuildPhase;
+import no.flette.device.work.FolderContext;
+import no.flette.grid.Priority;
+import no.flette.platform.Futures;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Runs {@link Step.Observe}. */
+final class ReadSteps {
+  /** A file that is written continuously is still read after this long. */
+  private static final Duration MAX_WRITER_WAIT = Duration.ofSeconds(40);
+
+  /**
+   * A file that stays open for writing is read once it has not changed for this long. The time is
+   * monotonic, because file timestamps look old after a jump of the wall clock (I6).
+   */
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(10);
+
+  private record Read(
+      PathTask task, @Nullable SpooledFile spooled, CaptureReader.Request request) {}
+
+  private final EngineState state;
+  private final FolderContext context;
+  private final FolderIndex index;
+
+  ReadSteps(EngineState state) {
+    this.state = state;
+    this.context = state.context();
+    this.index = context.index();
+  }
+
+  /** Completes in the loop task that gives each of {@code tasks} its new disk state. */
+  CompletableFuture<Void> readBatch(Priority priority, List<PathTask> tasks) {
+
+    List<Read> reads = tasks.stream().map(this::startRead).toList();
+    List<CaptureReader.Request> requests = reads.stream().map(Read::request).toList();
+    PathFilter filter = context.filter();
+    return context
+        .getScheduler()
+        .offloadWork(
+            priority.getLane(),
+            () -> CaptureReader.readBatch(context.workingCopy(), filter, requests))
+        .exceptionally(error -> {
+          // The root is missing. A scan reports that, and waits for its return.
+          var _ = Futures.requireIoException(error);
+          state.scans().scanPath("", Lane.INTERACTIVE, context.getGeneration());
+          return Collections.nCopies(tasks.size(), new DiskState.Rejected());
+        })
+        .thenAccept(results -> {
+          for (int position = 0; position < reads.size(); position++) {
+            recordResult(reads.get(position), results.get(position));
+          }
+        });
+  }
+
+  private Read startRead(PathTask task) {
+    task.status = PathTask.Status.RUNNING;
+    LocalChange change = task.getChange();
+    Entry entry = index.getEntry(task.path);
+    PublishFacts facts = new PublishView(state, task, entry);
+    boolean canWrite = facts.canWrite();
+    SpooledFile spooled = canWrite ? state.spool().findOldest(task.path) : null;
+    change.ignoresWriters =
+        spooled == null
+            && change.unsettledSinceNanos != null
+            && context.hasElapsed(change.unsettledSinceNanos, MAX_WRITER_WAIT);
+    if (spooled != null && facts.isSpooledBaseKnown()) {
+      return new Read(
+          task,
+          spooled,
+          new CaptureReader.Request(spooled.spoolPath(), null, null, false, true, null));
+    }
+    return new Read(
+        task,
+        null,
+        new CaptureReader.Request(
+            index.getDiskPath(task.path, change.diskName),
+            entry.local(),
+            change.renamedFrom == null || change.isReuseDisabled
+                ? null
+                : change.renamedFrom.snapshot(),
+            state.rebuild().scope().getPhase(task.path) == RebuildPhase.HASHING,
+            change.ignoresWriters,
+            change.getState() instanceof DiskState.OpenForWriting(FileStat stat)
+                    && context.hasElapsed(change.getStateStartNanos(), QUIET_PERIOD)
+                ? stat
+                : null));
+  }
+
+  private void recordResult(Read read, DiskState result) {
+    PathTask task = read.task();
+    DiskState checked = checkResult(read, result);
+    LocalFile indexed = read.request().local();
+    if (checked instanceof DiskState.Present present && indexed != null) {
+      state
+          .restoreBurst()
+          .observeCapture(task.path, indexed.snapshot(), present.stat(), present.hash());
+    }
+    task.getChange().setResult(checked, context.getMonotonicNanos());
+    state.renamePairs().observeState(task, checked);
+  }
+
+  /** Returns {@code result}, or a state that repeats the read. */
+  private DiskState checkResult(Read read, DiskState result) {
+    LocalChange change = read.task().getChange();
+    if (result instanceof DiskState.Present present
+        && present.stat().type() == FileStat.Type.FILE) {
+      boolean wasSmall = change.size <= Content.MAX_CHUNK_BYTES;
+      change.size = present.stat().size();
+      if (wasSmall && change.size > Content.MAX_CHUNK_BYTES) {
+        return new DiskState.Suspected(); // A large file must be alone in its batch.
+      }
+    }
+    if (read.spooled() != null) {
+      return result instanceof DiskState.Present || result instanceof DiskState.Absent
+          ? checkSpooled(read.spooled(), result)
+          : result;
+    }
+    return Objects.equals(index.getEntry(read.task().path).local(), read.request().local())
+        ? result
+        : new DiskState.Suspected();
+  }
+
+  private DiskState checkSpooled(SpooledFile spooled, DiskState result) {
+    if (result instanceof DiskState.Present present
+        && (present.hash() == null
+            || present.hash().equals(spooled.snapshot().hash())
+            || spooled.displacedBase() != null)) {
+      return new DiskState.Spooled(spooled, present);
+    }
+    LoggerFactory.getLogger(ReadSteps.class)
+        .warn(
+            "the spooled copy {} of {} is missing or damaged", spooled.spoolPath(), spooled.path());
+    state.spool().discardFile(spooled);
+    return new DiskState.Suspected();
+  }
+}

@@ -1,0 +1,46 @@
+package no.flette.device.engine;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import no.flette.core.LogRecord;
+import no.flette.device.publish.Activity.QueueReason;
+import no.flette.device.publish.Activity.QueuedPath;
+import no.flette.device.publish.Activity.SavedPath;
+
+/** A sample of the paths in this run's commits, before and after their acknowledgement. */
+final class RecentSaves {
+  static final int MAX_PATH_COUNT = 50;
+
+  private final Map<Long, List<LogRecord>> recordsBySequence = new LinkedHashMap<>();
+  private final Deque<SavedPath> saved = new ArrayDeque<>();
+
+  void addCommit(long sequence, List<LogRecord> records) {
+    recordsBySequence.put(sequence, records.stream().limit(MAX_PATH_COUNT).toList());
+  }
+
+  void markAcknowledged(long sequence, long timeMillis) {
+    for (LogRecord record : recordsBySequence.getOrDefault(sequence, List.of())) {
+      saved.addFirst(new SavedPath(record.getWrittenPath(), record.item() == null, timeMillis));
+      if (saved.size() > MAX_PATH_COUNT) {
+        saved.removeLast();
+      }
+    }
+    recordsBySequence.remove(sequence);
+  }
+
+  List<QueuedPath> listUnacknowledged() {
+    return recordsBySequence.values().stream()
+        .flatMap(List::stream)
+        .limit(MAX_PATH_COUNT)
+        .map(record -> new QueuedPath(record.getWrittenPath(), QueueReason.ACKNOWLEDGEMENT))
+        .toList();
+  }
+
+  /** Returns the acknowledged paths, newest first. */
+  List<SavedPath> listSaved() {
+    return List.copyOf(saved);
+  }
+}

@@ -1,0 +1,135 @@
+package no.flette.device.engine;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.DotSet;
+import no.flette.core.PathKeys;
+import no.flette.core.Version;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.reconcile.Operation;
+import no.flette.device.reconcile.Outcome;
+import no.flette.device.work.FolderContext;
+import no.flette.grid.content.ContentUnavailableException;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Installs former versions as unpublished edits of what the working copy shows. They take the
+ * installer's journaled swap, and are then published like saves, reusing their stored content.
+ */
+public final class Restorations {
+  /** The path is being published or updated, so a later attempt may succeed. */
+  public static final class BusyException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    BusyException(String message) {
+      super(message);
+    }
+  }
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final PathTable table;
+  private final Commands commands;
+
+  Restorations(EngineState state, Commands commands) {
+    this.context = state.context();
+    this.index = context.index();
+    this.table = state.table();
+    this.commands = commands;
+  }
+
+  /**
+   * Puts {@code version} at {@code path}, whose parent exists.
+   *
+   * @param version null for a directory
+   * @param mayReplace whether a published file with other content is replaced
+   * @return whether the path changed; fails with an {@link IOException} that names the cause
+   */
+  public CompletableFuture<Boolean> restorePath(
+      String path, @Nullable Version version, boolean mayReplace, Lane lane) {
+    Entry entry = index.getEntry(path);
+    LocalFile local = entry.local();
+    Operation.Target target =
+        new Operation.Target(null, local == null ? DotSet.EMPTY : local.base(), version, true);
+    try {
+      if (local != null && local.isDirectory() && target.isDirectory()) {
+        return CompletableFuture.completedFuture(false);
+      }
+      requireIdle(entry, target);
+      if (local != null && local.showsContentAndMode(target.getItem())) {
+        return CompletableFuture.completedFuture(false);
+      }
+      requireAllowed(entry, target, mayReplace);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    return commands
+        .runOperation(new Operation(path, local, target), lane)
+        .thenCompose(Restorations::toResult);
+  }
+
+  /** The base must be all that the path has: no unpublished bytes, and no version on its way. */
+  private void requireIdle(Entry entry, Operation.Target target) throws IOException {
+    String path = entry.path();
+    if (context.filter().classifyPath(path, target.isDirectory()) != PathFilter.Verdict.SYNCED) {
+      throw new IOException("the path is ignored, or is outside this device's selection");
+    }
+    PathTask task = table.findTask(path);
+    if ((task != null && task.change != null)
+        || (entry.local() != null && entry.local().isUnpublished())) {
+      throw new BusyException("the path has a local change that is not published yet");
+    }
+
+    boolean isCopy = entry.local() != null && entry.local().copy() != null;
+    if (task != null || !(entry.isSettled() || entry.isConflict() || isCopy)) {
+
+      throw new BusyException(
+          task != null && task.blockage != null
+              ? task.blockage.reason()
+              : "a newer version is being installed");
+    }
+  }
+
+  private void requireAllowed(Entry entry, Operation.Target target, boolean mayReplace)
+      throws IOException {
+    LocalFile local = entry.local();
+    if (local != null && (!mayReplace || local.isDirectory() || local.copy() != null)) {
+      throw new IOException(
+          "%s is now %s"
+              .formatted(
+                  entry.path(),
+                  local.isDirectory()
+                      ? "a directory"
+                      : target.isDirectory() ? "a file" : "a file with other content"));
+    }
+    Optional<String> problem =
+        context.getFileSystem().findNameProblem(PathKeys.getName(entry.path()));
+    if (problem.isPresent()) {
+      throw new IOException(problem.get());
+    }
+  }
+
+  private static CompletableFuture<Boolean> toResult(Outcome outcome) {
+    if (outcome.kind() == Outcome.Kind.APPLIED) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return CompletableFuture.failedFuture(
+        switch (outcome.kind()) {
+          case OPEN -> new IOException("the file is open in an application; close it first");
+          // A save that raced with the restore stays, so this is not retried.
+          case CHANGED ->
+              new IOException(
+                  outcome.reason().isEmpty()
+                      ? "the file changed during the restore"
+                      : outcome.reason());
+          case OBSOLETE -> new BusyException("the path changed during the restore");
+          case UNAVAILABLE -> new ContentUnavailableException(outcome.reason(), null);
+          default -> new IOException(outcome.reason());
+        });
+  }
+}

@@ -1,0 +1,177 @@
+package no.flette.device.engine;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.CommittedSegment;
+import no.flette.core.SegmentMerge;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.SpooledFile;
+import no.flette.device.publish.Draft;
+import no.flette.device.publish.SealQueue;
+import no.flette.device.publish.Sealer;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.SaveTrace;
+import no.flette.grid.log.FolderLog;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/** Runs {@link Step.Seal}: one segment at a time per lane, until its commit is in the index. */
+final class SealSteps {
+  /** Bulk changes accumulate for this long, since a segment costs 10 servers two fsyncs each. */
+  private static final Duration BULK_LINGER = Duration.ofMillis(100);
+
+  private final EngineState state;
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final PathTable table;
+  private final LaneQueue interactive = new LaneQueue(Lane.INTERACTIVE, Duration.ZERO);
+  private final LaneQueue bulk = new LaneQueue(Lane.BULK, BULK_LINGER);
+
+  SealSteps(EngineState state) {
+    this.state = state;
+    this.context = state.context();
+    this.index = context.index();
+    this.table = state.table();
+  }
+
+  void addChange(PathTask task) {
+    List<Draft> unit = new ArrayList<>(2);
+    for (PathTask member : state.renamePairs().takePair(task)) {
+      table.endWait(member);
+      table.startStep(member, PathTask.Status.RUNNING);
+      unit.add(Objects.requireNonNull(member.getChange().draft));
+    }
+    (task.lane == Lane.INTERACTIVE ? interactive : bulk)
+        .addUnit(unit, task.getChange().failureCount > 0);
+  }
+
+  private CompletableFuture<Void> sealSegment(Lane lane, List<Draft> drafts) {
+    drafts.forEach(draft -> SaveTrace.SEALED.recordStage(context, draft.path()));
+    Sealer sealer = new Sealer(index, drafts, context.environment().clock().getWallMillis());
+    if (sealer.getRecords().isEmpty()) {
+      drafts.forEach(draft -> recordChange(draft, sealer.createRow(draft, null)));
+      state.spool().deleteFiles(listSpooled(drafts));
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    context
+        .getScheduler()
+        .observeFuture(
+            context
+                .log()
+                .prepareSegment(
+                    lane, index.getKnowledge(), sealer.getRecords(), sealer.listUploads()),
+            prepared -> {
+              persistCommit(lane, prepared, drafts, sealer);
+              done.complete(null);
+            },
+            error -> {
+              state.outbox().setLastFailure(error);
+              for (Draft draft : drafts) {
+                getTask(draft)
+                    .getChange()
+                    .setResult(new DiskState.Rejected(), context.getMonotonicNanos());
+                table.finishStep(getTask(draft));
+              }
+              done.complete(null);
+            });
+    return done;
+  }
+
+  /** Binds the dots: the commit, the merge and the new bases become durable in one transaction. */
+  private void persistCommit(
+      Lane lane, FolderLog.PreparedSegment prepared, List<Draft> drafts, Sealer sealer) {
+    drafts.forEach(draft -> SaveTrace.PREPARED.recordStage(context, draft.path()));
+    CommittedSegment committed = prepared.segment();
+
+    SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
+
+    List<String> mergedPaths = new ArrayList<>();
+    index.mergeSegment(committed, mergedPaths::add);
+    drafts.forEach(draft -> recordChange(draft, sealer.createRow(draft, merge)));
+    mergedPaths.forEach(path -> state.requestIfUnsettled(path, lane));
+    state.outbox().addCommit(prepared, listSpooled(drafts));
+  }
+
+  private void recordChange(Draft draft, @Nullable LocalFile file) {
+    PathTask task = getTask(draft);
+    long generation = task.getChange().generation;
+    SpooledFile spooled = draft.spooled();
+    if (draft.snapshot() != null && draft.findDisplacedBase() == null) {
+      state.scanIndexedState(task, index.getEntry(task.path).local(), draft.snapshot());
+    }
+    if (spooled != null) {
+      state.spool().removeFromQueue(spooled);
+    }
+    table.setRow(task, file);
+    state.endChange(task);
+    if (spooled != null || draft.isOutdated() || (file != null && file.isUnpublished())) {
+      table.requireChange(task, generation);
+    }
+    table.finishStep(task);
+  }
+
+  private static List<SpooledFile> listSpooled(List<Draft> drafts) {
+    return drafts.stream().map(Draft::spooled).filter(Objects::nonNull).toList();
+  }
+
+  private PathTask getTask(Draft draft) {
+    return Objects.requireNonNull(table.findTask(draft.path()));
+  }
+
+  /** The queue of one lane, and its one segment in flight. */
+  private final class LaneQueue {
+    private final Lane lane;
+    private final Duration linger;
+    private final SealQueue units;
+    private boolean isBusy;
+    private boolean isLingering;
+
+    LaneQueue(Lane lane, Duration linger) {
+      this.lane = lane;
+      this.linger = linger;
+      this.units = new SealQueue(lane);
+    }
+
+    void addUnit(List<Draft> unit, boolean isRetry) {
+      units.addUnit(unit, isRetry);
+      scheduleSealing();
+    }
+
+    private void scheduleSealing() {
+      if (!isBusy && !units.isEmpty() && (!isLingering || units.isFull())) {
+        isBusy = true;
+        context.getScheduler().execute(this::sealNextSegment);
+      }
+    }
+
+    private void sealNextSegment() {
+      Scheduler scheduler = context.getScheduler();
+      if (index.isMergingCheckpoint()) {
+        scheduler.observeFuture(index.awaitCheckpointMerge(), _ -> sealNextSegment());
+        return;
+      }
+      if (!isLingering && linger.isPositive()) {
+        isLingering = true;
+        scheduler.scheduleTask(
+            linger,
+            () -> {
+              isLingering = false;
+              scheduleSealing();
+            });
+      }
+      scheduler.observeFuture(
+          sealSegment(lane, units.takeSegment()),
+          _ -> {
+            isBusy = false;
+            scheduleSealing();
+          });
+    }
+  }
+}

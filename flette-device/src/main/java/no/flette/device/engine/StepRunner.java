@@ -1,0 +1,258 @@
+package no.flette.device.engine;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.SpooledFile;
+import no.flette.device.publish.Spool;
+import no.flette.device.rebuild.Rebuild;
+import no.flette.device.reconcile.DeleteBurst;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.InstallFacts;
+import no.flette.device.reconcile.LocalState;
+import no.flette.device.reconcile.Operation;
+import no.flette.device.reconcile.Outcome;
+import no.flette.device.reconcile.Reconciler;
+import no.flette.device.reconcile.Step;
+import no.flette.device.reconcile.WaitCondition;
+import no.flette.device.recovery.RestoreBurst;
+import no.flette.device.transfer.TransferQueue;
+import no.flette.device.transfer.TransferSlots;
+import no.flette.device.work.Backoff;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.SaveTrace;
+import no.flette.device.work.ScanQueue;
+import no.flette.grid.Priority;
+
+/** Asks the {@link Reconciler} for each ready task's next step, and starts it. */
+final class StepRunner {
+  /** Further failing paths are left to a later pass, so that they take no capacity (I12). */
+  private static final int MAX_FAILED_TASK_COUNT = 1024;
+
+  private final FolderContext context;
+  private final EngineState state;
+  private final PathTable table;
+  private final IndexSweep sweep;
+  private final ReadSteps reads;
+  private final PublishSteps publications;
+  private final SealSteps seals;
+  private final ProbeSteps probes;
+  private final FetchSteps fetches;
+  private final SwapSteps swaps;
+  private final TransferQueue<PathTask> readQueue;
+
+  StepRunner(
+      FolderContext context,
+      ScanQueue scans,
+      Rebuild rebuild,
+      TransferSlots uploadSlots,
+      TransferSlots downloadSlots) {
+    this.context = context;
+    this.table = new PathTable(context, scans, this::reconcileTask);
+    Spool spool = new Spool(context);
+    this.state =
+        new EngineState(
+            context,
+            table,
+            scans,
+            new PathPlans(context, table, spool, rebuild),
+            spool,
+            new Outbox(context, table, spool),
+            new RenamePairs(table),
+            new LocalMoves(context.index(), table),
+            new DeleteBurst(),
+            new RestoreBurst(context.environment().clock()),
+            new BlockedTargets(context.index().getJournal()),
+            rebuild);
+    this.sweep = new IndexSweep(state);
+    this.reads = new ReadSteps(state);
+    this.seals = new SealSteps(state);
+    this.publications = new PublishSteps(state);
+    this.probes = new ProbeSteps(state);
+    this.fetches = new FetchSteps(state, downloadSlots);
+    this.swaps = new SwapSteps(state);
+    this.readQueue = uploadSlots.createQueue(this::readBatch);
+  }
+
+  EngineState getState() {
+    return state;
+  }
+
+  IndexSweep getSweep() {
+    return sweep;
+  }
+
+  void recoverIntents() {
+    swaps.recoverIntents();
+  }
+
+  /** A batch keeps its slot until the content that it read is stored, which bounds memory. */
+  private CompletableFuture<Void> readBatch(Priority priority, List<PathTask> tasks) {
+    return reads
+        .readBatch(priority, tasks)
+        .thenCompose(_ -> {
+          for (PathTask task : tasks) {
+            task.status = PathTask.Status.IDLE;
+            reconcileTask(task);
+          }
+          return publications.startUploads(priority);
+        });
+  }
+
+  private void reconcileTask(PathTask task) {
+    table.endWait(task);
+    task.isReady = false;
+    Entry entry = context.index().getEntry(task.path);
+    Commands.endIfObsolete(state, task, entry);
+    InstallView install = new InstallView(state, task, entry);
+    Outcome failure = task.install.failure;
+    if (failure != null && failure.isHold() && !failure.isHoldOf(install.getPlan())) {
+      task.install.failure = null;
+      install = new InstallView(state, task, entry);
+    }
+    requestRelatives(task, entry, install);
+    if (task.status == PathTask.Status.QUEUED) {
+      queueRead(task);
+    } else if (task.status == PathTask.Status.IDLE) {
+      Step step = Reconciler.decideStep(new PublishView(state, task, entry), install);
+      SaveTrace.recordStep(context, task.path, step);
+      state.moves().observeStep(task, step);
+      if (!(step instanceof Step.Match)) {
+        probes.endProposal(task);
+      }
+      if (!(step instanceof Step.Fetch)) {
+        fetches.withdrawFetch(task);
+      }
+      runStep(task, step, install);
+    }
+  }
+
+  /** Each copy is a path with a task of its own, which gets its operation from its owner's plan. */
+  private void requestRelatives(PathTask task, Entry entry, InstallView install) {
+    String formerOwner =
+        install.isCopyOperation() || task.status == PathTask.Status.SWAPPING
+            ? null
+            : task.install.ownerPath;
+    if (formerOwner != null) {
+      table.setOwner(task, null);
+      table.requestPrerequisite(formerOwner, task);
+    }
+    LocalFile file = entry.local();
+    if (file != null && file.copy() != null && entry.isLive() && !install.isCopyOperation()) {
+      table.requestPrerequisite(file.copy().ownerPath(), task);
+    }
+    // A file that is not hashed yet is no reason for a copy: it probably is the live version.
+    if (install.getLocalState() instanceof LocalState.Unscanned
+        && task.install.name != InstallFacts.Name.FREE) {
+      return;
+    }
+    for (Operation operation : install.getPlan().operations()) {
+      if (!operation.path().equals(task.path)) {
+        task.installGeneration = Math.min(task.installGeneration, context.getGeneration());
+        table.setOwner(table.requestPrerequisite(operation.path(), task), task.path);
+      }
+    }
+  }
+
+  private void runStep(PathTask task, Step step, InstallView install) {
+    switch (step) {
+      case Step.Done _ -> removeTask(task);
+      case Step.Skip(String ancestorPath) -> {
+        table.requestPrerequisite(ancestorPath, task).install.hasSkippedChildren = true;
+        removeTask(task);
+      }
+      case Step.Wait wait -> startWait(task, wait);
+      case Step.Observe _ -> queueRead(task);
+      case Step.ObserveChildren _ -> {
+        state.scans().scanMissingTree(task.path, task.getChange().generation);
+        startWait(
+            task,
+            new Step.Wait(
+                WaitCondition.CHILD_CHANGES, Backoff.getDelay(task.getChange().failureCount++)));
+      }
+      case Step.UpdateRow(LocalFile file) -> publications.updateRow(task, file);
+      case Step.MarkRemoved _ -> publications.markRemoved(task);
+      case Step.Resolve _ -> publications.resolveForCopy(task);
+      case Step.Spool(DiskState.Present content) -> publications.spoolSave(task, content);
+      case Step.DiscardSpooled(SpooledFile file) -> {
+        state.spool().discardFile(file);
+        queueRead(task);
+      }
+      case Step.Upload _ -> publications.addUpload(task);
+      case Step.Seal _ -> seals.addChange(task);
+      case Step.Match match -> probes.verifyMatch(task, match);
+      case Step.ProbeName _ -> probes.probeName(task);
+      case Step.ProbeHold _ -> probes.probeHold(task);
+      case Step.Fetch(Operation operation) -> fetches.fetchContent(task, operation, install);
+      case Step.Swap(Operation operation) -> swaps.startSwap(task, operation);
+      case Step.Fail(Outcome outcome) -> {
+        task.install.isRequestedAgain = false;
+        task.install.recordOutcome(outcome, context.getScheduler());
+        table.wakeTask(task);
+      }
+    }
+    if (task.change != null) {
+      task.change.releaseContent();
+    }
+    if (task.install.hasSkippedChildren && state.isUsableDirectory(task.path)) {
+      task.install.hasSkippedChildren = false;
+      sweep.requestSweep(Math.min(task.installGeneration, context.getGeneration()));
+    }
+    sweep.scheduleSlice();
+  }
+
+  private void queueRead(PathTask task) {
+    long size = table.requireChange(task, context.getGeneration()).size;
+    table.startStep(task, PathTask.Status.QUEUED);
+    readQueue.addElement(task, Priority.of(task.lane, size), size);
+  }
+
+  private void startWait(PathTask task, Step.Wait wait) {
+    if (table.getCounts().getCount(TaskCounts.Group.FAILED) >= MAX_FAILED_TASK_COUNT
+        && canPostpone(task, wait)) {
+      if (task.change == null) {
+        sweep.requestLaterSweep(task.installGeneration);
+      }
+      removeTask(task);
+      return;
+    }
+    if (wait.condition() == WaitCondition.CHILD_CHANGES) {
+      // The other half of the rename may be one of the children.
+      state.renamePairs().splitPair(task);
+    }
+
+    if (task.change != null && wait.condition() != WaitCondition.SETTLING) {
+      task.change.unsettledSinceNanos = null;
+    }
+    boolean isRetry = task.change == null && wait.timeout() != null && wait.paths().isEmpty();
+    task.install.isFailureFresh &= !isRetry;
+    boolean wasBlocked = task.blockage != null;
+    table.startWait(task, wait);
+    if (isRetry || (task.isStalled() && !(wasBlocked && !wait.paths().isEmpty()))) {
+      table.wakeDependents(task.path);
+    }
+  }
+
+  /** A change of the ignore rules scans everything, and a sweep finds every missing install. */
+  private boolean canPostpone(PathTask task, Step.Wait wait) {
+    return switch (wait.condition()) {
+      case IGNORE_RULES -> wait.blockage() != null && task.getChange().partner == null;
+      case DOWNLOAD_RETRY, INSTALL_RETRY ->
+          !table.hasDependents(task.path)
+              && !task.install.hasSkippedChildren
+              && !task.install.hasLargeDownload;
+      default -> false;
+    };
+  }
+
+  private void removeTask(PathTask task) {
+    task.install.recordOutcome(Outcome.of(Outcome.Kind.OBSOLETE), context.getScheduler());
+    fetches.discardContent(task);
+    table.removeTask(task);
+    if (table.getCounts().getCount(TaskCounts.Group.ROW_CHANGES) == 0
+        && !state.scans().hasPendingListings()) {
+      state.renamePairs().clearCandidates();
+    }
+  }
+}

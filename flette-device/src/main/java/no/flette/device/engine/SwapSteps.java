@@ -1,0 +1,172 @@
+package no.flette.device.engine;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.Permissions;
+import no.flette.device.disk.PrivateArea;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.Intent;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import no.flette.device.install.SwapExecutor;
+import no.flette.device.reconcile.Operation;
+import no.flette.device.reconcile.Outcome;
+import no.flette.device.transfer.FileStager;
+import no.flette.device.work.Backoff;
+import no.flette.device.work.BatchQueue;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
+import no.flette.device.work.SaveTrace;
+import no.flette.device.work.Slices;
+import no.flette.platform.Lane;
+import no.flette.platform.Permits;
+import no.flette.platform.Scheduler;
+
+/**
+ * Runs {@link Step.Swap} in batches, in an order that survives a power loss at any point:
+ *
+ * <ol>
+ *   <li>The intents become durable. The staged files already are.
+ *   <li>The files are swapped, and their directories become durable.
+ *   <li>The index records the outcomes and drops the intents.
+ *   <li>Once that is durable, the old files are deleted. Until then they are the evidence that
+ *       recovery reads.
+ * </ol>
+ */
+final class SwapSteps {
+  private static final int CONCURRENT_BATCH_COUNT = 4;
+
+  private record Swap(PathTask task, Intent intent) {}
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final PathTable table;
+  private final SwapRecorder recorder;
+  private final BatchQueue<Swap> interactive;
+  private final BatchQueue<Swap> bulk;
+
+  SwapSteps(EngineState state) {
+    this.context = state.context();
+    this.index = context.index();
+    this.table = state.table();
+    this.recorder = new SwapRecorder(state);
+    this.interactive = createQueue(Lane.INTERACTIVE, 64);
+    this.bulk = createQueue(Lane.BULK, 1024);
+  }
+
+  void startSwap(PathTask task, Operation operation) {
+    LocalFile previous = operation.previous();
+    FileStager.Staged staged = operation.needsStaging() ? task.install.staged : null;
+    LocalFile next = null;
+    if (operation.target() != null) {
+      Snapshot snapshot =
+          staged != null
+              ? staged.snapshot()
+              : previous != null ? previous.snapshot() : Snapshot.ofDirectory(Permissions.DEFAULT);
+      next =
+          operation.target().toLocalFile(snapshot, previous == null ? null : previous.diskName());
+    }
+    PrivateArea privateArea = context.privateArea();
+    String stagedPath =
+        staged != null
+            ? staged.privatePath()
+            : privateArea.allocatePath(privateArea.chooseDirectory(task.lane));
+    Intent intent = new Intent(task.path, index.getDiskPath(task.path), stagedPath, previous, next);
+    if (!SwapExecutor.isRebase(intent)) {
+      index.getJournal().putIntent(intent);
+    }
+    table.startStep(task, PathTask.Status.SWAPPING);
+    (task.lane == Lane.INTERACTIVE ? interactive : bulk).addValue(new Swap(task, intent));
+  }
+
+  /** Reserves the paths of the previous run's intents, and finds out what became of them. */
+  void recoverIntents() {
+    List<Swap> swaps = new ArrayList<>();
+    for (Intent intent : index.getJournal().listIntents()) {
+      PathTask task = table.requestInstall(intent.path(), Lane.BULK, Generations.OLDEST);
+      task.rescanGeneration = Generations.OLDEST;
+      LocalFile file = intent.next() != null ? intent.next() : intent.previous();
+      table.setOwner(task, file == null || file.copy() == null ? null : file.copy().ownerPath());
+      table.startStep(task, PathTask.Status.SWAPPING);
+      swaps.add(new Swap(task, intent));
+    }
+    if (!swaps.isEmpty()) {
+      context.getScheduler().observeFuture(executeSwaps(Lane.BULK, swaps, 1), _ -> {});
+    }
+  }
+
+  private BatchQueue<Swap> createQueue(Lane lane, int maxBatchSize) {
+    Scheduler scheduler = context.getScheduler();
+    return new BatchQueue<>(
+        scheduler,
+        new Permits(scheduler, CONCURRENT_BATCH_COUNT),
+        maxBatchSize,
+        swaps ->
+            index.getTransactions().syncStore(lane).thenCompose(_ -> executeSwaps(lane, swaps, 0)));
+  }
+
+  /** Attempt 0 applies the intents; later attempts only find out what happened to them. */
+  private CompletableFuture<Void> executeSwaps(Lane lane, List<Swap> swaps, int attempt) {
+    List<Intent> intents = swaps.stream().map(Swap::intent).toList();
+    Map<String, List<SwapExecutor.ConflictCopy>> conflictCopies = new HashMap<>();
+    for (Intent intent : intents) {
+      SaveTrace.JOURNALED.recordStage(context, intent.path());
+      for (Entry copy : recorder.listConflictCopies(intent)) {
+        LocalFile file = Objects.requireNonNull(copy.local());
+        boolean isPromoted = intent.next() != null && file.isConflictCopyOf(intent.next().base());
+        conflictCopies
+            .computeIfAbsent(intent.path(), _ -> new ArrayList<>())
+            .add(
+                new SwapExecutor.ConflictCopy(
+                    index.getDiskPath(copy.path()), isPromoted ? file.snapshot() : null));
+      }
+    }
+    PathFilter filter = context.filter();
+    return context
+        .retryOnWorker(
+            lane,
+            retryCount ->
+                () ->
+                    new SwapExecutor(context.workingCopy(), filter)
+                        .executeIntents(intents, conflictCopies, attempt + retryCount > 0))
+        .thenCompose(results -> recordResults(lane, swaps, results, attempt));
+  }
+
+  private CompletableFuture<Void> recordResults(
+      Lane lane, List<Swap> swaps, List<SwapExecutor.Result> results, int attempt) {
+    Scheduler scheduler = context.getScheduler();
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    List<Swap> unknown = new ArrayList<>();
+    List<String> garbage = new ArrayList<>();
+    Iterator<SwapExecutor.Result> remaining = results.iterator();
+    Slices.runLoop(
+        context.environment(),
+        lane,
+        new ArrayDeque<>(swaps),
+        swap -> {
+          SwapExecutor.Result result = remaining.next();
+          if (result.outcome().kind() == Outcome.Kind.UNKNOWN) {
+            unknown.add(swap);
+          }
+          recorder.recordResult(swap.task(), swap.intent(), result, garbage);
+        },
+        () -> {
+          context.discardAfterSync(garbage);
+          if (!unknown.isEmpty()) {
+            scheduler.scheduleTask(
+                Backoff.getDelay(attempt),
+                () -> scheduler.observeFuture(executeSwaps(lane, unknown, attempt + 1), _ -> {}));
+          }
+          done.complete(null);
+        });
+    return done;
+  }
+}

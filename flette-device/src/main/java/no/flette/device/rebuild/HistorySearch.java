@@ -1,0 +1,142 @@
+package no.flette.device.rebuild;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import no.flette.core.CommittedSegment;
+import no.flette.core.DotSet;
+import no.flette.core.LogRecord;
+import no.flette.core.SegmentMerge;
+import no.flette.core.Version;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.work.Backoff;
+import no.flette.device.work.FolderContext;
+import no.flette.grid.checkpoint.CheckpointReader;
+import no.flette.grid.history.LogSearch;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Visits the merged versions of the retained log and of the base checkpoints. Merges nothing. */
+public final class HistorySearch {
+  /** After this many incomplete searches the files are published, which overwrites nothing. */
+  private static final int MAX_ATTEMPT_COUNT = 16;
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final LogSearch search;
+  private final BooleanSupplier isNeeded;
+  private final BiConsumer<String, Version> onVersion;
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
+
+  /** Creates a search that ends early once {@code isNeeded} is false. */
+  public HistorySearch(
+      FolderContext context,
+      LogSearch search,
+      BooleanSupplier isNeeded,
+      BiConsumer<String, Version> onVersion) {
+    this.context = context;
+    this.index = context.index();
+    this.search = search;
+    this.isNeeded = isNeeded;
+    this.onVersion = onVersion;
+  }
+
+  /** Completes after a barrier, once every retained version was visited. */
+  public CompletableFuture<Void> visitVersions() {
+    startAttempt(0);
+    return result;
+  }
+
+  private void startAttempt(int failureCount) {
+    context
+        .getScheduler()
+        .observeFuture(
+            context
+                .log()
+                .awaitBarrier()
+                .thenCompose(_ -> visitLog())
+                .thenCompose(_ -> visitBases()),
+            result::complete,
+            error -> {
+              if (failureCount + 1 < MAX_ATTEMPT_COUNT) {
+                context
+                    .getScheduler()
+                    .scheduleTask(
+                        Backoff.getDelay(failureCount), () -> startAttempt(failureCount + 1));
+              } else {
+                LoggerFactory.getLogger(HistorySearch.class)
+                    .warn(
+                        "folder {}: existing files were compared with only a part of the history: {}",
+                        context.folderName(),
+                        error.getMessage());
+                result.complete(null);
+              }
+            });
+  }
+
+  private CompletableFuture<Void> visitLog() {
+    if (!isNeeded.getAsBoolean()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    LogSearch.Visitor visitor =
+        new LogSearch.Visitor() {
+          @Override
+          public boolean needsSegment(DotSet dots) {
+            return isNeeded.getAsBoolean();
+          }
+
+          @Override
+          public void onSegment(CommittedSegment segment) {
+            // A base must be merged. Newer segments are matched when the feeds deliver them.
+            if (index.getKnowledge().containsAll(segment.segment().getDots())) {
+              visitSegment(segment);
+            }
+          }
+        };
+    return search
+        .searchSegments("", visitor)
+        .thenCompose(problems ->
+            problems.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(new IOException(String.join("; ", problems))));
+  }
+
+  /** Follows the log search, so that a segment that is dropped meanwhile is under one of these. */
+  private CompletableFuture<Void> visitBases() {
+    if (!isNeeded.getAsBoolean()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return context
+        .log()
+        .listBaseCheckpoints()
+        .thenCompose(bases -> {
+          CompletableFuture<Void> matched = CompletableFuture.completedFuture(null);
+          for (CheckpointReader base : bases) {
+            matched = matched.thenCompose(_ -> base.readPages(0, "", this::visitPage));
+          }
+          return matched;
+        });
+  }
+
+  private void visitPage(CheckpointReader.Page page) {
+    page.entries()
+        .forEach(
+            entry -> entry.state().live().forEach(version -> visitVersion(entry.path(), version)));
+  }
+
+  private void visitSegment(CommittedSegment committed) {
+    SegmentMerge merge = new SegmentMerge(committed, index.getKnowledge());
+    List<LogRecord> records = committed.segment().records();
+    for (int position = 0; position < records.size(); position++) {
+      visitVersion(records.get(position).path(), merge.getVersion(position));
+    }
+  }
+
+  private void visitVersion(String path, @Nullable Version version) {
+    if (version != null && !version.isAttribute()) {
+      onVersion.accept(path, version);
+    }
+  }
+}

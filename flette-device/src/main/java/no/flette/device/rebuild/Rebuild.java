@@ -1,0 +1,12 @@
+package no.flette.device.rebuild;
+
+import no.flette.device.index.FolderIndex;
+import no.flette.platform.Clock;
+
+/** The state of the rebuild of one folder's index, which is also how existing files join. */
+public record Rebuild(RebuildScope scope, LogReplay replay, FileMatcher matcher) {
+  public static Rebuild loadState(FolderIndex index, Clock clock) {
+    return new Rebuild(
+        new RebuildScope(index), new LogReplay(index, clock), new FileMatcher(index));
+  }
+}

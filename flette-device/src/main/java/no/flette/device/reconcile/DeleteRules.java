@@ -1,0 +1,125 @@
+package no.flette.device.reconcile;
+
+import java.time.Duration;
+import java.util.List;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.LocalFile;
+import no.flette.device.work.BlockedPath;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Reconciler}'s rules for a path that is absent from the disk. A delete is published
+ * only for a file that its user removed from the folder (I10).
+ */
+final class DeleteRules {
+  /** Applications save by renaming the old file away, so a delete must last this long. */
+  private static final Duration SETTLE_DELAY = Duration.ofSeconds(1);
+
+  /** How long a delete waits for a running scan to find the file under a new name. */
+  private static final Duration MAX_RENAME_SEARCH_TIME = Duration.ofSeconds(5);
+
+  private static final Duration RENAME_POLL_INTERVAL = Duration.ofMillis(250);
+
+  private DeleteRules() {}
+
+  static Step decideStep(PublishFacts facts) {
+    LocalFile file = facts.getLocalState().file();
+    if (file == null) {
+      return facts.isFresh() ? new Step.UpdateRow(null) : new Step.Observe();
+    }
+    if (!file.isRemoved() && facts.getVerdict() == PathFilter.Verdict.SYNCED) {
+      return new Step.MarkRemoved();
+    }
+    // The row is the base of the spooled save.
+    if (facts.hasSpooledPredecessor() && facts.isSpooledBaseKnown()) {
+      return PublishRules.decideQueued(facts);
+    }
+    Duration settleDelay = SETTLE_DELAY.minus(facts.getDiskStateAge());
+    if (settleDelay.isPositive()) {
+      return new Step.Wait(WaitCondition.SETTLING, settleDelay);
+    }
+    boolean isDelete = isUserDelete(facts, file);
+    Step prerequisite = isDelete ? decideDestination(facts, file) : null;
+    prerequisite = prerequisite != null ? prerequisite : decideChildren(facts, file);
+    if (prerequisite != null) {
+      return prerequisite;
+    }
+    // The read follows every wait, and verifies the root marker.
+    if (!facts.isFresh()) {
+      return new Step.Observe();
+    }
+    return isDelete ? decidePublication(facts, file) : new Step.UpdateRow(null);
+  }
+
+  /**
+   * Holds back the end of a directory until its children's deletes are committed. Otherwise a file
+   * that replaces it would conflict with those children.
+   */
+  static @Nullable Step decideChildren(PublishFacts facts, @Nullable LocalFile file) {
+    if (file == null || !file.isDirectory()) {
+      return null;
+    }
+    return switch (facts.getChildren()) {
+      case NONE -> null;
+      case UNOBSERVED -> facts.isFresh() ? new Step.ObserveChildren() : new Step.Observe();
+      case CHANGED -> new Step.Wait(WaitCondition.CHILD_CHANGES);
+    };
+  }
+
+  /** Any other absent file is forgotten, and downloaded again if this device syncs its path. */
+  private static boolean isUserDelete(PublishFacts facts, LocalFile file) {
+    return !file.base().isEmpty()
+        && facts.mayDelete()
+        && switch (facts.getVerdict()) {
+          case SYNCED -> true;
+          case UNSELECTED -> file.isRemoved() || facts.findPartner() != null;
+          case IGNORED -> false;
+        };
+  }
+
+  /** Waits while the file may have been moved, within the folder or together with its root. */
+  private static @Nullable Step decideDestination(PublishFacts facts, LocalFile file) {
+    PublishFacts.Partner partner = facts.findPartner();
+    if (partner != null) {
+      Step.Wait wait = new Step.Wait(WaitCondition.RENAME_PARTNER, List.of(partner.path()));
+      return partner.isStored()
+          ? null
+          : partner.isBlocked() ? reportTarget(facts, wait, partner.path()) : wait;
+    }
+    Duration burstDelay = facts.getDeleteBurstDelay();
+    if (burstDelay.isPositive()) {
+      return new Step.Wait(WaitCondition.SETTLING, burstDelay);
+    }
+    if (file.snapshot().isFile()
+        && facts.isScanning()
+        && facts.getDiskStateAge().compareTo(MAX_RENAME_SEARCH_TIME) < 0) {
+      return new Step.Wait(WaitCondition.SETTLING, RENAME_POLL_INTERVAL);
+    }
+    return facts
+        .findBlockedTarget()
+        .map(target -> reportTarget(facts, new Step.Wait(WaitCondition.MOVE_TARGET), target))
+        .orElse(null);
+  }
+
+  private static Step reportTarget(PublishFacts facts, Step.Wait wait, String targetPath) {
+    return wait.withBlockage(
+        facts.getPath(),
+        "the delete waits, because the file may have been moved to the blocked path " + targetPath,
+        BlockedPath.Kind.UNSAVED);
+  }
+
+  private static Step decidePublication(PublishFacts facts, LocalFile file) {
+    // If two authors each deleted only the other's version, no version would remain.
+    if (file.copy() != null && !file.copy().isIncoming() && facts.findPartner() == null) {
+      PublishFacts.Owner owner = facts.getOwner();
+      if (owner == PublishFacts.Owner.SWAPPING) {
+        return new Step.Wait(WaitCondition.SETTLING, List.of(file.copy().ownerPath()));
+      } else if (owner == PublishFacts.Owner.OTHER_VERSION) {
+        return new Step.Resolve();
+      }
+    }
+    return facts.canWrite() && !facts.hasSpooledSave()
+        ? new Step.Upload()
+        : PublishRules.decideQueued(facts);
+  }
+}

@@ -1,0 +1,76 @@
+package no.flette.device.reconcile;
+
+import java.time.Duration;
+import java.util.Objects;
+import no.flette.core.Hash;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import no.flette.device.index.SpooledFile;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known about the disk at one path, beyond its {@link LocalState}. Any state but {@link
+ * Unchanged} keeps installs away, so the base of an edit stays what it was when the edit was made.
+ */
+public sealed interface DiskState {
+  /** Nothing suggests that the disk differs from the index. */
+  record Unchanged() implements DiskState {}
+
+  /** The disk may differ from the index, and must be read. */
+  record Suspected() implements DiskState {}
+
+  record Absent() implements DiskState {}
+
+  /** The file is being written; read it again after {@code delay}. */
+  record Unsettled(Duration delay) implements DiskState {}
+
+  /** Some process has the file open for writing. */
+  record OpenForWriting(FileStat stat) implements DiskState {}
+
+  /** The path cannot be read. If {@code isReadError}, it may hide a change that can be synced. */
+  record Unreadable(String reason, boolean isReadError) implements DiskState {}
+
+  /**
+   * A consistent state of the entry.
+   *
+   * @param hash null for a large file that is known to have changed; the upload computes it
+   * @param bytes the content of a small file or the target of a symbolic link, if it was read
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared by content.
+  record Present(FileStat stat, @Nullable Hash hash, boolean isRacy, byte @Nullable [] bytes)
+      implements DiskState {
+    public boolean isDirectory() {
+      return stat.type() == FileStat.Type.DIRECTORY;
+    }
+
+    public Snapshot toSnapshot() {
+      return isDirectory()
+          ? Snapshot.ofDirectory(stat.permissions())
+          : new Snapshot(stat, Objects.requireNonNull(hash), isRacy);
+    }
+
+    /** Returns whether there is nothing to publish relative to {@code file}. */
+    boolean isUnchanged(LocalFile file) {
+      if (file.isUnpublished() || hash == null || !file.snapshot().hasContentOf(toSnapshot())) {
+        return false;
+      }
+      // Touching a conflict copy does not turn it into an ordinary file.
+      return stat.type() == FileStat.Type.SYMLINK
+          || file.copy() != null
+          || file.snapshot().hasAttributesOf(stat);
+    }
+  }
+
+  /** The oldest spooled save of the path, which is published before the working copy's file. */
+  record Spooled(SpooledFile file, Present content) implements DiskState {}
+
+  /** The save that was read is in the spool, as far as the spool's budget allows. */
+  record Queued() implements DiskState {}
+
+  /** The root is missing, or the servers did not store the content or the segment. */
+  record Rejected() implements DiskState {}
+
+  /** The servers have the content, and the change can be sealed. */
+  record Stored() implements DiskState {}
+}

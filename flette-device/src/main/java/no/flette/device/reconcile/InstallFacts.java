@@ -1,0 +1,95 @@
+package no.flette.device.reconcile;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
+/** What the decisions on a path's install depend on. No method has a side effect. */
+public interface InstallFacts {
+  /** Whether the name of an unscanned path exists on disk. */
+  enum Name {
+    UNKNOWN,
+    FREE,
+    TAKEN
+  }
+
+  /** The content that the operation needs. */
+  enum Download {
+    NOT_STARTED,
+    RUNNING,
+    STAGED
+  }
+
+  /** The directory in which a new entry belongs. */
+  sealed interface Parent {
+    record Present() implements Parent {}
+
+    record Pending() implements Parent {}
+
+    /** An ancestor is ignored or outside the selection. */
+    record Filtered() implements Parent {}
+
+    record Blocked(String ancestorPath) implements Parent {}
+  }
+
+  /**
+   * The indexed children of a directory that is to be removed.
+   *
+   * @param pendingPaths the paths whose steps may still remove some of them
+   */
+  record Children(boolean isEmpty, List<String> pendingPaths) {}
+
+  String getPath();
+
+  Lane getLane();
+
+  LocalState getLocalState();
+
+  /** Returns the plan for the path's own versions. */
+  Plan getPlan();
+
+  /** Returns the operation at this path: from a command, its own plan, or its owner's plan. */
+  @Nullable Operation findOperation();
+
+  /** Returns whether the operation removes a file only because it is outside the selection. */
+  boolean isEviction();
+
+  /** Returns the time since the path last had a local change, if it had one recently. */
+  Optional<Duration> findTimeSinceChange();
+
+  /** Returns the time since the path was first requested. */
+  Duration getAge();
+
+  /** Returns the owner of this copy, if a local change holds the owner's file. */
+  Optional<String> findChangingOwner();
+
+  /** Returns whether other paths wait for this one. */
+  boolean isRequired();
+
+  @Nullable Outcome findFailure();
+
+  /** Returns whether the path has not waited since its last failure. */
+  boolean isFailureFresh();
+
+  int getFailureCount();
+
+  boolean isAwaitingIgnoreRules();
+
+  Name getName();
+
+  Optional<String> findNameProblem();
+
+  Parent getParent();
+
+  Children getChildren();
+
+  Download getDownload();
+
+  /** Returns a path that is about to supply the content, or to download an earlier version. */
+  Optional<String> findFetchPrerequisite();
+
+  /** Returns a path whose step the swap must not overtake or overlap. */
+  Optional<String> findSwapPrerequisite();
+}

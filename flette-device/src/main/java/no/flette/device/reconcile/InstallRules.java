@@ -1,0 +1,165 @@
+package no.flette.device.reconcile;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import no.flette.core.PathKeys;
+import no.flette.device.work.Backoff;
+import no.flette.device.work.BlockedPath;
+import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Reconciler}'s rules for a path that has no local change. */
+final class InstallRules {
+  /** A local change usually ends sooner than this, so no copy needs to appear beside it. */
+  private static final Duration OWNER_CHANGE_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A tool that fills a directory outside the selection must not see it vanish at once. */
+  private static final Duration EVICTION_DELAY = Duration.ofSeconds(3);
+
+  /** How long a new entry waits for the download of rules that may ignore it. */
+  private static final Duration IGNORE_RULES_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A failing path is reported after this many attempts. */
+  private static final int BLOCKED_FAILURE_COUNT = 6;
+
+  private InstallRules() {}
+
+  static Step decideStep(InstallFacts facts) {
+    if (facts.getLocalState() instanceof LocalState.Unmatched) {
+      return facts.isRequired() ? new Step.Wait(WaitCondition.HISTORY_SEARCH) : new Step.Done();
+    }
+    Outcome failure = facts.findFailure();
+    if (failure != null && failure.isHoldOf(facts.getPlan())) {
+      return facts.isFailureFresh() ? decideRetry(facts, failure) : new Step.ProbeHold();
+    }
+    Operation operation = facts.findOperation();
+    if (operation == null) {
+      return facts.getPlan().isComplete() ? new Step.Done() : new Step.Wait(WaitCondition.COPIES);
+    }
+    if (failure != null && !failure.isHold() && facts.isFailureFresh()) {
+      return decideRetry(facts, failure);
+    }
+    Step prerequisite = decideDelay(facts);
+    if (prerequisite == null && operation.previous() == null) {
+      prerequisite = decideCreation(facts, operation);
+    } else if (prerequisite == null && operation.removesDirectory()) {
+      prerequisite = decideChildren(facts.getChildren());
+    }
+    return prerequisite != null ? prerequisite : decideExecution(facts, operation);
+  }
+
+  private static Step decideRetry(InstallFacts facts, Outcome failure) {
+    String path = facts.getPath();
+    Duration delay = Backoff.getDelay(facts.getFailureCount() - 1);
+    Step.Wait retry =
+        new Step.Wait(
+            failure.kind() == Outcome.Kind.UNAVAILABLE
+                ? WaitCondition.DOWNLOAD_RETRY
+                : WaitCondition.INSTALL_RETRY,
+            delay);
+    return switch (failure.kind()) {
+      case OPEN ->
+          new Step.Wait(WaitCondition.CLOSED_FILE, delay)
+              .withBlockage(path, failure.describeFailure(), BlockedPath.Kind.NOTICE);
+      case NOT_EMPTY -> new Step.Wait(WaitCondition.EMPTY_DIRECTORY, delay);
+      case ILLEGAL_NAME ->
+          retry.withBlockage(path, failure.describeFailure(), BlockedPath.Kind.NOTICE);
+      case APPLIED, OBSOLETE, UNKNOWN -> retry;
+      case CHANGED, UNAVAILABLE, NO_SPACE, FAILED ->
+          facts.getFailureCount() < BLOCKED_FAILURE_COUNT
+              ? retry
+              : retry.withBlockage(
+                  path,
+                  failure.describeFailure(),
+                  failure.kind() == Outcome.Kind.NO_SPACE
+                      ? BlockedPath.Kind.NO_SPACE
+                      : BlockedPath.Kind.NOTICE);
+    };
+  }
+
+  private static @Nullable Step decideDelay(InstallFacts facts) {
+    Optional<String> owner = facts.findChangingOwner();
+    if (owner.isPresent() && facts.getAge().compareTo(OWNER_CHANGE_TIMEOUT) < 0) {
+      return new Step.Wait(
+          WaitCondition.OWNER_CHANGE,
+          List.of(owner.get()),
+          OWNER_CHANGE_TIMEOUT.minus(facts.getAge()),
+          null);
+    }
+    if (!facts.isEviction()) {
+      return null;
+    }
+    if (facts.getLocalState() instanceof LocalState.Committed) {
+      return new Step.Wait(WaitCondition.ACKNOWLEDGEMENT);
+    }
+    return facts
+        .findTimeSinceChange()
+        .map(EVICTION_DELAY::minus)
+        .filter(Duration::isPositive)
+        .map(delay -> new Step.Wait(WaitCondition.SETTLING, delay))
+        .orElse(null);
+  }
+
+  private static @Nullable Step decideCreation(InstallFacts facts, Operation operation) {
+    // A deleted directory must not return for descendants that this device does not sync.
+    if (operation.createsImpliedDirectory() && !facts.isRequired()) {
+      return facts.getPlan().operations().size() > 1
+          ? new Step.Wait(WaitCondition.COPIES)
+          : new Step.Done();
+    }
+    if (facts.isAwaitingIgnoreRules() && facts.getAge().compareTo(IGNORE_RULES_TIMEOUT) < 0) {
+      return new Step.Wait(WaitCondition.IGNORE_RULES, IGNORE_RULES_TIMEOUT.minus(facts.getAge()));
+    }
+    Optional<String> problem = facts.findNameProblem();
+    if (problem.isPresent()) {
+      return new Step.Fail(new Outcome(Outcome.Kind.ILLEGAL_NAME, problem.get()));
+    }
+    return switch (facts.getParent()) {
+      case InstallFacts.Parent.Filtered _ -> new Step.Done();
+      case InstallFacts.Parent.Blocked(String ancestorPath) -> new Step.Skip(ancestorPath);
+      case InstallFacts.Parent.Pending _ -> awaitPath(PathKeys.getParent(facts.getPath()));
+      case InstallFacts.Parent.Present _ ->
+          facts.getLocalState() instanceof LocalState.Unscanned ? decideUnscanned(facts) : null;
+    };
+  }
+
+  /** A missing file needs no match. An existing one is hashed out of turn only if it is urgent. */
+  private static @Nullable Step decideUnscanned(InstallFacts facts) {
+    return switch (facts.getName()) {
+      case UNKNOWN -> new Step.ProbeName();
+      case FREE -> null;
+      case TAKEN ->
+          facts.getLane() == Lane.INTERACTIVE || facts.isRequired()
+              ? new Step.Observe()
+              : new Step.Done();
+    };
+  }
+
+  private static @Nullable Step decideChildren(InstallFacts.Children children) {
+    if (!children.pendingPaths().isEmpty()) {
+      return new Step.Wait(WaitCondition.OTHER_PATH, children.pendingPaths());
+    }
+    return children.isEmpty() ? null : new Step.Fail(Outcome.of(Outcome.Kind.NOT_EMPTY));
+  }
+
+  private static Step decideExecution(InstallFacts facts, Operation operation) {
+    return switch (operation.needsStaging() ? facts.getDownload() : InstallFacts.Download.STAGED) {
+      case NOT_STARTED ->
+          facts
+              .findFetchPrerequisite()
+              .map(InstallRules::awaitPath)
+              .orElseGet(() -> new Step.Fetch(operation));
+      case RUNNING -> new Step.Wait(WaitCondition.DOWNLOAD);
+      case STAGED ->
+          facts
+              .findSwapPrerequisite()
+              .map(InstallRules::awaitPath)
+              .orElseGet(() -> new Step.Swap(operation));
+    };
+  }
+
+  private static Step awaitPath(String path) {
+    return new Step.Wait(WaitCondition.OTHER_PATH, List.of(path));
+  }
+}

@@ -1,0 +1,90 @@
+package no.flette.device.reconcile;
+
+import java.util.Objects;
+import no.flette.core.DotSet;
+import no.flette.core.Item;
+import no.flette.core.Version;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One step that brings a local path closer to the grid's state.
+ *
+ * @param previous what the path must still hold; null if nothing
+ * @param target what the path is to hold; null for a removal
+ */
+public record Operation(String path, @Nullable LocalFile previous, @Nullable Target target) {
+  /**
+   * The desired state of a local path.
+   *
+   * @param version null for a directory that only its descendants imply
+   */
+  public record Target(
+      LocalFile.@Nullable Copy copy,
+      DotSet base,
+      @Nullable Version version,
+      boolean isUnpublished) {
+    public Item getItem() {
+      return version == null ? new Item.Directory() : version.item();
+    }
+
+    public boolean isDirectory() {
+      return getItem() instanceof Item.Directory;
+    }
+
+    public LocalFile toLocalFile(Snapshot snapshot, @Nullable String diskName) {
+      return new LocalFile(copy, base, version, snapshot, diskName, isUnpublished);
+    }
+
+    /** Returns whether {@code local} has the right content and attributes, whatever its base. */
+    boolean isShownBy(LocalFile local) {
+      return showsItem(local, getItem());
+    }
+  }
+
+  /** Returns whether {@code local} has the content and attributes of {@code item}. */
+  public static boolean showsItem(LocalFile local, Item item) {
+    if (!local.snapshot().hasContentOf(item)) {
+      return false;
+    }
+    return !(item instanceof Item.File)
+        || (local.version() != null
+            && local.version().item() instanceof Item.File shown
+            && shown.hasAttributesOf(item));
+  }
+
+  /** Returns whether only the base changes. */
+  boolean isRebase() {
+    return previous != null && target != null && target.isShownBy(previous);
+  }
+
+  /** A directory with a version is staged too, so that recovery can tell whether it was created. */
+  public boolean needsStaging() {
+    return target != null && target.version() != null && !isRebase();
+  }
+
+  boolean removesDirectory() {
+    return target == null && previous != null && previous.isDirectory();
+  }
+
+  boolean createsImpliedDirectory() {
+    return previous == null
+        && target != null
+        && target.version() == null
+        && !target.isUnpublished();
+  }
+
+  /** Returns the version of an operation that {@link #needsStaging}. */
+  public Version getVersion() {
+    return Objects.requireNonNull(Objects.requireNonNull(target).version());
+  }
+
+  /** Returns whether {@code file} is still the file that this operation was planned to replace. */
+  public boolean expectsBaseOf(@Nullable LocalFile file) {
+    if (previous == null) {
+      return file == null;
+    }
+    return file != null && previous.base().equals(file.base()) && !file.isRemoved();
+  }
+}

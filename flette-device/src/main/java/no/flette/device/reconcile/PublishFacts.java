@@ -1,0 +1,99 @@
+package no.flette.device.reconcile;
+
+import java.time.Duration;
+import java.util.Optional;
+import no.flette.device.filter.PathFilter;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/** What the decisions on a path's local change depend on. No method has a side effect. */
+public interface PublishFacts {
+  /** The other half of a rename. */
+  record Partner(String path, boolean isStored, boolean isBlocked) {}
+
+  /** The children of a directory that is gone. */
+  enum Children {
+    NONE,
+    /** Some are indexed, and none is known to have changed. */
+    UNOBSERVED,
+    CHANGED
+  }
+
+  /** The main file beside a conflict copy. */
+  enum Owner {
+    /** It is gone, is a directory, or shows the copy's version too. */
+    NO_OTHER_VERSION,
+    SWAPPING,
+    OTHER_VERSION
+  }
+
+  String getPath();
+
+  /** Returns the name on disk, if it is not in NFC. */
+  @Nullable String getDiskName();
+
+  Lane getLane();
+
+  LocalState getLocalState();
+
+  RebuildPhase getRebuildPhase();
+
+  DiskState getDiskState();
+
+  /** Returns whether the disk state is the result of the step that has just ended. */
+  boolean isFresh();
+
+  /** Returns for how long every observation has had the same result. */
+  Duration getDiskStateAge();
+
+  /** Returns the time since the local change was first suspected. */
+  Duration getChangeAge();
+
+  /** Returns the number of failed reads and uploads since the change began. */
+  int getFailureCount();
+
+  int getReadFailureCount();
+
+  PathFilter.Verdict getVerdict();
+
+  Optional<String> findIgnoreFileProblem();
+
+  boolean isAwaitingIgnoreRules();
+
+  boolean hasSpooledSave();
+
+  /** Returns whether the oldest spooled save has a base that does not depend on a match. */
+  boolean isSpooledBaseKnown();
+
+  /** Returns whether a spooled save is the base of the working copy's file. */
+  boolean hasSpooledPredecessor();
+
+  /** Returns whether the folder is writable, and no spooled save of the path can still be lost. */
+  boolean canWrite();
+
+  /** Returns how long a file with {@code stat} may be part of a backup that is being restored. */
+  Duration getRestoreDelay(FileStat stat);
+
+  /** Returns whether the device has had write access ever since the change may have been made. */
+  boolean mayDelete();
+
+  /** Returns whether the scanner may still find the target of a rename. */
+  boolean isScanning();
+
+  boolean isReplayingLog();
+
+  /** Returns how long the current {@link DeleteBurst} lasts at least. */
+  Duration getDeleteBurstDelay();
+
+  /** Returns a path that became blocked when the file vanished. */
+  Optional<String> findBlockedTarget();
+
+  @Nullable Partner findPartner();
+
+  Children getChildren();
+
+  Owner getOwner();
+
+  Step.@Nullable Match findMatch();
+}

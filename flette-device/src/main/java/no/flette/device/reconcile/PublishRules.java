@@ -1,0 +1,150 @@
+package no.flette.device.reconcile;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import no.flette.core.DotSet;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.SpooledFile;
+import no.flette.device.work.Backoff;
+import no.flette.device.work.BlockedPath;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Reconciler}'s rules for a path that may have new content. */
+final class PublishRules {
+  private static final Duration MIN_WRITER_POLL_INTERVAL = Duration.ofMillis(2);
+  private static final Duration MAX_WRITER_POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** Read failures are reported, and no longer awaited, after this many attempts. */
+  private static final int BLOCKED_FAILURE_COUNT = 4;
+
+  private PublishRules() {}
+
+  static Step decideSuspected(PublishFacts facts) {
+    return facts.getLocalState() instanceof LocalState.Unscanned
+            && facts.getLane() == Lane.BULK
+            && facts.isReplayingLog()
+        ? new Step.Wait(WaitCondition.LOG_REPLAY)
+        : new Step.Observe();
+  }
+
+  static Step decideQueued(PublishFacts facts) {
+    if (!facts.canWrite()) {
+      return new Step.Wait(WaitCondition.WRITABLE_FOLDER);
+    }
+    return facts.hasSpooledSave() && !facts.isSpooledBaseKnown()
+        ? new Step.Wait(WaitCondition.HISTORY_SEARCH)
+        : new Step.Observe();
+  }
+
+  static Step decideSpooled(PublishFacts facts, SpooledFile spooled) {
+    if (spooled.displacedBase() != null || facts.getLocalState().file() != null) {
+      return new Step.Upload();
+    }
+    return facts.getVerdict() == PathFilter.Verdict.IGNORED
+        ? new Step.DiscardSpooled(spooled)
+        : Objects.requireNonNullElseGet(decideIgnoreRules(facts), Step.Upload::new);
+  }
+
+  static Step decideStored(PublishFacts facts) {
+    PublishFacts.Partner partner = facts.findPartner();
+    return partner == null || partner.isStored()
+        ? new Step.Seal()
+        : new Step.Wait(WaitCondition.RENAME_PARTNER, List.of(partner.path()));
+  }
+
+  /** Polls, because Linux reports a close slightly before the file stops counting as open. */
+  static Step decideOpen(PublishFacts facts) {
+    return new Step.Wait(
+        WaitCondition.SETTLING,
+        Duration.ofNanos(
+            Math.clamp(
+                facts.getChangeAge().toNanos(),
+                MIN_WRITER_POLL_INTERVAL.toNanos(),
+                MAX_WRITER_POLL_INTERVAL.toNanos())));
+  }
+
+  static Step decideUnreadable(PublishFacts facts, DiskState.Unreadable unreadable) {
+    Step.Wait retry =
+        new Step.Wait(WaitCondition.READ_RETRY, Backoff.getDelay(facts.getFailureCount() - 1));
+    return facts.getReadFailureCount() < BLOCKED_FAILURE_COUNT
+        ? retry
+        : retry.withBlockage(
+            facts.getPath(),
+            unreadable.reason(),
+            unreadable.isReadError() ? BlockedPath.Kind.UNSAVED : BlockedPath.Kind.NOTICE);
+  }
+
+  static Step decidePresent(PublishFacts facts, DiskState.Present present) {
+    LocalFile file = facts.getLocalState().file();
+    Step children = present.isDirectory() ? null : DeleteRules.decideChildren(facts, file);
+    if (children != null) {
+      return children;
+    }
+    if (facts.getVerdict() == PathFilter.Verdict.IGNORED) {
+      return new Step.UpdateRow(file == null ? null : getIgnoredRow(facts, file));
+    }
+    if (file != null && present.isUnchanged(file)) {
+      return new Step.UpdateRow(
+          file.withSnapshot(present.toSnapshot()).withDiskName(facts.getDiskName()).markPresent());
+    }
+    if (facts.getRebuildPhase() == RebuildPhase.HASHING
+        && (file == null || file.base().isEmpty())
+        && !facts.hasSpooledPredecessor()) {
+      return present.hash() == null
+          ? new Step.Observe()
+          : new Step.UpdateRow(LocalFile.ofUnpublished(present.toSnapshot(), facts.getDiskName()));
+    }
+    if (facts.getLocalState() instanceof LocalState.Unmatched) {
+      return new Step.Wait(WaitCondition.HISTORY_SEARCH);
+    }
+    Step rules = file == null || file.hasUnknownBase() ? decideIgnoreRules(facts) : null;
+    if (rules != null) {
+      return rules;
+    }
+    Duration restoreDelay = facts.getRestoreDelay(present.stat());
+    if (restoreDelay.isPositive()) {
+      return new Step.Wait(WaitCondition.SETTLING, restoreDelay);
+    }
+    if (facts.canWrite() && !facts.hasSpooledSave()) {
+      return new Step.Upload();
+    }
+    return isSave(facts, present, file) ? new Step.Spool(present) : decideQueued(facts);
+  }
+
+  /** A new path waits for rules that may be meant to cover it. */
+  private static @Nullable Step decideIgnoreRules(PublishFacts facts) {
+    if (facts.getPath().equals(PathFilter.IGNORE_FILE_PATH)) {
+      return null;
+    }
+    Optional<String> problem = facts.findIgnoreFileProblem();
+    if (problem.isPresent()) {
+      return new Step.Wait(WaitCondition.IGNORE_RULES)
+          .withBlockage(facts.getPath(), problem.get(), BlockedPath.Kind.UNSAVED);
+    }
+    return facts.isAwaitingIgnoreRules() ? new Step.Wait(WaitCondition.IGNORE_RULES) : null;
+  }
+
+  /** What was never published is forgotten. The rows of children need one for their directory. */
+  private static @Nullable LocalFile getIgnoredRow(PublishFacts facts, LocalFile file) {
+    if (!file.hasUnknownBase()) {
+      return file.markPresent();
+    }
+    return file.isDirectory() && facts.getChildren() != PublishFacts.Children.NONE
+        ? new LocalFile(null, DotSet.EMPTY, null, file.snapshot(), file.diskName(), false)
+        : null;
+  }
+
+  /** Imports and renames are not spooled: they create no version that a later save overwrites. */
+  private static boolean isSave(
+      PublishFacts facts, DiskState.Present present, @Nullable LocalFile file) {
+    return facts.getLane() == Lane.INTERACTIVE
+        && facts.findPartner() == null
+        && present.stat().type() == FileStat.Type.FILE
+        && (file == null || (file.copy() == null && !file.isUnpublished()));
+  }
+}

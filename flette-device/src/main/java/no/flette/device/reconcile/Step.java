@@ -1,0 +1,98 @@
+package no.flette.device.reconcile;
+
+import java.time.Duration;
+import java.util.List;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.SpooledFile;
+import no.flette.device.work.BlockedPath;
+import org.jspecify.annotations.Nullable;
+
+/** What happens next at one path. */
+public sealed interface Step {
+  /** The path needs nothing now. */
+  record Done() implements Step {}
+
+  /** Leaves the path in the index until the blocked directory {@code ancestorPath} exists. */
+  record Skip(String ancestorPath) implements Step {}
+
+  /**
+   * Waits for {@code condition}.
+   *
+   * @param paths the paths whose steps must come first
+   * @param timeout when to decide again at the latest; null if an event ends the wait
+   * @param blockage what the status reports meanwhile
+   */
+  record Wait(
+      WaitCondition condition,
+      List<String> paths,
+      @Nullable Duration timeout,
+      @Nullable BlockedPath blockage)
+      implements Step {
+    public Wait(WaitCondition condition) {
+      this(condition, List.of(), null, null);
+    }
+
+    public Wait(WaitCondition condition, Duration timeout) {
+      this(condition, List.of(), timeout, null);
+    }
+
+    Wait(WaitCondition condition, List<String> paths) {
+      this(condition, paths, null, null);
+    }
+
+    Wait withBlockage(String path, String reason, BlockedPath.Kind kind) {
+      return new Wait(condition, paths, timeout, new BlockedPath(path, reason, kind));
+    }
+  }
+
+  /** Reads the path or its oldest spooled save, and reports a {@link DiskState}. */
+  record Observe() implements Step {}
+
+  /** Nominates the indexed children of a directory that is gone, and waits for them. */
+  record ObserveChildren() implements Step {}
+
+  /** Ends a local change that has nothing to publish, with {@code file} as the path's row. */
+  record UpdateRow(@Nullable LocalFile file) implements Step {}
+
+  /** Records that the file vanished, so that the delete survives a change of the selection. */
+  record MarkRemoved() implements Step {}
+
+  /** Makes the main file of a removed conflict copy the successor of both their versions. */
+  record Resolve() implements Step {}
+
+  /** Copies a save that cannot be published now. */
+  record Spool(DiskState.Present content) implements Step {}
+
+  /** Drops the copy of a new file that a rule has ignored since. */
+  record DiscardSpooled(SpooledFile file) implements Step {}
+
+  /** Makes what was just read durable on disk, and stores its content on the servers. */
+  record Upload() implements Step {}
+
+  /** Commits the stored change, in one segment with the other half of its rename. */
+  record Seal() implements Step {}
+
+  /**
+   * Gives an unmatched file the row {@code file}.
+   *
+   * @param isProven if false, the file must first be found unchanged on disk. The user may have
+   *     removed it before another device wrote the same bytes, and the delete would then remove a
+   *     version that this device never had (P4).
+   */
+  record Match(LocalFile file, boolean isProven) implements Step {}
+
+  /** Finds out whether the name of an unscanned path exists, without reading the file. */
+  record ProbeName() implements Step {}
+
+  /** Finds out whether the file is still open, or the directory still has unsynced entries. */
+  record ProbeHold() implements Step {}
+
+  /** Stages the target of {@code operation}. The path's local changes proceed meanwhile. */
+  record Fetch(Operation operation) implements Step {}
+
+  /** Applies {@code operation} to the disk. */
+  record Swap(Operation operation) implements Step {}
+
+  /** Ends an operation that cannot succeed, without an attempt. */
+  record Fail(Outcome outcome) implements Step {}
+}

@@ -1,0 +1,66 @@
+package no.flette.device.reconcile;
+
+import static no.flette.device.work.Generations.Kind.EXAMINATION;
+import static no.flette.device.work.Generations.Kind.INSTALLATION;
+import static no.flette.device.work.Generations.Kind.PUBLICATION;
+
+import java.util.Set;
+import no.flette.device.work.Generations;
+
+/**
+ * What a path waits for, and which waits of the folder it delays meanwhile. A path that waits for
+ * other paths delays none itself: those paths do, or are reported in its place.
+ */
+@SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
+public enum WaitCondition {
+  /** The application or the user may not have finished. */
+  SETTLING(EXAMINATION, PUBLICATION, INSTALLATION),
+  READ_RETRY(EXAMINATION, PUBLICATION, INSTALLATION),
+  UPLOAD_RETRY(PUBLICATION),
+  /** Enough servers, and the permission to write. */
+  WRITABLE_FOLDER(PUBLICATION),
+  /** Valid and complete ignore rules. */
+  IGNORE_RULES(PUBLICATION, INSTALLATION),
+  /** The repair of the blocked paths to which a vanished file may have been moved. */
+  MOVE_TARGET,
+  /** The other half of a rename. */
+  RENAME_PARTNER,
+  /** The local changes of a directory's children. */
+  CHILD_CHANGES,
+  /** The merge of the log, from which hashing would take the processor (P5). */
+  LOG_REPLAY(EXAMINATION, PUBLICATION),
+  /** The search of the history for the versions of unmatched files. */
+  HISTORY_SEARCH,
+  /** The end of a short local change of the copy's owner, which makes the copy unnecessary. */
+  OWNER_CHANGE(INSTALLATION),
+  /** A step of another path. */
+  OTHER_PATH,
+  /** The steps of the path's conflict and incoming copies. */
+  COPIES,
+  DOWNLOAD(INSTALLATION),
+  /** The holders of a version. */
+  DOWNLOAD_RETRY(INSTALLATION),
+  INSTALL_RETRY(INSTALLATION),
+  CLOSED_FILE,
+  EMPTY_DIRECTORY,
+  /** The acknowledgement of the file's commit. */
+  ACKNOWLEDGEMENT(INSTALLATION);
+
+  private final Set<Generations.Kind> delayedKinds;
+
+  WaitCondition(Generations.Kind... delayedKinds) {
+    this.delayedKinds = Set.of(delayedKinds);
+  }
+
+  public boolean delaysWait(Generations.Kind kind) {
+    return delayedKinds.contains(kind);
+  }
+
+  /** Returns whether the condition can last indefinitely, so that no other path may rely on it. */
+  public boolean isIndefinite() {
+    return switch (this) {
+      case WRITABLE_FOLDER, UPLOAD_RETRY, HISTORY_SEARCH, CLOSED_FILE, EMPTY_DIRECTORY -> true;
+      default -> false;
+    };
+  }
+}

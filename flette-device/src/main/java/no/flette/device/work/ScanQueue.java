@@ -1,0 +1,200 @@
+package no.flette.device.work;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import no.flette.core.PathKeys;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.index.Snapshot;
+import no.flette.platform.Lane;
+
+/**
+ * The requested and running scans of one folder, without duplicates, in priority order. A scan
+ * counts as local work of its generation until {@link #finishBatch}.
+ */
+public final class ScanQueue {
+  private static final int MAX_BATCH_PATH_COUNT = 512;
+  private static final int MAX_BATCH_DIRECTORY_COUNT = 32;
+  private static final int MAX_BULK_BATCH_COUNT = 8;
+  private static final int MAX_INTERACTIVE_SCAN_COUNT = 256;
+
+  /** Beyond this, a path is covered by a scan of its directory, which bounds the queue. */
+  private static final int MAX_BULK_PATH_COUNT = 16_384;
+
+  /** What a scan covers. */
+  public enum Scope {
+    PATH,
+    DIRECTORY,
+    TREE
+  }
+
+  /** A scan of an index path. */
+  public record Request(String path, Scope scope, long generation) {}
+
+  private record Key(String path, Scope scope) {}
+
+  private final FolderContext context;
+  private final LaneClassifier classifier = new LaneClassifier();
+  private final SequencedMap<Key, Long> interactive = new LinkedHashMap<>();
+  private final SequencedMap<Key, Long> bulkPaths = new LinkedHashMap<>();
+  private final SequencedMap<Key, Long> indexedDirectories = new LinkedHashMap<>();
+  private final SequencedMap<Key, Long> newDirectories = new LinkedHashMap<>();
+
+  /** Vanished directories go first, so that a rename's source is known before its target. */
+  private final SequencedMap<Key, Long> missingDirectories = new LinkedHashMap<>();
+
+  private Runnable consumer = () -> {};
+  private boolean isConsumerScheduled;
+  private int interactiveBatchCount;
+  private int bulkBatchCount;
+
+  public ScanQueue(FolderContext context) {
+    this.context = context;
+  }
+
+  /** Sets the task that takes batches. */
+  public void setConsumer(Runnable newConsumer) {
+    consumer = newConsumer;
+  }
+
+  public void scheduleConsumer() {
+    if (!isConsumerScheduled) {
+      isConsumerScheduled = true;
+      context
+          .getScheduler()
+          .execute(() -> {
+            isConsumerScheduled = false;
+            consumer.run();
+          });
+    }
+  }
+
+  public LaneClassifier getClassifier() {
+    return classifier;
+  }
+
+  /** Counts one change at {@code path} and returns its lane. */
+  public Lane classifyPath(String path) {
+    return classifier.classifyPath(path, context.getMonotonicNanos());
+  }
+
+  public void scanAll() {
+    scanTree("", Lane.BULK, context.getGeneration());
+  }
+
+  public void scanPath(String path, Lane lane, long generation) {
+    if (lane == Lane.BULK
+        && bulkPaths.size() >= MAX_BULK_PATH_COUNT
+        && !context.index().isLocalDirectory(path)) {
+      scanDirectory(PathKeys.getParent(path), lane, generation);
+    } else {
+      addRequest(bulkPaths, new Key(path, Scope.PATH), lane, generation);
+    }
+  }
+
+  /** Scans {@code path} once a write would change the timestamps of the racy {@code snapshot}. */
+  public void scanAfterTick(String path, Lane lane, Snapshot snapshot) {
+    context
+        .getScheduler()
+        .scheduleTask(
+            WorkingCopy.getTimestampTick(snapshot.stat()).multipliedBy(2),
+            () -> scanPath(path, lane, context.getGeneration()));
+  }
+
+  public void scanDirectory(String path, Lane lane, long generation) {
+    addRequest(indexedDirectories, new Key(path, Scope.DIRECTORY), lane, generation);
+  }
+
+  public void scanTree(String path, Lane lane, long generation) {
+    addRequest(indexedDirectories, new Key(path, Scope.TREE), lane, generation);
+  }
+
+  public void scanNewTree(String path, Lane lane, long generation) {
+    addRequest(newDirectories, new Key(path, Scope.TREE), lane, generation);
+  }
+
+  public void scanMissingTree(String path, long generation) {
+    addRequest(missingDirectories, new Key(path, Scope.TREE), Lane.BULK, generation);
+  }
+
+  public void repeatScan(Request request) {
+    addRequest(
+        indexedDirectories,
+        new Key(request.path(), request.scope()),
+        Lane.BULK,
+        request.generation());
+  }
+
+  /** Returns whether directories that may hold the targets of renames are still to be listed. */
+  public boolean hasPendingListings() {
+    return hasBulkBatch() || !missingDirectories.isEmpty() || !newDirectories.isEmpty();
+  }
+
+  public boolean hasBulkBatch() {
+    return bulkBatchCount > 0;
+  }
+
+  /** Returns a bulk batch of vanished directories; empty if there is none. */
+  public List<Request> takeMissingBatch() {
+    List<Request> batch = new ArrayList<>();
+    drainRequests(missingDirectories, batch, MAX_BATCH_DIRECTORY_COUNT);
+    return countBatch(Lane.BULK, batch, 1);
+  }
+
+  /** Returns the next batch that may start in {@code lane}; empty if there is none. */
+  public List<Request> takeBatch(Lane lane) {
+    List<Request> batch = new ArrayList<>();
+    if (lane == Lane.INTERACTIVE && interactiveBatchCount == 0) {
+      drainRequests(interactive, batch, MAX_BATCH_DIRECTORY_COUNT);
+    } else if (lane == Lane.BULK
+        && bulkBatchCount < MAX_BULK_BATCH_COUNT
+        && missingDirectories.isEmpty()) {
+      drainRequests(indexedDirectories, batch, MAX_BATCH_DIRECTORY_COUNT);
+      drainRequests(newDirectories, batch, MAX_BATCH_DIRECTORY_COUNT);
+      drainRequests(bulkPaths, batch, MAX_BATCH_PATH_COUNT);
+    }
+    return countBatch(lane, batch, 1);
+  }
+
+  public void finishBatch(Lane lane, List<Request> batch) {
+    countBatch(lane, batch, -1)
+        .forEach(request -> moveWork(request.generation(), Generations.NONE));
+    scheduleConsumer();
+  }
+
+  private List<Request> countBatch(Lane lane, List<Request> batch, int delta) {
+    if (!batch.isEmpty() && lane == Lane.INTERACTIVE) {
+      interactiveBatchCount += delta;
+    } else if (!batch.isEmpty()) {
+      bulkBatchCount += delta;
+    }
+    return batch;
+  }
+
+  private void addRequest(SequencedMap<Key, Long> bulkQueue, Key key, Lane lane, long generation) {
+    boolean isInteractive =
+        lane == Lane.INTERACTIVE
+            && interactive.size() < MAX_INTERACTIVE_SCAN_COUNT
+            && (key.scope() == Scope.PATH || missingDirectories.isEmpty());
+    SequencedMap<Key, Long> queue = isInteractive ? interactive : bulkQueue;
+    long previous = queue.getOrDefault(key, Generations.NONE);
+    queue.put(key, Math.min(previous, generation));
+    moveWork(previous, Math.min(previous, generation));
+    scheduleConsumer();
+  }
+
+  private void moveWork(long oldGeneration, long newGeneration) {
+    context.generations().moveWork(Generations.Kind.EXAMINATION, oldGeneration, newGeneration);
+    context.generations().moveWork(Generations.Kind.PUBLICATION, oldGeneration, newGeneration);
+  }
+
+  private static void drainRequests(
+      SequencedMap<Key, Long> queue, List<Request> batch, int maxCount) {
+    while (batch.size() < maxCount && !queue.isEmpty()) {
+      Map.Entry<Key, Long> first = queue.pollFirstEntry();
+      batch.add(new Request(first.getKey().path(), first.getKey().scope(), first.getValue()));
+    }
+  }
+}

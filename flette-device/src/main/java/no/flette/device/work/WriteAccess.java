@@ -1,0 +1,88 @@
+package no.flette.device.work;
+
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
+import no.flette.platform.Workers;
+import no.flette.platform.store.KeyValueStore;
+
+/**
+ * Tells which local changes may date from a time without write access. A file that was removed then
+ * was removed from this device only, so a later grant must not publish its delete (I10).
+ */
+public final class WriteAccess {
+  private final Scheduler scheduler;
+  private final KeyValueStore settings;
+
+  /** Exists from the loss of access until the changes of that time are examined. */
+  private final byte[] lapseKey;
+
+  private boolean isGranted;
+  private int lapseCount;
+  private long firstGrantedGeneration;
+  private Runnable onGrant = () -> {};
+
+  public WriteAccess(Scheduler scheduler, KeyValueStore settings, String folderName) {
+    this.scheduler = scheduler;
+    this.settings = settings;
+    this.lapseKey = ("v1/write-lapse/" + folderName).getBytes(StandardCharsets.UTF_8);
+    this.isGranted = settings.getValue(lapseKey) == null;
+    this.firstGrantedGeneration = isGranted ? Generations.OLDEST : Generations.NONE;
+  }
+
+  public boolean isContinuousSince(long generation) {
+    return generation >= firstGrantedGeneration;
+  }
+
+  public void setGranted(boolean canWrite) {
+    boolean wasGranted = isGranted;
+    isGranted = canWrite;
+    if (canWrite && !wasGranted) {
+      onGrant.run();
+    } else if (!canWrite && wasGranted) {
+      lapseCount++;
+      firstGrantedGeneration = Generations.NONE;
+      settings.putValue(lapseKey, new byte[0]);
+      commitSettings();
+    }
+  }
+
+  /**
+   * Ends each lapse after a grant.
+   *
+   * @param flushEvents completes when every change made before its call has a generation
+   */
+  public void startTracking(
+      Generations generations, Supplier<CompletableFuture<Void>> flushEvents) {
+    onGrant =
+        () -> {
+          int lapse = lapseCount;
+          scheduler.observeFuture(flushEvents.get(), _ -> endLapse(lapse, generations));
+        };
+    if (isGranted && firstGrantedGeneration == Generations.NONE) {
+      onGrant.run();
+    }
+  }
+
+  private void endLapse(int lapse, Generations generations) {
+    if (lapse == lapseCount) {
+      scheduler.observeFuture(
+          generations.awaitWork(Generations.Kind.EXAMINATION),
+          _ -> {
+            if (lapse == lapseCount) {
+              settings.deleteKey(lapseKey);
+              commitSettings();
+            }
+          });
+      firstGrantedGeneration = generations.getCurrent();
+    }
+  }
+
+  private void commitSettings() {
+    settings.commitWrites();
+    scheduler.observeFuture(
+        Workers.runAction(scheduler, Lane.BULK, settings::syncCommits), _ -> {});
+  }
+}

@@ -1,0 +1,40 @@
+package no.flette.testkit.setup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+
+/** The exit codes of the commands that tell a user whether local work is saved. */
+class BlockedWorkCommandTest extends SharedGridTest {
+  @Test
+  void waitHealthAndLeaveFailOnlyForErrorsThatTheUserMustFix() throws IOException {
+    Files.writeString(ownerRoot.resolve(".fletteignore"), "Render\\cache");
+    Files.move(ownerRoot.resolve("plan.txt"), ownerRoot.resolve("renamed.txt"));
+    assertThat(runAsOwner("wait", "--until", "acknowledged", "--timeout", "60")).isOne();
+    assertThat(runAsOwner("wait", "--until", "synced", "--timeout", "60")).isOne();
+    assertThat(runAsOwner("health")).isOne();
+    assertThat(runAsOwner("folder", "leave", folder)).isOne();
+
+    Files.writeString(ownerRoot.resolve(".fletteignore"), "*.bak");
+    grid.runCommand(OWNER, "folder", "selection", "add", folder, "--exclude", "Archive");
+    Files.writeString(ownerRoot.resolve("plan.bak"), "ignored");
+    Files.writeString(ownerRoot.resolve("plan.tmp"), "ignored by default");
+    Files.writeString(ownerRoot.resolve(".Flette"), "reserved name");
+    Files.writeString(
+        Files.createDirectory(ownerRoot.resolve("Archive")).resolve("new.txt"), "new");
+    grid.syncDevices(OWNER);
+    assertThat(runAsOwner("health")).isZero();
+    assertThat(runAsOwner("folder", "leave", folder)).isZero();
+
+    grid.runAdmin("share", folder, GUEST);
+    grid.joinFolder(GUEST, folder);
+    grid.syncDevices(GUEST);
+    assertThat(grid.getRoot(GUEST, folder).resolve("Archive/new.txt")).hasContent("new");
+  }
+
+  private int runAsOwner(String... arguments) throws IOException {
+    return grid.tryRun(OWNER, arguments).exitCode();
+  }
+}
