@@ -1,5 +1,7 @@
 package no.flette.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -121,6 +123,16 @@ public final class SimulatedNode {
   public void damageStores() {
     world.traceMessage(name + " has damaged stores");
     stores.values().forEach(state -> state.isDamaged = true);
+  }
+
+  /** Crashes the process, and removes the rows whose keys end with {@code keySuffix} unnoticed. */
+  public void loseStoreRows(String keySuffix) {
+    world.traceMessage(name + " loses the rows of " + keySuffix);
+    crashNode();
+    for (StoreState store : stores.values()) {
+      store.syncCommits();
+      store.rows.keySet().removeIf(key -> new String(key, UTF_8).endsWith(keySuffix));
+    }
   }
 
   /** Returns the size of all keys and values in this node's stores. */

@@ -106,6 +106,29 @@ final class DeleteScripts {
     }
   }
 
+  /**
+   * The device with the lost row runs alone, and may write checkpoints, until its store finds the
+   * damage. It does not select the files, so its working copy cannot make up for the row.
+   */
+  void loseIndexRow() throws IOException {
+    actor.changeSelection(new SelectedPaths(ScriptedPhase.DIRECTORY, false));
+    writeInitialTree(observer);
+    context.awaitSynced();
+    phase.actors.stream().skip(1).forEach(other -> other.device.setIsolated(true));
+    // An inconsistent index may stop the device, which is safe.
+    actor.device.getNode().setExpectedExit(_ -> true);
+    actor.device.getNode().loseStoreRows("c.bak");
+    context.world.runFor(
+        CAPTURE_TIME.plus(
+            context.scenario.hasShortRetention() ? context.scenario.retention() : Duration.ZERO));
+    phase.actors.forEach(other -> other.device.setIsolated(false));
+    context.runChecked(
+        CAPTURE_TIME, () -> phase.checkTree(observer, Invariant.I11_SINGLE_ERROR, INITIAL_TREE));
+    actor.device.getNode().damageStores();
+    actor.changeSelection(SelectedPaths.ALL);
+    phase.awaitTree(Invariant.I11_SINGLE_ERROR, INITIAL_TREE);
+  }
+
   /** No server has space above its reserve, so only a delete can ever free some. */
   void deleteOnFullGrid() throws IOException {
     createInitialTree();
@@ -122,10 +145,13 @@ final class DeleteScripts {
   }
 
   private void createInitialTree() throws IOException {
-    Workstation author = context.chooseElement(phase.actors);
+    writeInitialTree(context.chooseElement(phase.actors));
+    phase.awaitTree(Invariant.P5_VISIBLE, INITIAL_TREE);
+  }
+
+  private static void writeInitialTree(Workstation author) throws IOException {
     for (String name : List.of("a.dwg", "b.dwg", "c.bak")) {
       author.device.writeText(getPath("D/" + name), name.substring(0, 1));
     }
-    phase.awaitTree(Invariant.P5_VISIBLE, INITIAL_TREE);
   }
 }

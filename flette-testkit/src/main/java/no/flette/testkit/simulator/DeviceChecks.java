@@ -134,9 +134,14 @@ final class DeviceChecks {
       return;
     }
     workstation.hasEstablishedIndex = true;
-    // Commits sent after the call can hold later changes only if the user made some.
+    // Commits sent after the call can hold later changes only if the user made some, or if they
+    // have a path that the wait names as not saved.
     long coveredSequence =
-        workstation.lastActionSequence > callSequence || workstation.isResolving
+        workstation.lastActionSequence > callSequence
+                || workstation.isResolving
+                || unreadable.stream()
+                    .anyMatch(b ->
+                        workstation.publishedSequences.getOrDefault(b.path(), 0L) > callSequence)
             ? callSequence
             : Long.MAX_VALUE;
     context.wire.checkAcknowledged(

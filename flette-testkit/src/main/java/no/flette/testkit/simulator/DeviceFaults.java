@@ -55,6 +55,7 @@ final class DeviceFaults {
             }));
     faults.put("device rollback", () -> applyToIdleStation(this::scheduleRollback));
     faults.put("device clone", () -> applyToIdleStation(this::cloneDevice));
+    faults.put("damaged index", () -> applyToIdleStation(this::damageIndex));
     faults.put("restored backup", () -> applyToIdleStation(this::scheduleRestore));
     faults.put("removed root", () -> applyToIdleStation(this::removeRoot));
     faults.put("lost write access", () -> restrictAccess(chooseStation()));
@@ -159,6 +160,13 @@ final class DeviceFaults {
             }
           });
     });
+  }
+
+  /** The store reports the damage at its next open. */
+  private void damageIndex(Workstation workstation) throws IOException {
+    recordIndexLoss(workstation);
+    workstation.device.getNode().damageStores();
+    workstation.device.getNode().crashNode();
   }
 
   private void loseIndex(Workstation workstation) throws IOException {

@@ -217,6 +217,7 @@ final class FaultInjector {
           SimulatedNode.Snapshot snapshot = node.takeSnapshot();
           recoverLater(() -> node.restoreSnapshot(snapshot));
         });
+    faults.put("server index damage", () -> chooseServerToDamage().getNode().damageStores());
     faults.put("server corruption", () -> corruptFiles(chooseServerToDamage()));
   }
 

@@ -111,6 +111,7 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
         "%s publishes %s %s"
             .formatted(
                 author.name, item == null ? "Delete" : item.getClass().getSimpleName(), path));
+    author.publishedSequences.put(path, context.history.advanceSequence());
     publishedBytesByPath.merge(path, item == null ? 0 : item.getFileSize(), Long::sum);
     PublicationOracle oracle =
         new PublicationOracle(

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import no.flette.platform.store.StoreDamagedException;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.SimulatedDisk.Action;
@@ -139,12 +140,15 @@ final class Supervisor implements OperationHook {
     }
   }
 
-  /** A node may stop on an I/O error, which it signals with an {@link UncheckedIOException}. */
+  /**
+   * A node may stop on an I/O error or a damaged store, which it signals with an {@link
+   * UncheckedIOException}.
+   */
   private static boolean isStopOnInjectedError(RuntimeException error) {
     boolean isSignaled = false;
     for (Throwable cause = error; cause != null; cause = cause.getCause()) {
       isSignaled |= cause instanceof UncheckedIOException;
-      if (cause instanceof InjectedIoException) {
+      if (cause instanceof InjectedIoException || cause instanceof StoreDamagedException) {
         return isSignaled;
       }
     }

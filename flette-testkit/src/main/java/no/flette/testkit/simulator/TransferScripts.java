@@ -69,10 +69,7 @@ final class TransferScripts {
   }
 
   void interruptDownload() throws IOException {
-    for (SimulatedServer server : context.cluster.getServers()) {
-      network.limitUplink(
-          server.getNode(), CONTENT_BYTES_PER_SECOND / context.scenario.serverCount());
-    }
+    network.limitDownlink(reader.device.getNode(), CONTENT_BYTES_PER_SECOND);
     interruptTransfer(reader);
   }
 

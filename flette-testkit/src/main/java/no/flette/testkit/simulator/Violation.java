@@ -24,6 +24,8 @@ final class Violation extends AssertionError {
     I8_LOCAL_BYTES_KEPT,
     /** Every published edit and delete is a user's action. */
     I10_USER_ACTION,
+    /** No error of a single node removes a live version. */
+    I11_SINGLE_ERROR,
     /** Every change arrives, and stores a bounded number of bytes per published byte. */
     I12_PROGRESS,
     /** No ignored file is published. */

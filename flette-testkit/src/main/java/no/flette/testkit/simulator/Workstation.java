@@ -31,6 +31,9 @@ final class Workstation {
    */
   final List<Write> inheritedWrites = new ArrayList<>();
 
+  /** By path, when the device last published a record. */
+  final Map<String, Long> publishedSequences = new HashMap<>();
+
   /** The saves that were not in the working copy when the index was lost. */
   final List<Write> displacedWrites = new ArrayList<>();
 

@@ -1,0 +1,51 @@
+package no.flette.testkit.simulator;
+
+import static no.flette.testkit.simulator.OracleTest.assertViolation;
+
+import java.util.List;
+import java.util.Set;
+import no.flette.testkit.simulator.Violation.Invariant;
+import org.junit.jupiter.api.Test;
+
+/** Feeds the oracle records with and without a user's action. */
+class PublicationOracleTest {
+  private static final VersionKey KEY = new VersionKey("a.dwg", 1);
+
+  private final History history = new History(() -> 0);
+
+  @Test
+  void onlyItsAuthorPublishesASaveAndOnlyUntilItIsAcknowledged() {
+    history.addWrite("x", KEY, List.of());
+    createOracle("x").checkEdit("a.dwg", List.of(1));
+    assertUnexplained(() -> createOracle("x").checkEdit("a.dwg", List.of()));
+    assertUnexplained(() -> createOracle("y").checkEdit("a.dwg", List.of(1)));
+    history.acknowledgeOperations("x", _ -> true);
+    assertUnexplained(() -> createOracle("x").checkEdit("a.dwg", List.of(1)));
+  }
+
+  @Test
+  void deleteNeedsAnActionOfTheSameUserAtTheSamePath() {
+    history.addWrite("x", KEY, List.of());
+    history.acknowledgeOperations("x", _ -> true);
+    history.addWrite("y", new VersionKey("a.dwg", Write.NO_CONTENT), List.of(KEY));
+    createOracle("y").checkDelete("a.dwg");
+    createOracle("y").checkDelete("removed");
+    assertUnexplained(() -> createOracle("y").checkDelete("removed/unseen.dwg"));
+    assertUnexplained(() -> createOracle("x").checkDelete("a.dwg"));
+  }
+
+  @Test
+  void ignoredFilesAreLeaks() {
+    for (String path : List.of("secret-1-2.xlsx", "a.dwg.tmp", ".~lock.a.dwg#")) {
+      assertViolation(Invariant.NO_LEAK, () -> createOracle("x").checkEdit(path, List.of()));
+    }
+  }
+
+  private PublicationOracle createOracle(String machine) {
+    return new PublicationOracle(history, machine, history.advanceSequence(), Set.of("removed"));
+  }
+
+  private static void assertUnexplained(Runnable check) {
+    assertViolation(Invariant.I10_USER_ACTION, check);
+  }
+}
