@@ -33,6 +33,7 @@ public final class Index {
   private final KeyValueStore.Factory stores;
   private KeyValueStore store;
   private @Nullable IOException failure;
+  private @Nullable IOException reopenFailure;
   private Runnable failureListener = () -> {};
   private Consumer<UncheckedIOException> damageListener = _ -> {};
   private int generation;
@@ -56,7 +57,12 @@ public final class Index {
   /** Returns to the last successful commit. The caller replays the volumes. */
   void reopenStore() throws IOException {
     store.close();
-    store = stores.openStore(STORE_NAME);
+    try {
+      store = stores.openStore(STORE_NAME);
+    } catch (IOException e) {
+      reopenFailure = e;
+      throw e;
+    }
     failure = null;
     generation++;
   }
@@ -199,6 +205,10 @@ public final class Index {
   }
 
   private <T extends @Nullable Object> T readStore(Supplier<T> read) {
+    if (reopenFailure != null) {
+      // The server is about to stop, and the cause decides whether its daemon restarts it.
+      throw new UncheckedIOException(reopenFailure);
+    }
     try {
       return read.get();
     } catch (UncheckedIOException e) {
