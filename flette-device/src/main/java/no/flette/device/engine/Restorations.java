@@ -46,7 +46,7 @@ public final class Restorations {
   /**
    * Puts {@code version} at {@code path}, whose parent exists.
    *
-   * @param version null for a directory
+   * @param version null for a directory with the default permissions
    * @param mayReplace whether a published file with other content is replaced
    * @return whether the path changed; fails with an {@link IOException} that names the cause
    */

@@ -1,8 +1,10 @@
 package no.flette.device.history;
 
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
 
 /** Where a restore writes. Each write tells whether it changed anything, or fails with a reason. */
 interface Destination {
@@ -12,8 +14,8 @@ interface Destination {
   /** Returns the number of paths that may be in progress. */
   int getWindowSize();
 
-  /** Creates a directory whose parent exists. */
-  CompletableFuture<Boolean> createDirectory(String path, Lane lane);
+  /** Creates a directory whose parent exists, with the permissions of {@code version}, if any. */
+  CompletableFuture<Boolean> createDirectory(String path, @Nullable Version version, Lane lane);
 
   /** Writes a file whose parent exists. */
   CompletableFuture<Boolean> writeFile(RestorePlanner.Step step, Lane lane);

@@ -28,6 +28,7 @@ import no.flette.platform.Workers;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
 
 /** Restores to a new file or directory. It replaces nothing, and no name shows a partial file. */
 final class OutputDestination implements Destination {
@@ -87,9 +88,18 @@ final class OutputDestination implements Destination {
   }
 
   @Override
-  public CompletableFuture<Boolean> createDirectory(String path, Lane lane) {
+  public CompletableFuture<Boolean> createDirectory(
+      String path, @Nullable Version version, Lane lane) {
     changedDirectories.add(PathKeys.getParent(path));
-    return runOnWorker(lane, () -> fileSystem.createDirectory(path)).thenApply(_ -> true);
+    return runOnWorker(
+            lane,
+            () -> {
+              fileSystem.createDirectory(path);
+              if (version != null) {
+                fileSystem.setPermissions(path, version.item().permissions());
+              }
+            })
+        .thenApply(_ -> true);
   }
 
   @Override

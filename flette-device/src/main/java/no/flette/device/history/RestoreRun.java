@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
 import no.flette.core.Projection;
+import no.flette.core.Sibling;
 import no.flette.core.Version;
 import no.flette.device.history.HistoryApi.RestoreStatus;
 import no.flette.device.history.HistoryApi.SkippedPath;
@@ -174,7 +175,9 @@ final class RestoreRun implements HistoryApi.Restore {
             context.deviceName(),
             descendant != null && PathKeys.isWithin(descendant, path));
     CompletableFuture<Boolean> isChanged =
-        former.isDirectory() ? ensureDirectory(current.path()) : completedFuture(false);
+        former.isDirectory()
+            ? ensureDirectory(current.path(), findRestrictedVersion(former))
+            : completedFuture(false);
     if (isMissingOnly && (current.isLive() || current.local() != null)) {
       return isChanged;
     }
@@ -182,7 +185,7 @@ final class RestoreRun implements HistoryApi.Restore {
       RestorePlanner.Step allowed =
           new RestorePlanner.Step(step.path(), step.version(), step.mayReplace() && !isMissingOnly);
       isChanged =
-          ensureDirectory(PathKeys.getParent(step.path()))
+          ensureDirectory(PathKeys.getParent(step.path()), null)
               .thenCompose(_ -> writeFile(allowed))
               .thenCombine(isChanged, Boolean::logicalOr);
     }
@@ -196,13 +199,21 @@ final class RestoreRun implements HistoryApi.Restore {
         error -> error instanceof ContentUnavailableException && !hasUnavailableContent);
   }
 
-  private CompletableFuture<Boolean> ensureDirectory(String path) {
+  /** Only a directory with other than the default permissions has to be staged. */
+  private static @Nullable Version findRestrictedVersion(Projection directory) {
+    Sibling main = directory.main();
+    return main != null && main.version().item().permissions().isOwnerOnly()
+        ? main.version()
+        : null;
+  }
+
+  private CompletableFuture<Boolean> ensureDirectory(String path, @Nullable Version version) {
     CompletableFuture<Boolean> created =
         path.isEmpty() ? completedFuture(false) : directoriesByPath.get(path);
     if (created == null) {
       created =
-          ensureDirectory(PathKeys.getParent(path))
-              .thenCompose(_ -> destination.createDirectory(path, getLane()));
+          ensureDirectory(PathKeys.getParent(path), null)
+              .thenCompose(_ -> destination.createDirectory(path, version, getLane()));
       directoriesByPath.put(path, created);
     }
     return created;

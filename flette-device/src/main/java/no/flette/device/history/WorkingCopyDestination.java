@@ -3,12 +3,14 @@ package no.flette.device.history;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import no.flette.core.Version;
 import no.flette.device.engine.Restorations;
 import no.flette.device.index.Entry;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Lane;
 import no.flette.platform.RetryPolicy;
 import no.flette.platform.RetryTimer;
+import org.jspecify.annotations.Nullable;
 
 /** Restores into the working copy, from which the files are published like saves. */
 final class WorkingCopyDestination implements Destination {
@@ -40,8 +42,9 @@ final class WorkingCopyDestination implements Destination {
   }
 
   @Override
-  public CompletableFuture<Boolean> createDirectory(String path, Lane lane) {
-    return retryWhileBusy(() -> restorations.restorePath(path, null, false, lane));
+  public CompletableFuture<Boolean> createDirectory(
+      String path, @Nullable Version version, Lane lane) {
+    return retryWhileBusy(() -> restorations.restorePath(path, version, false, lane));
   }
 
   @Override

@@ -26,6 +26,7 @@ import no.flette.platform.Errors;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.PartialSyncException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads consistent states of files that applications may be writing. Blocking. */
@@ -105,8 +106,15 @@ public final class CaptureReader {
     try {
       fileSystem.syncPaths(paths);
     } catch (IOException e) {
-      positions.forEach(position ->
-          captures.set(position, new DiskState.Unreadable(Errors.describeError(e), true)));
+      for (int position : positions) {
+        IOException cause =
+            e instanceof PartialSyncException partial
+                ? partial.findFailure(requests.get(position).diskPath())
+                : e;
+        if (cause != null) {
+          captures.set(position, new DiskState.Unreadable(Errors.describeError(cause), true));
+        }
+      }
     }
   }
 

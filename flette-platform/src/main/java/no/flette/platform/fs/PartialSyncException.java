@@ -5,7 +5,9 @@ import java.nio.file.FileSystemException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import no.flette.core.PathKeys;
 import no.flette.platform.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Some paths of a {@link FileSystem#syncPaths} call are not durable. All the others are. */
 public final class PartialSyncException extends FileSystemException {
@@ -27,6 +29,13 @@ public final class PartialSyncException extends FileSystemException {
   /** Returns the cause for each path that is not durable. */
   public Map<String, IOException> getFailures() {
     return failures;
+  }
+
+  /**
+   * Returns why the content or the directory entry of {@code path} is not durable, if it is not.
+   */
+  public @Nullable IOException findFailure(String path) {
+    return failures.get(failures.containsKey(path) ? path : PathKeys.getParent(path));
   }
 
   /** Syncs every path, whatever happens to the others, and returns the failures by path. */

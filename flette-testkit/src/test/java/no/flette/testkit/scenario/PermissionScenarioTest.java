@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.Map;
 import no.flette.core.Permissions;
+import no.flette.device.history.HistoryApi;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 
-class PermissionScenarioTest extends BaseScenarioTest {
+class PermissionScenarioTest extends BaseHistoryScenarioTest {
   private static final Permissions OWNER_ONLY = Permissions.of(Permissions.OWNER_ONLY);
   private static final Permissions ALL_FLAGS = Permissions.of(Permissions.ALL_BITS);
 
@@ -62,6 +63,22 @@ class PermissionScenarioTest extends BaseScenarioTest {
     for (SimulatedDevice device : cluster.getDevices()) {
       assertThat(device.listEntries().get("HR").permissions()).isEqualTo(OWNER_ONLY);
     }
+  }
+
+  @Test
+  void restrictionsSurviveARenameADeleteAndARestore() throws IOException {
+    createRestrictedFile();
+    beta.getDisk().renamePath("HR", "Staff");
+    cluster.awaitSynced();
+    gamma.getDisk().renamePath("Staff", "HR");
+    cluster.awaitSynced();
+    assertPermissions(alpha, OWNER_ONLY, ALL_FLAGS);
+    HistoryApi.Time time = markTime();
+    alpha.getDisk().deleteRecursively("HR");
+    assertEverywhere(Map.of());
+    restorePath(beta, "HR", time);
+    assertEverywhere(Map.of("HR/pay", "v1"));
+    assertPermissions(gamma, OWNER_ONLY, ALL_FLAGS);
   }
 
   private void createRestrictedFile() throws IOException {

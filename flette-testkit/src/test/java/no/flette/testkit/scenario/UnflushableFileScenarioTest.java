@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.Map;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UnflushableFileScenarioTest extends BaseScenarioTest {
   @ParameterizedTest
@@ -45,6 +47,26 @@ class UnflushableFileScenarioTest extends BaseScenarioTest {
     runFor(130);
     writeAndSync(beta, "other", "text");
     assertThat(beta.getDisk().listNames(".flette/unflushed")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fileWhoseSyncFailsHoldsBackNoOther(boolean isJoining) throws IOException {
+    if (isJoining) {
+      beta.getNode().wipeDisks();
+    }
+    beta.getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == OperationHook.Operation.SYNC && path.equals("7")) {
+            throw new IOException("Input/output error");
+          }
+        });
+    for (int index = 0; index < 50; index++) {
+      beta.writeText(Integer.toString(index), "text " + index);
+    }
+    cluster.startAll();
+    runFor(10);
+    assertThat(alpha.listEntries()).hasSize(49).doesNotContainKey("7");
   }
 
   private void saveWithoutFlush() throws IOException {
