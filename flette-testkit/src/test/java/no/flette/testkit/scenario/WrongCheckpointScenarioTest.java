@@ -95,8 +95,15 @@ class WrongCheckpointScenarioTest extends BaseScenarioTest {
     cluster.awaitSynced();
     runFor(COLLECTION_SECONDS);
     editIndex(store -> store.putValue(getEntryKey("aux"), staleValues.getFirst()));
+    List<PutCheckpoint> published = new ArrayList<>();
+    rewriteCheckpoints(beta, original -> {
+      published.add(original);
+      return original;
+    });
 
     saveOnBetaAlone();
+
+    assertThat(Checkpoints.parseCheckpoint(published.getFirst().getCheckpoint()).entryCount()).isEqualTo(FILES.size());
 
     assertOnOldAndNewDevice(FILES);
   }
