@@ -60,6 +60,10 @@ case, in which every segment spans the whole folder.
 | A server missed a revocation | Real for a checkpoint, because an empty one needs no pages. A commit is readable only if 3 servers accepted its shares, and what it deletes stays in the history. |
 | `restore --at` with a wrong writer clock | Real in both directions. |
 
+A device first required 3 servers only for a writer that it knew to be revoked. A returning laptop that reached the stale
+server first did not know that yet, and lost every file in the test. The rule now applies to each checkpoint that a device
+would merge.
+
 ## Limits
 
 - A base that was already wrong under 0.1.0 cannot be checked, and indexes are corrected towards it. `grid verify` reports

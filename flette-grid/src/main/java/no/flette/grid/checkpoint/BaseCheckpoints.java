@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import no.flette.core.Hash;
 import no.flette.grid.checkpoint.CheckpointCatalog.Sender;
@@ -69,20 +70,23 @@ public final class BaseCheckpoints {
     return listCheckpoints(report -> !isTrusted(report));
   }
 
-  /** Fails if {@code checkpoint} may have been written after its device lost write access. */
-  public CompletableFuture<Void> checkWriter(ParsedCheckpoint checkpoint) {
-    String device = checkpoint.checkpoint().device();
-    if (permissions.getMembership().canWrite(device, permissions.getFolderId())) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return collectReports()
-        .thenCompose(reports ->
-            getEvidence(reports, checkpoint).isReplicated()
-                ? CompletableFuture.completedFuture(null)
-                : CompletableFuture.failedFuture(
-                    new IOException(
-                        "fewer than 3 servers have checkpoint %s of the former writer '%s'"
-                            .formatted(checkpoint.getId(), device))));
+  /** Completes as soon as {@link CheckpointEvidence#isReplicated} holds, and fails otherwise. */
+  public CompletableFuture<Void> checkReplication(SignedCheckpoint checkpoint) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    List<List<CheckpointStatus>> listings = new ArrayList<>();
+    pool.getEnvironment()
+        .scheduler()
+        .observeFuture(
+            requestListings((_, listing) -> {
+              listings.add(listing);
+              if (CheckpointEvidence.collectEvidence(checkpoint, listings).isReplicated()) {
+                result.complete(null);
+              }
+            }),
+            _ ->
+                result.completeExceptionally(
+                    new IOException("fewer than 3 servers report checkpoint " + checkpoint.id())));
+    return result;
   }
 
   private CompletableFuture<List<ParsedCheckpoint>> listCheckpoints(Predicate<Report> isSelected) {
@@ -110,8 +114,9 @@ public final class BaseCheckpoints {
     return report == null ? new CheckpointEvidence(List.of()) : report.evidence();
   }
 
-  private CompletableFuture<Map<Hash, Report>> collectReports() {
-    Map<Sender, List<CheckpointStatus>> listings = new LinkedHashMap<>();
+  /** Completes when each reachable server has answered or failed. */
+  private CompletableFuture<Void> requestListings(
+      BiConsumer<Sender, List<CheckpointStatus>> onListing) {
     List<CompletableFuture<Void>> queries = new ArrayList<>();
     for (GridServer server : pool.listReachableServers()) {
       Sender sender =
@@ -121,9 +126,14 @@ public final class BaseCheckpoints {
       queries.add(
           Futures.ignoreIoFailure(
               CheckpointCatalog.listCheckpoints(sender)
-                  .thenAccept(listing -> listings.put(sender, listing))));
+                  .thenAccept(listing -> onListing.accept(sender, listing))));
     }
-    return Futures.awaitAll(queries)
+    return Futures.awaitAll(queries);
+  }
+
+  private CompletableFuture<Map<Hash, Report>> collectReports() {
+    Map<Sender, List<CheckpointStatus>> listings = new LinkedHashMap<>();
+    return requestListings(listings::put)
         .thenCompose(_ ->
             listings.isEmpty()
                 ? CompletableFuture.failedFuture(pool.createNoAnswerError())

@@ -52,7 +52,7 @@ public final class CheckpointCatalog {
   private final Environment environment;
   private final Scheduler scheduler;
   private final FolderPermissions permissions;
-  private final Function<ParsedCheckpoint, CompletableFuture<Void>> writerCheck;
+  private final Function<ParsedCheckpoint, CompletableFuture<Void>> admissionCheck;
   private final Runnable onAdded;
   private final Map<Hash, Known> newest = new LinkedHashMap<>();
   private final SequencedSet<Hash> supersededIds = new LinkedHashSet<>();
@@ -63,12 +63,12 @@ public final class CheckpointCatalog {
   public CheckpointCatalog(
       Environment environment,
       FolderPermissions permissions,
-      Function<ParsedCheckpoint, CompletableFuture<Void>> writerCheck,
+      Function<ParsedCheckpoint, CompletableFuture<Void>> admissionCheck,
       Runnable onAdded) {
     this.environment = environment;
     this.scheduler = environment.scheduler();
     this.permissions = permissions;
-    this.writerCheck = writerCheck;
+    this.admissionCheck = admissionCheck;
     this.onAdded = onAdded;
   }
 
@@ -124,7 +124,7 @@ public final class CheckpointCatalog {
     CompletableFuture<Optional<ParsedCheckpoint>> result = new CompletableFuture<>();
     scheduler.observeFuture(
         fetchHeader(signed, server)
-            .thenCompose(parsed -> writerCheck.apply(parsed).thenApply(_ -> parsed)),
+            .thenCompose(parsed -> admissionCheck.apply(parsed).thenApply(_ -> parsed)),
         checkpoint -> {
           addCheckpoint(
               checkpoint, Duration.ofMillis(Math.clamp(status.getAgeMillis(), 0, MAX_AGE_MILLIS)));

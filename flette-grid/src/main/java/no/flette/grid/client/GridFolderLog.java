@@ -77,7 +77,7 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
     this.identity = identity;
     this.catalog =
         new CheckpointCatalog(
-            pool.getEnvironment(), permissions, this::checkWriter, this::reportNewCheckpoint);
+            pool.getEnvironment(), permissions, this::checkReplication, this::reportNewCheckpoint);
     this.baseCheckpoints = new BaseCheckpoints(pool, permissions, catalog);
     this.publisher = new CommitPublisher(pool, transfer, this::saveOwnCommit);
   }
@@ -266,8 +266,11 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
             getReader().listener().getCommitStore()));
   }
 
-  private CompletableFuture<Void> checkWriter(ParsedCheckpoint checkpoint) {
-    return baseCheckpoints.checkWriter(checkpoint);
+  /** The membership cannot decide, because this device may have missed a revocation too. */
+  private CompletableFuture<Void> checkReplication(ParsedCheckpoint checkpoint) {
+    return getReader().listener().getKnowledge().containsAll(checkpoint.vector())
+        ? CompletableFuture.completedFuture(null)
+        : baseCheckpoints.checkReplication(checkpoint.checkpoint());
   }
 
   private void saveOwnCommit(SignedCommit commit) {

@@ -96,14 +96,17 @@ class WrongCheckpointScenarioTest extends BaseScenarioTest {
     runFor(COLLECTION_SECONDS);
     editIndex(store -> store.putValue(getEntryKey("aux"), staleValues.getFirst()));
     List<PutCheckpoint> published = new ArrayList<>();
-    rewriteCheckpoints(beta, original -> {
-      published.add(original);
-      return original;
-    });
+    rewriteCheckpoints(
+        beta,
+        original -> {
+          published.add(original);
+          return original;
+        });
 
     saveOnBetaAlone();
 
-    assertThat(Checkpoints.parseCheckpoint(published.getFirst().getCheckpoint()).entryCount()).isEqualTo(FILES.size());
+    assertThat(Checkpoints.parseCheckpoint(published.getFirst().getCheckpoint()).entryCount())
+        .isEqualTo(FILES.size());
 
     assertOnOldAndNewDevice(FILES);
   }
@@ -182,9 +185,14 @@ class WrongCheckpointScenarioTest extends BaseScenarioTest {
             .setPutCheckpoint(withheld.getLast())
             .build();
     beta.awaitResult(() -> pool.getServer(9).sendRequest(Lane.BULK, request));
-
-    assertOnOldAndNewDevice(FILES);
+    // The returning device reaches only that server at first, so it misses the revocation too.
+    for (SimulatedServer server : cluster.getServers().subList(0, 9)) {
+      cluster.getWorld().getNetwork().partitionNodes(alpha.getNode(), server.getNode());
+    }
+    alpha.startProcess();
     runFor(COLLECTION_SECONDS);
+    assertThat(alpha.readAllTexts()).containsKey("contract");
+
     cluster.getWorld().getNetwork().healPartitions();
     runFor(COLLECTION_SECONDS);
     assertOnOldAndNewDevice(FILES);
