@@ -206,6 +206,17 @@ public final class Device implements DeviceApi, Closeable {
   }
 
   @Override
+  public List<String> listWithheldPaths(String folderName) throws IOException {
+    return folders.getOpenFolder(folderName).getSync().listWithheldPaths();
+  }
+
+  @Override
+  public CompletableFuture<Void> releaseWithheldFiles(String folderName, boolean isPublished)
+      throws IOException {
+    return folders.getOpenFolder(folderName).getSync().releaseWithheldFiles(isPublished);
+  }
+
+  @Override
   public HistoryApi getHistory(String folderName) throws IOException {
     return folders.getOpenFolder(folderName).getHistory();
   }

@@ -114,4 +114,11 @@ public interface DeviceApi {
    * change is durably queued; fails with an {@link IOException} that names the cause of a refusal.
    */
   CompletableFuture<Void> resolveConflict(String folder, String path, String keepFile);
+
+  /** Returns the files that were there at the join, and are older than the folder's history. */
+  List<String> listWithheldPaths(String folder) throws IOException;
+
+  /** Queues all withheld files for publication or, if not {@code isPublished}, deletes them. */
+  CompletableFuture<Void> releaseWithheldFiles(String folder, boolean isPublished)
+      throws IOException;
 }

@@ -108,6 +108,14 @@ final class Folder implements Closeable {
             List.of());
   }
 
+  /** Throws with the reason if the folder is not running. */
+  FolderSync getSync() throws IOException {
+    if (sync == null) {
+      throw new IOException(problem);
+    }
+    return sync;
+  }
+
   HistoryApi getHistory() throws IOException {
     if (history == null) {
       throw new IOException(problem);
@@ -124,16 +132,13 @@ final class Folder implements Closeable {
   }
 
   CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
-    if (sync == null) {
-      throw new IOException(problem);
-    }
     for (String argument : List.of(path, keepPath)) {
       Optional<String> pathProblem = PathKeys.findProblem(argument);
       if (pathProblem.isPresent()) {
         throw new IOException("invalid path '" + argument + "': " + pathProblem.get());
       }
     }
-    return sync.resolveConflict(path, keepPath);
+    return getSync().resolveConflict(path, keepPath);
   }
 
   @Override

@@ -108,6 +108,7 @@ final class FolderOpener {
     if (!isKnown) {
       List<SpooledFile> saves = listUnpublishedSaves(evidence);
       index.resetIndex();
+      metadata.setJoin(evidence.markerNames().isEmpty() && evidence.identity() == null);
       saves.forEach(index.getJournal()::putSpooled);
     }
     // A crash may leave either name on disk, so the index accepts both until the rename is durable.

@@ -2,6 +2,7 @@ package no.flette.device;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.device.engine.DisplacedFileRecovery;
 import no.flette.device.engine.FolderEngine;
@@ -94,6 +95,17 @@ final class FolderSync implements Closeable {
 
   CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
     return engine.getCommands().resolveConflict(path, keepPath);
+  }
+
+  List<String> listWithheldPaths() {
+    return statusReporter.listBlocked(BlockedPath.Kind.WITHHELD).stream()
+        .map(BlockedPath::path)
+        .sorted()
+        .toList();
+  }
+
+  CompletableFuture<Void> releaseWithheldFiles(boolean isPublished) {
+    return engine.getCommands().releaseWithheldFiles(listWithheldPaths(), isPublished);
   }
 
   @Override

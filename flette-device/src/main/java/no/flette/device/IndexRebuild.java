@@ -4,12 +4,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import no.flette.core.PathKeys;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.index.Counter;
+import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexCursor;
+import no.flette.device.index.LocalFile;
 import no.flette.device.rebuild.HistorySearch;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.RebuildPhase;
@@ -125,34 +129,66 @@ final class IndexRebuild {
     // A file that kept its path from being installed may have vanished before its scan.
     engine.requestSweep(Generations.OLDEST);
     boolean isEmpty =
-        index.getCount(Counter.UNPUBLISHED) == 0
+        !hasUnmatchedFiles()
             && (index.getCount(Counter.PUBLISHED) == 0 || !index.getMetadata().isRebuilding());
     return (isEmpty ? CompletableFuture.<Void>completedFuture(null) : matchFiles())
         .thenCompose(_ -> finishRoots(roots));
   }
 
   private CompletableFuture<Void> matchFiles() {
-    BooleanSupplier isNeeded = () -> index.getCount(Counter.UNPUBLISHED) > 0;
+    HistorySearch history =
+        new HistorySearch(
+            context,
+            search,
+            this::hasUnmatchedFiles,
+            (path, version) -> rebuild.matcher().findMatches(path, version, this::proposeMatch));
     return context
         .log()
         .awaitBarrier()
         .thenCompose(_ ->
-            new IndexCursor(index, PAGE_ENTRY_COUNT)
-                .visitEntries(
-                    nextPage ->
-                        scheduler.observeFuture(
-                            awaitProposals(), _ -> scheduler.executeDeferred(nextPage)),
-                    isNeeded,
-                    entry -> proposeMatch(entry.path(), rebuild.matcher().findMatch(entry))))
-        .thenCompose(_ ->
-            new HistorySearch(
-                    context,
-                    search,
-                    isNeeded,
-                    (path, version) ->
-                        rebuild.matcher().findMatches(path, version, this::proposeMatch))
-                .visitVersions())
-        .thenCompose(_ -> awaitProposals());
+            visitIndex(entry -> proposeMatch(entry.path(), rebuild.matcher().findMatch(entry))))
+        .thenCompose(_ -> history.visitVersions())
+        .thenCompose(
+            startMillis -> awaitProposals().thenCompose(_ -> withholdOldFiles(startMillis)));
+  }
+
+  /** Without a log of shown versions, nothing tells such a file from one that was deleted. */
+  private CompletableFuture<Void> withholdOldFiles(long historyStartMillis) {
+    if (!index.getMetadata().isJoin() || historyStartMillis == Long.MIN_VALUE) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return visitIndex(entry -> {
+      LocalFile file = entry.local();
+      if (file != null
+          && file.hasUnknownBase()
+          && !file.isDirectory()
+          && TimeUnit.NANOSECONDS.toMillis(file.snapshot().stat().modifiedNanos())
+              < historyStartMillis) {
+        // Its directories may have been deleted with it.
+        for (String path = entry.path(); !path.isEmpty(); path = PathKeys.getParent(path)) {
+          LocalFile row = index.getEntry(path).local();
+          proposeMatch(
+              path,
+              row != null && row.hasUnknownBase()
+                  ? new Step.Match(row.withoutVersion(), true)
+                  : null);
+        }
+      }
+    });
+  }
+
+  /** Each page waits for the proposals of the previous one, which bounds the engine's tasks. */
+  private CompletableFuture<Void> visitIndex(Consumer<Entry> visitor) {
+    return new IndexCursor(index, PAGE_ENTRY_COUNT)
+        .visitEntries(
+            nextPage ->
+                scheduler.observeFuture(awaitProposals(), _ -> scheduler.executeDeferred(nextPage)),
+            this::hasUnmatchedFiles,
+            visitor);
+  }
+
+  private boolean hasUnmatchedFiles() {
+    return index.getCount(Counter.UNPUBLISHED) > 0;
   }
 
   private void proposeMatch(String path, Step.@Nullable Match match) {
@@ -175,7 +211,7 @@ final class IndexRebuild {
     shownLog.finishRebuild();
     finishReplay();
     engine.endWaits(WaitCondition.HISTORY_SEARCH);
-    if (index.getCount(Counter.UNPUBLISHED) > 0) {
+    if (hasUnmatchedFiles()) {
       scans.scanTree("", Lane.BULK, Generations.OLDEST);
     }
     // A power loss must not repeat the matching, which cannot tell later deletes and edits.

@@ -42,4 +42,7 @@ public final class ApiMessages {
    * @param status the state when the condition was reached, with the paths that it does not cover
    */
   public record WaitResult(boolean isReached, @Nullable Status status, @Nullable String error) {}
+
+  /** Paths relative to a folder root. */
+  public record PathList(List<String> paths) {}
 }

@@ -79,6 +79,19 @@ public final class DeviceClient {
     return HomeLock.findDaemon(home).isPresent();
   }
 
+  public List<String> listWithheldPaths(String folder) throws IOException {
+    return sendRequest("GET", "withheld", Map.of("folder", folder), ApiMessages.PathList.class)
+        .paths();
+  }
+
+  public void releaseWithheldFiles(String folder, boolean isPublished) throws IOException {
+    sendRequest(
+        "POST",
+        isPublished ? "withheld/publish" : "withheld/discard",
+        Map.of("folder", folder),
+        Empty.class);
+  }
+
   /** Resolves a conflict. Both paths are relative to the folder root. */
   public void resolveConflict(String folder, String path, String keepFile) throws IOException {
     sendRequest(

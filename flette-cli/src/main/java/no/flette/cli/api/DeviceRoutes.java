@@ -36,13 +36,26 @@ public final class DeviceRoutes {
         new HashMap<>(HistoryRoutes.createRoutes(device, loop));
     handlers.putAll(
         Map.of(
-            "GET status", _ -> loop.runOperation(device::getStatus),
-            "GET conflicts", _ -> routes.listConflicts(),
-            "GET wait/acknowledged", routes::waitUntilAcknowledged,
-            "GET wait/synced", request -> routes.waitUntil(request, device::awaitSynced),
-            "POST pause", _ -> routes.setPaused(true),
-            "POST resume", _ -> routes.setPaused(false),
-            "POST resolve", routes::resolveConflict));
+            "GET status",
+            _ -> loop.runOperation(device::getStatus),
+            "GET conflicts",
+            _ -> routes.listConflicts(),
+            "GET wait/acknowledged",
+            routes::waitUntilAcknowledged,
+            "GET wait/synced",
+            request -> routes.waitUntil(request, device::awaitSynced),
+            "POST pause",
+            _ -> routes.setPaused(true),
+            "POST resume",
+            _ -> routes.setPaused(false),
+            "GET withheld",
+            routes::listWithheldPaths,
+            "POST withheld/publish",
+            request -> routes.releaseWithheldFiles(request, true),
+            "POST withheld/discard",
+            request -> routes.releaseWithheldFiles(request, false),
+            "POST resolve",
+            routes::resolveConflict));
     return handlers;
   }
 
@@ -65,6 +78,17 @@ public final class DeviceRoutes {
 
   private Empty setPaused(boolean isPaused) throws IOException {
     loop.runAsyncOperation(() -> device.setPaused(isPaused));
+    return new Empty();
+  }
+
+  private ApiMessages.PathList listWithheldPaths(ApiRequest request) throws IOException {
+    String folder = request.getParameter("folder");
+    return new ApiMessages.PathList(loop.runOperation(() -> device.listWithheldPaths(folder)));
+  }
+
+  private Empty releaseWithheldFiles(ApiRequest request, boolean isPublished) throws IOException {
+    String folder = request.getParameter("folder");
+    loop.runAsyncOperation(() -> device.releaseWithheldFiles(folder, isPublished));
     return new Empty();
   }
 

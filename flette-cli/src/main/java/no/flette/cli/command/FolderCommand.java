@@ -16,6 +16,7 @@ import picocli.CommandLine.Parameters;
       FolderCommand.ListFolders.class,
       FolderCommand.Join.class,
       SelectionCommand.class,
+      WithheldCommand.class,
       FolderCommand.Leave.class
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.

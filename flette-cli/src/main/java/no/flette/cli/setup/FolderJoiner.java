@@ -126,10 +126,13 @@ public record FolderJoiner(Home home) {
       DeviceClient client = new DeviceClient(home);
       // Unlike the wait, this fails at once if no daemon runs.
       client.getStatus();
-      if (client.waitUntilAcknowledged(folderName, ACKNOWLEDGE_TIMEOUT)) {
+      if (!client.waitUntilAcknowledged(folderName, ACKNOWLEDGE_TIMEOUT)) {
+        cause = "'flette status' shows what they wait for";
+      } else if (!client.listWithheldPaths(folderName).isEmpty()) {
+        cause = "'flette folder withheld' lists files that are only on this device";
+      } else {
         return;
       }
-      cause = "'flette status' shows what they wait for";
     } catch (IOException error) {
       cause = Errors.describeError(error);
     }

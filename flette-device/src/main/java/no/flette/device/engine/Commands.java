@@ -1,8 +1,11 @@
 package no.flette.device.engine;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
@@ -10,6 +13,7 @@ import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.Operation;
 import no.flette.device.reconcile.Outcome;
 import no.flette.device.work.FolderContext;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 
 /** Applies a user's choices to the working copy. Their results are then published as edits. */
@@ -62,6 +66,29 @@ public final class Commands {
           case CHANGED, OBSOLETE -> createFailure(path + " changed; list the conflict again");
           default -> createFailure(result.reason());
         });
+  }
+
+  /** See {@code DeviceApi.releaseWithheldFiles}. */
+  public CompletableFuture<Void> releaseWithheldFiles(List<String> paths, boolean isPublished) {
+    List<CompletableFuture<Void>> removals = new ArrayList<>();
+    for (String path : paths) {
+      LocalFile file = context.index().getEntry(path).local();
+      if (file != null && file.isWithheld() && isPublished) {
+        table.setRow(
+            table.requestRead(path, Lane.BULK, context.getGeneration()),
+            file.markUnpublished(DotSet.EMPTY));
+      } else if (file != null && file.isWithheld()) {
+        removals.add(
+            runOperation(new Operation(path, file, null), Lane.BULK)
+                .thenCompose(outcome ->
+                    outcome.kind() == Outcome.Kind.APPLIED
+                        ? CompletableFuture.completedFuture(null)
+                        : createFailure(
+                            "cannot discard " + path + ": " + outcome.describeFailure())));
+      }
+    }
+    return Futures.awaitAll(removals)
+        .thenCompose(_ -> context.index().getTransactions().syncStore(Lane.INTERACTIVE));
   }
 
   /** Makes one attempt at {@code operation}, in place of what the path's plan has. */

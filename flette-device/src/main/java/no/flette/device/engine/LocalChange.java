@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.device.index.LocalFile;
 import no.flette.device.publish.Draft;
@@ -31,6 +32,9 @@ final class LocalChange {
 
   /** What the file was under another name. */
   RenameTracker.@Nullable RenameSource renamedFrom;
+
+  /** The base of the owner's main file when this conflict copy was found absent. */
+  @Nullable DotSet chosenBase;
 
   /** The other half of a rename. */
   @Nullable PathTask partner;
@@ -91,7 +95,11 @@ final class LocalChange {
     }
     readFailureCount += newState instanceof DiskState.Unreadable ? 1 : 0;
     failureCount +=
-        newState instanceof DiskState.Unreadable || newState instanceof DiskState.Rejected ? 1 : 0;
+        newState instanceof DiskState.Unreadable
+                || newState instanceof DiskState.Rejected
+                || newState instanceof DiskState.RootMissing
+            ? 1
+            : 0;
   }
 
   /** Drops the bytes that were read, and remembers that they are new. */

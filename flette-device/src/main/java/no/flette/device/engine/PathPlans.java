@@ -102,7 +102,9 @@ final class PathPlans {
         || (task != null && task.install.hasFailed(Outcome.Kind.NOT_EMPTY))) {
       return Planner.HoldReason.MODIFIED;
     }
-    return isChanging(entry) || (task != null && task.install.hasFailed(Outcome.Kind.OPEN))
+    return isChanging(entry)
+            || (main != null && main.isWithheld())
+            || (task != null && task.install.hasFailed(Outcome.Kind.OPEN))
         ? Planner.HoldReason.IN_USE
         : Planner.HoldReason.NONE;
   }

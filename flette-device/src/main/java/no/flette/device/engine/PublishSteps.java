@@ -64,6 +64,9 @@ final class PublishSteps {
   }
 
   void markRemoved(PathTask task) {
+    LocalFile.Copy copy = getRow(task.path).copy();
+    LocalFile main = copy == null ? null : index.getEntry(copy.ownerPath()).getMain();
+    task.getChange().chosenBase = main == null ? null : main.base();
     table.setRow(
         task, getRow(task.path).markRemoved(context.environment().clock().getWallMillis()));
     table.wakeTask(task);

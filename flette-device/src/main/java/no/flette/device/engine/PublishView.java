@@ -154,14 +154,17 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   }
 
   @Override
-  public Children getChildren() {
+  public LocalChildren getLocalChildren() {
     if (state.table().getRowChanges().hasTasks(task.path)) {
-      return Children.CHANGED;
+      return state.table().getRowChanges().listTasks(task.path).stream()
+              .anyMatch(child -> child.isExempt)
+          ? LocalChildren.BLOCKED
+          : LocalChildren.CHANGED;
     }
     return state.context().index().listChildren(task.path).stream()
             .anyMatch(child -> child.local() != null)
-        ? Children.UNOBSERVED
-        : Children.NONE;
+        ? LocalChildren.UNOBSERVED
+        : LocalChildren.NONE;
   }
 
   @Override
@@ -176,6 +179,8 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
     return main != null
             && !main.isDirectory()
             && !main.isRemoved()
+            && main.base()
+                .equals(Objects.requireNonNullElse(task.getChange().chosenBase, main.base()))
             && !(state.getLocalState(owner) instanceof LocalState.Unmatched)
             && !main.base().containsAll(entry.local().base())
         ? Owner.OTHER_VERSION

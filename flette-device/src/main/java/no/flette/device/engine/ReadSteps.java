@@ -13,6 +13,7 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.publish.CaptureReader;
 import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.PublishFacts;
 import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.work.FolderContext;
@@ -59,10 +60,10 @@ final class ReadSteps {
             priority.getLane(),
             () -> CaptureReader.readBatch(context.workingCopy(), filter, requests))
         .exceptionally(error -> {
-          // The root is missing. A scan reports that, and waits for its return.
+          // A scan reports the missing root, and waits for its return.
           var _ = Futures.requireIoException(error);
           state.scans().scanPath("", Lane.INTERACTIVE, context.getGeneration());
-          return Collections.nCopies(tasks.size(), new DiskState.Rejected());
+          return Collections.nCopies(tasks.size(), new DiskState.RootMissing());
         })
         .thenAccept(results -> {
           for (int position = 0; position < reads.size(); position++) {
@@ -82,7 +83,12 @@ final class ReadSteps {
         spooled == null
             && change.unsettledSinceNanos != null
             && context.hasElapsed(change.unsettledSinceNanos, MAX_WRITER_WAIT);
-    if (spooled != null && facts.isSpooledBaseKnown()) {
+    // The hashing must not end while a file waits behind a displaced save.
+    boolean needsHash =
+        facts.getLocalState() instanceof LocalState.Unscanned
+            && task.changeEndNanos == null
+            && !facts.hasSpooledPredecessor();
+    if (spooled != null && facts.isSpooledBaseKnown() && !needsHash) {
       return new Read(
           task,
           spooled,

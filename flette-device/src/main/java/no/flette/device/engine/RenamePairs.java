@@ -83,6 +83,10 @@ final class RenamePairs {
   }
 
   private void claimSource(PathTask target, FileStat stat) {
+    RenameTracker.RenameSource claimed = target.getChange().renamedFrom;
+    if (claimed != null && claimed.matchesStat(stat)) {
+      return;
+    }
     RenameTracker.RenameSource renamedFrom =
         stat.type() == FileStat.Type.FILE ? tracker.claimSource(target.path, stat) : null;
     if (renamedFrom == null || renamedFrom.path().equals(target.path)) {

@@ -1,7 +1,10 @@
 package no.flette.device.engine;
 
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import no.flette.core.Version;
 import no.flette.device.index.Snapshot;
 import no.flette.platform.fs.FileStat;
@@ -15,7 +18,11 @@ final class RenameTracker {
   private static final int MAX_RENAME_SOURCE_COUNT = 200_000;
 
   /** A file that is no longer at {@code path}, where it was last seen as {@code snapshot}. */
-  record RenameSource(String path, Version version, Snapshot snapshot) {}
+  record RenameSource(String path, Version version, Snapshot snapshot) {
+    boolean matchesStat(FileStat stat) {
+      return new FileKey(stat).equals(new FileKey(snapshot.stat()));
+    }
+  }
 
   /** The metadata that a rename preserves. */
   private record FileKey(long inode, long size, long modifiedNanos) {
@@ -24,37 +31,50 @@ final class RenameTracker {
     }
   }
 
-  private SequencedMap<FileKey, RenameSource> renameSources = new LinkedHashMap<>();
+  // Without inodes, files of equal size and time share a key.
+  private SequencedMap<FileKey, SequencedSet<RenameSource>> sources = new LinkedHashMap<>();
 
   /** The changed files for which no source was known. A scan can find the target first. */
-  private SequencedMap<FileKey, String> targetPaths = new LinkedHashMap<>();
+  private SequencedMap<FileKey, SequencedSet<String>> targetPaths = new LinkedHashMap<>();
 
   /** Returns where the file of {@code source} was found, if that came first. */
   @Nullable String addSource(RenameSource source) {
     FileKey key = new FileKey(source.snapshot().stat());
-    putBounded(renameSources, key, source);
-    return targetPaths.remove(key);
+    addCandidate(sources, key, source);
+    return takeCandidate(targetPaths, key);
   }
 
   @Nullable RenameSource claimSource(String targetPath, FileStat stat) {
-    RenameSource source = renameSources.remove(new FileKey(stat));
+    RenameSource source = takeCandidate(sources, new FileKey(stat));
     if (source == null) {
-      putBounded(targetPaths, new FileKey(stat), targetPath);
+      addCandidate(targetPaths, new FileKey(stat), targetPath);
     }
     return source;
   }
 
   void clearCandidates() {
-    if (!renameSources.isEmpty() || !targetPaths.isEmpty()) {
-      renameSources = new LinkedHashMap<>();
+    if (!sources.isEmpty() || !targetPaths.isEmpty()) {
+      sources = new LinkedHashMap<>();
       targetPaths = new LinkedHashMap<>();
     }
   }
 
-  private static <T> void putBounded(SequencedMap<FileKey, T> map, FileKey key, T value) {
-    map.putLast(key, value);
+  private static <T> void addCandidate(
+      SequencedMap<FileKey, SequencedSet<T>> map, FileKey key, T value) {
+    map.computeIfAbsent(key, _ -> LinkedHashSet.newLinkedHashSet(1)).add(value);
     if (map.size() > MAX_RENAME_SOURCE_COUNT) {
       map.pollFirstEntry();
     }
+  }
+
+  private static <T> @Nullable T takeCandidate(Map<FileKey, SequencedSet<T>> map, FileKey key) {
+    SequencedSet<T> values = map.get(key);
+    if (values == null) {
+      return null;
+    }
+    if (values.size() == 1) {
+      map.remove(key);
+    }
+    return values.removeFirst();
   }
 }

@@ -2,6 +2,7 @@ package no.flette.device.engine;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.SpooledFile;
@@ -229,6 +230,10 @@ final class StepRunner {
     task.install.isFailureFresh &= !isRetry;
     boolean wasBlocked = task.blockage != null;
     table.startWait(task, wait);
+    PathTask parent = task.isExempt ? table.findTask(PathKeys.getParent(task.path)) : null;
+    if (parent != null && !parent.isExempt && parent.isWaitingFor(WaitCondition.CHILD_CHANGES)) {
+      table.wakeTask(parent);
+    }
     if (isRetry || (task.isStalled() && !(wasBlocked && !wait.paths().isEmpty()))) {
       table.wakeDependents(task.path);
     }

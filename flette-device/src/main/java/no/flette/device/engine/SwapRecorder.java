@@ -58,7 +58,10 @@ final class SwapRecorder {
   }
 
   private void recordOutcome(PathTask task, Intent intent, Outcome outcome) {
-    boolean isCommand = intent.next() != null && intent.next().isUnpublished();
+    boolean isCommand =
+        intent.next() != null
+            ? intent.next().isUnpublished()
+            : Objects.requireNonNull(intent.previous()).isWithheld();
     if (task.install.command != null && !isCommand) {
       return; // The command arrived during the swap, and is still to be run.
     }

@@ -9,7 +9,7 @@ import no.flette.device.proto.RootIdentityProto;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
-/** The metadata row of a folder index: its format version, counters and adoption state. */
+/** The metadata row of a folder index: its format version, counters and rebuild state. */
 public final class IndexMetadata {
   public static final long UNKNOWN_SIZE = -1;
 
@@ -23,6 +23,7 @@ public final class IndexMetadata {
   private @Nullable RootIdentity rootIdentity;
   private boolean isRebuilding = true;
   private boolean isHashing = true;
+  private boolean isJoin;
 
   IndexMetadata(KeyValueStore store, Transactions transactions) throws IOException {
     this.store = store;
@@ -38,8 +39,9 @@ public final class IndexMetadata {
             new RootIdentity(
                 identity.getInode(), identity.getChangeNanos(), identity.getBirthNanos());
       }
-      isRebuilding = metadata.getIsAdopting();
+      isRebuilding = metadata.getIsRebuilding();
       isHashing = metadata.getIsHashing();
+      isJoin = metadata.getIsJoin();
       shownLogSize = metadata.getShownLogSize();
       COUNTERS.forEach(
           counter -> counts.put(counter, metadata.getCountersOrDefault(counter.name(), 0)));
@@ -88,6 +90,16 @@ public final class IndexMetadata {
     return isHashing;
   }
 
+  /** Returns whether the root had never been synced when the last rebuild began. */
+  public boolean isJoin() {
+    return isJoin;
+  }
+
+  public void setJoin(boolean newIsJoin) {
+    isJoin = newIsJoin;
+    transactions.markDirty();
+  }
+
   public void finishHashing() {
     isHashing = false;
     transactions.markDirty();
@@ -125,8 +137,9 @@ public final class IndexMetadata {
         MetadataProto.newBuilder()
             .setFormatVersion(IndexMigration.FORMAT_VERSION)
             .addAllRootMarkers(rootMarkers)
-            .setIsAdopting(isRebuilding)
+            .setIsRebuilding(isRebuilding)
             .setIsHashing(isHashing)
+            .setIsJoin(isJoin)
             .setShownLogSize(shownLogSize);
     if (rootIdentity != null) {
       metadata.setRootIdentity(

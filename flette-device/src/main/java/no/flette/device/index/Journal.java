@@ -7,7 +7,7 @@ import no.flette.platform.store.KeyValueStore;
 
 /**
  * The unfinished work that a restart resumes: intents, commits, spooled files and the paths that an
- * adoption could not read.
+ * index rebuild could not read.
  */
 public final class Journal {
   /**

@@ -58,6 +58,19 @@ public record LocalFile(
     return new LocalFile(null, DotSet.EMPTY, null, snapshot, diskName, true);
   }
 
+  /** Returns a file that is withheld, or a directory that exists only for its children. */
+  public LocalFile withoutVersion() {
+    return new LocalFile(null, DotSet.EMPTY, null, snapshot, diskName, false);
+  }
+
+  /**
+   * Returns whether the file may be a version that the grid has collected, so that its user must
+   * decide whether to publish it.
+   */
+  public boolean isWithheld() {
+    return !isUnpublished && base.isEmpty() && !isDirectory();
+  }
+
   /** Returns whether the file shows a version of the grid, live or not. */
   public boolean isPublished() {
     return !isUnpublished && !base.isEmpty();

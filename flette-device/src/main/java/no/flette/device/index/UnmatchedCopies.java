@@ -8,7 +8,7 @@ import no.flette.platform.store.KeyValueStore;
 
 /**
  * The unmatched local files that are named like conflict or incoming copies. They are rare, so an
- * adoption computes the copy names of a version only in their directories.
+ * index rebuild computes the copy names of a version only in their directories.
  */
 final class UnmatchedCopies {
   private final KeyValueStore store;

@@ -28,7 +28,8 @@ public final class HistorySearch {
   private final LogSearch search;
   private final BooleanSupplier isNeeded;
   private final BiConsumer<String, Version> onVersion;
-  private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private final CompletableFuture<Long> result = new CompletableFuture<>();
+  private long startMillis = Long.MIN_VALUE;
 
   /** Creates a search that ends early once {@code isNeeded} is false. */
   public HistorySearch(
@@ -43,8 +44,11 @@ public final class HistorySearch {
     this.onVersion = onVersion;
   }
 
-  /** Completes after a barrier, once every retained version was visited. */
-  public CompletableFuture<Void> visitVersions() {
+  /**
+   * Completes after a barrier, once every retained version was visited. The result is the time
+   * before which versions may have been collected; the minimum if none was.
+   */
+  public CompletableFuture<Long> visitVersions() {
     startAttempt(0);
     return result;
   }
@@ -58,7 +62,7 @@ public final class HistorySearch {
                 .awaitBarrier()
                 .thenCompose(_ -> visitLog())
                 .thenCompose(_ -> visitBases()),
-            result::complete,
+            _ -> result.complete(startMillis),
             error -> {
               if (failureCount + 1 < MAX_ATTEMPT_COUNT) {
                 context
@@ -71,7 +75,7 @@ public final class HistorySearch {
                         "folder {}: existing files were compared with only a part of the history: {}",
                         context.folderName(),
                         error.getMessage());
-                result.complete(null);
+                result.complete(startMillis);
               }
             });
   }
@@ -114,6 +118,7 @@ public final class HistorySearch {
         .thenCompose(bases -> {
           CompletableFuture<Void> matched = CompletableFuture.completedFuture(null);
           for (CheckpointReader base : bases) {
+            startMillis = Math.max(startMillis, base.getCheckpoint().timeMillis());
             matched = matched.thenCompose(_ -> base.readPages(0, "", this::visitPage));
           }
           return matched;

@@ -59,9 +59,15 @@ final class DeleteRules {
     if (file == null || !file.isDirectory()) {
       return null;
     }
-    return switch (facts.getChildren()) {
+    return switch (facts.getLocalChildren()) {
       case NONE -> null;
       case UNOBSERVED -> facts.isFresh() ? new Step.ObserveChildren() : new Step.Observe();
+      case BLOCKED ->
+          new Step.Wait(WaitCondition.CHILD_CHANGES)
+              .withBlockage(
+                  facts.getPath(),
+                  "the change waits for a blocked path in the directory",
+                  BlockedPath.Kind.UNSAVED);
       case CHANGED -> new Step.Wait(WaitCondition.CHILD_CHANGES);
     };
   }

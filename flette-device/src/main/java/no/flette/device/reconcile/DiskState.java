@@ -68,7 +68,9 @@ public sealed interface DiskState {
   /** The save that was read is in the spool, as far as the spool's budget allows. */
   record Queued() implements DiskState {}
 
-  /** The root is missing, or the servers did not store the content or the segment. */
+  record RootMissing() implements DiskState {}
+
+  /** The servers did not store the content or the segment. */
   record Rejected() implements DiskState {}
 
   /** The servers have the content, and the change can be sealed. */

@@ -23,6 +23,9 @@ final class InstallRules {
   /** A failing path is reported after this many attempts. */
   private static final int BLOCKED_FAILURE_COUNT = 6;
 
+  private static final String WITHHELD_REASON =
+      "the file is older than the folder's history, and may have been deleted or replaced; publish or discard it with 'flette folder withheld'";
+
   private InstallRules() {}
 
   static Step decideStep(InstallFacts facts) {
@@ -34,6 +37,10 @@ final class InstallRules {
       return facts.isFailureFresh() ? decideRetry(facts, failure) : new Step.ProbeHold();
     }
     Operation operation = facts.findOperation();
+    if (operation == null && facts.getLocalState() instanceof LocalState.Withheld) {
+      return new Step.Wait(WaitCondition.USER_DECISION)
+          .withBlockage(facts.getPath(), WITHHELD_REASON, BlockedPath.Kind.WITHHELD);
+    }
     if (operation == null) {
       return facts.getPlan().isComplete() ? new Step.Done() : new Step.Wait(WaitCondition.COPIES);
     }

@@ -16,6 +16,9 @@ public sealed interface LocalState {
    */
   record Unmatched(LocalFile file) implements LocalState {}
 
+  /** An unmatched file that is older than the history. Only its user publishes or removes it. */
+  record Withheld(LocalFile file) implements LocalState {}
+
   /** A file that must be published even if it does not change. */
   record Unpublished(LocalFile file) implements LocalState {}
 
@@ -39,6 +42,8 @@ public sealed interface LocalState {
       return new Unmatched(file);
     } else if (file.isRemoved()) {
       return new Removed(file);
+    } else if (file.isWithheld()) {
+      return new Withheld(file);
     } else if (file.isUnpublished()) {
       return new Unpublished(file);
     }

@@ -49,7 +49,7 @@ public record Outcome(Kind kind, String reason) {
         : kind == Kind.NOT_EMPTY && plan.removesDirectory();
   }
 
-  String describeFailure() {
+  public String describeFailure() {
     return switch (kind) {
       case UNAVAILABLE -> "the download is waiting for the servers: " + reason;
       case OPEN -> "the file is open on this device; it is updated when it is closed";

@@ -13,16 +13,18 @@ public interface PublishFacts {
   record Partner(String path, boolean isStored, boolean isBlocked) {}
 
   /** The children of a directory that is gone. */
-  enum Children {
+  enum LocalChildren {
     NONE,
     /** Some are indexed, and none is known to have changed. */
     UNOBSERVED,
-    CHANGED
+    CHANGED,
+    /** The change of one is blocked. */
+    BLOCKED
   }
 
   /** The main file beside a conflict copy. */
   enum Owner {
-    /** It is gone, is a directory, or shows the copy's version too. */
+    /** It is gone, is a directory, was saved since, or shows the copy's version too. */
     NO_OTHER_VERSION,
     SWAPPING,
     OTHER_VERSION
@@ -91,7 +93,7 @@ public interface PublishFacts {
 
   @Nullable Partner findPartner();
 
-  Children getChildren();
+  LocalChildren getLocalChildren();
 
   Owner getOwner();
 

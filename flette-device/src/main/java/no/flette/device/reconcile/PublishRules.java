@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import no.flette.core.DotSet;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.SpooledFile;
@@ -134,8 +133,8 @@ final class PublishRules {
     if (!file.hasUnknownBase()) {
       return file.markPresent();
     }
-    return file.isDirectory() && facts.getChildren() != PublishFacts.Children.NONE
-        ? new LocalFile(null, DotSet.EMPTY, null, file.snapshot(), file.diskName(), false)
+    return file.isDirectory() && facts.getLocalChildren() != PublishFacts.LocalChildren.NONE
+        ? file.withoutVersion()
         : null;
   }
 

@@ -32,6 +32,8 @@ public final class Reconciler {
       case DiskState.Unsettled(Duration delay) -> new Step.Wait(WaitCondition.SETTLING, delay);
       case DiskState.OpenForWriting _ -> PublishRules.decideOpen(local);
       case DiskState.Unreadable unreadable -> PublishRules.decideUnreadable(local, unreadable);
+      case DiskState.RootMissing _ ->
+          new Step.Wait(WaitCondition.READ_RETRY, Backoff.getDelay(local.getFailureCount() - 1));
       case DiskState.Rejected _ ->
           new Step.Wait(WaitCondition.UPLOAD_RETRY, Backoff.getDelay(local.getFailureCount() - 1));
       case DiskState.Spooled spooled -> PublishRules.decideSpooled(local, spooled.file());

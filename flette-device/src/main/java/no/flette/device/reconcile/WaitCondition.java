@@ -26,7 +26,7 @@ public enum WaitCondition {
   /** The other half of a rename. */
   RENAME_PARTNER,
   /** The local changes of a directory's children. */
-  CHILD_CHANGES,
+  CHILD_CHANGES(PUBLICATION),
   /** The merge of the log, from which hashing would take the processor (P5). */
   LOG_REPLAY(EXAMINATION, PUBLICATION),
   /** The search of the history for the versions of unmatched files. */
@@ -41,6 +41,7 @@ public enum WaitCondition {
   /** The holders of a version. */
   DOWNLOAD_RETRY(INSTALLATION),
   INSTALL_RETRY(INSTALLATION),
+  USER_DECISION,
   CLOSED_FILE,
   EMPTY_DIRECTORY,
   /** The acknowledgement of the file's commit. */
@@ -59,7 +60,13 @@ public enum WaitCondition {
   /** Returns whether the condition can last indefinitely, so that no other path may rely on it. */
   public boolean isIndefinite() {
     return switch (this) {
-      case WRITABLE_FOLDER, UPLOAD_RETRY, HISTORY_SEARCH, CLOSED_FILE, EMPTY_DIRECTORY -> true;
+      case WRITABLE_FOLDER,
+          UPLOAD_RETRY,
+          HISTORY_SEARCH,
+          USER_DECISION,
+          CLOSED_FILE,
+          EMPTY_DIRECTORY ->
+          true;
       default -> false;
     };
   }

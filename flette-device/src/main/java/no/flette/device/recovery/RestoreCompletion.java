@@ -17,7 +17,7 @@ import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Waits until a restore has stopped writing. A file that it overwrote after the adoption had hashed
+ * Waits until a restore has stopped writing. A file that it overwrote after the rebuild had hashed
  * it would look like an edit.
  */
 public final class RestoreCompletion {
@@ -93,7 +93,7 @@ public final class RestoreCompletion {
     try {
       return root.listDirectory(directory);
     } catch (IOException _) {
-      // The restore may be replacing it. If it stays unreadable, the adoption reports that.
+      // The restore may be replacing it. If it stays unreadable, the rebuild reports that.
       return List.of();
     }
   }

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The log follows the index asynchronously, one write at a time, so no save waits for it. The
  * index stores the log's size while the log is complete and durable. Any other log is rewritten
- * from the index, but never during an adoption, which needs its records.
+ * from the index, but never during a rebuild, which needs its records.
  */
 public final class ShownVersionLog {
   private static final Duration APPEND_DELAY = Duration.ofMillis(50);
@@ -60,7 +60,7 @@ public final class ShownVersionLog {
     this.file = new ShownVersionFile(context.workingCopy());
   }
 
-  /** Starts recording. The result has the earlier records if the index is adopting files. */
+  /** Starts recording. The result has the earlier records if the index is being rebuilt. */
   public CompletableFuture<ShownVersionTable> openLog() {
     index.setLocalObserver(this::recordChange);
     CompletableFuture<ShownVersionTable> table = new CompletableFuture<>();

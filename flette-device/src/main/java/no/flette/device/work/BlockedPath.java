@@ -8,6 +8,8 @@ public record BlockedPath(String path, String reason, Kind kind) {
     NOTICE,
     /** Local work may stay unsaved until the user fixes an error. */
     UNSAVED,
+    /** The file exists only on this device until the user decides otherwise. */
+    WITHHELD,
     /** A version is missing because the disk is full. */
     NO_SPACE
   }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import no.flette.platform.fs.FileStat;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
@@ -212,6 +213,41 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     gamma.startProcess();
 
     assertEverywhere(Map.of("d/e/sibling", "s"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joinWithholdsFilesThatAreOlderThanTheHistory(boolean isPublished) throws IOException {
+    writeFiles(alpha, Map.of("d/deleted", "deleted", "plan", "first", "same", "same"));
+    loseIndex();
+    gamma.getDisk().deleteRecursively(".flette");
+    alpha.getDisk().deleteRecursively("d");
+    alpha.writeText("plan", "second");
+    runFor(COLLECTION_SECONDS);
+    gamma.writeText("new", "new");
+    gamma.startProcess();
+    cluster.awaitSynced();
+    gamma.restartProcess();
+    syncAfterDelay();
+
+    Map<String, String> expected = Map.of("plan", "second", "same", "same", "new", "new");
+    assertThat(alpha.listEntries()).containsOnlyKeys(expected.keySet());
+    assertThat(gamma.readAllTexts()).containsValues("deleted", "first", "second");
+    assertThat(gamma.getProgram().listWithheldPaths(SimulatedCluster.FOLDER))
+        .containsExactly("d/deleted", "plan");
+
+    CompletableFuture<Void> released =
+        gamma.getProgram().releaseWithheldFiles(SimulatedCluster.FOLDER, isPublished);
+    gamma.awaitResult(() -> released);
+    syncAfterDelay();
+
+    assertThat(gamma.getFolderStatus().blocked()).isEmpty();
+    if (isPublished) {
+      assertConflictEverywhere("plan", "first", "second", "deleted", "same", "new");
+    } else {
+      assertEverywhere(expected);
+      assertThat(gamma.listEntries()).doesNotContainKey("d");
+    }
   }
 
   private void loseIndex() throws IOException {
