@@ -43,11 +43,23 @@ record ChangingFile(FileSystem fileSystem, String diskPath, FileHandle file, Fil
     return atPath == null || atPath.inode() != captured.inode();
   }
 
-  /** Throws unless all bytes read so far are those of the captured state. */
-  void requireUnchanged() throws IOException {
-    if (!isUnchanged()) {
+  /** Throws unless the reads up to this one have returned the captured state. */
+  void verifyRead(long position, long byteCount) throws IOException {
+    boolean isLastRead = position + byteCount == captured.size();
+    if ((isLastRead && hasWriter()) || !isUnchanged()) {
       throw new FileChangedException(diskPath);
     }
+  }
+
+  /** Returns whether the capture has accepted a writer, so that only two reads prove a state. */
+  boolean isOpenAndUnchanged() throws IOException {
+    return hasWriter() && isUnchanged();
+  }
+
+  /** Through a mapping or on NTFS, a writer may change no timestamp before it closes the file. */
+private boolean hasWriter() throws IOException {
+    FileStat atPath = fileSystem.statPath(diskPath);
+    return atPath != null && atPath.inode() == captured.inode() && fileSystem.isOpenForWriting(diskPath);
   }
 
   /** Does the first read. The caller must find the same hash in the second. */
@@ -69,12 +81,12 @@ record ChangingFile(FileSystem fileSystem, String diskPath, FileHandle file, Fil
   /**
    * Fills the empty file {@code copy}, and returns the state that it has.
    *
-   * @param acceptsLaterState whether that may be another one than the captured state
+   * @param needsTwoReads whether to compare the copy with the file, which also accepts a later state
    */
-  FileStat copyContent(FileHandle copy, boolean acceptsLaterState) throws IOException {
-    if (!acceptsLaterState) {
+  FileStat copyContent(FileHandle copy, boolean needsTwoReads) throws IOException {
+    if (!needsTwoReads) {
       updateCopy(copy, 0, captured.size());
-      requireUnchanged();
+      verifyRead(0, captured.size());
       return captured;
     }
     long size = 0;

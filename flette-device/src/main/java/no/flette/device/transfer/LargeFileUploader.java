@@ -3,6 +3,7 @@ package no.flette.device.transfer;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -131,11 +132,7 @@ public final class LargeFileUploader {
                 () ->
                     prepareSession(session, request)
                         .thenCompose(_ ->
-                            runAttempt(session, request, transfer)
-                                .thenCompose(result -> finishAttempt(session, result))
-                                .exceptionallyCompose(error ->
-                                    failAttempt(
-                                        session, request, Futures.requireIoException(error))))));
+                            new Attempt(session, request, transfer).runAttempt())));
   }
 
   /** Ends the session of {@code path}, once its change is committed or no longer exists. */
@@ -180,10 +177,30 @@ public final class LargeFileUploader {
     }
   }
 
-  private CompletableFuture<Result> runAttempt(
-      Session session, Request request, RunningTransfers.Transfer transfer) {
+  private CompletableFuture<Void> deleteCopy(Session session) {
+    List<String> paths = session.copy == null ? List.of() : List.of(session.copy.path());
+    session.copy = null;
+    return files.deleteFiles(paths);
+  }
+
+  private static Hash getHash(Upload upload) {
+    return upload.getContents().getFirst().hash();
+  }
+
+  /** One call of {@link #uploadFile}, which has its session to itself. */
+  private final class Attempt {
+    private final Session session; private final Request request; private final RunningTransfers.Transfer transfer;
+
+    Attempt(Session session, Request request, RunningTransfers.Transfer transfer) { this.session = session; this.request = request; this.transfer = transfer; }
+
+    CompletableFuture<Result> runAttempt() {
+      return openAndUpload().thenCompose(this::finishAttempt).exceptionallyCompose(error -> failAttempt(Futures.requireIoException(error)));
+    }
+
+  private CompletableFuture<Result> openAndUpload(
+      ) {
     if (session.copy != null) {
-      return uploadCopy(session, request, transfer, session.copy);
+      return uploadCopy( session.copy);
     }
     return OpenFiles.useFile(
         scheduler,
@@ -191,27 +208,30 @@ public final class LargeFileUploader {
         file -> {
           ChangingFile source =
               new ChangingFile(fileSystem, request.diskPath(), file, request.stat());
-          if (session.changeCount == 0) {
-            return uploadInPlace(session, request, transfer, source);
-          }
-          String copyPath = files.registerFile(session.key, "copy");
-          boolean acceptsLaterState = session.acceptsLaterState(request);
+          boolean isForced = session.acceptsLaterState(request);
           return scheduler
-              .offloadWork(
-                  Lane.BULK, () -> createCopy(copyPath, request, source, acceptsLaterState))
-              .thenCompose(copy ->
-                  copy.isPresent()
-                      ? uploadCopy(session, request, transfer, copy.get())
-                      : uploadInPlace(session, request, transfer, source));
+              .offloadWork(Lane.BULK, () -> isForced || source.isOpenAndUnchanged())
+              .thenCompose(needsTwoReads -> uploadSource( source, needsTwoReads));
         });
   }
 
+  private CompletableFuture<Result> uploadSource( ChangingFile source, boolean needsTwoReads) {
+    if (session.changeCount == 0) {
+      return uploadInPlace( source, needsTwoReads);
+    }
+    String copyPath = files.registerFile(session.key, "copy");
+    return scheduler
+        .offloadWork(Lane.BULK, () -> createCopy(copyPath, source, needsTwoReads))
+        .thenCompose(copy -> copy.isPresent()
+            ? uploadCopy( copy.get())
+            : uploadInPlace( source, needsTwoReads));
+  }
+
   private CompletableFuture<Result> uploadInPlace(
-      Session session, Request request, RunningTransfers.Transfer transfer, ChangingFile source) {
-    if (!session.acceptsLaterState(request)) {
+       ChangingFile source, boolean needsTwoReads) { if (!needsTwoReads) {
       return content
           .uploadFile(
-              transfer.attachFile(source.file(), _ -> source.requireUnchanged()),
+              transfer.attachFile(source.file(), source::verifyRead),
               request.stat().size(),
               request.predecessor(),
               session.getJournal())
@@ -223,7 +243,7 @@ public final class LargeFileUploader {
         .thenCompose(snapshot ->
             content
                 .uploadFile(
-                    transfer.attachFile(source.file(), _ -> {}),
+                    transfer.attachFile(source.file(), (_, _) -> {}),
                     snapshot.stat().size(),
                     request.predecessor(),
                     session.getJournal())
@@ -241,12 +261,12 @@ public final class LargeFileUploader {
 
   /** Returns nothing if a copy would leave no room to save the file again. Blocking. */
   private Optional<Copy> createCopy(
-      String copyPath, Request request, ChangingFile source, boolean acceptsLaterState)
+      String copyPath, ChangingFile source, boolean needsTwoReads)
       throws IOException {
     FileOperations.deleteIfExists(fileSystem, copyPath);
     try (var _ = reserve.claimSpace(request.path(), 2 * request.stat().size());
         FileHandle target = files.openFile(copyPath)) {
-      FileStat stat = source.copyContent(target, acceptsLaterState);
+      FileStat stat = source.copyContent(target, needsTwoReads);
       syncSource(request);
       return Optional.of(new Copy(copyPath, request, stat));
     } catch (NoSpaceException _) {
@@ -261,7 +281,7 @@ public final class LargeFileUploader {
   }
 
   private CompletableFuture<Result> uploadCopy(
-      Session session, Request request, RunningTransfers.Transfer transfer, Copy copy) {
+       Copy copy) {
     session.copy = copy;
     boolean isCurrent =
         copy.stat().equals(request.stat()) && copy.request().stat().equals(request.stat());
@@ -271,7 +291,7 @@ public final class LargeFileUploader {
             () -> fileSystem.openFile(copy.path(), FileSystem.OpenMode.READ),
             file ->
                 content.uploadFile(
-                    transfer.attachFile(file, _ -> {}),
+                    transfer.attachFile(file, (_, _) -> {}),
                     copy.stat().size(),
                     request.predecessor(),
                     session.getJournal()))
@@ -283,13 +303,13 @@ public final class LargeFileUploader {
                 isOutdated));
   }
 
-  private CompletableFuture<Result> finishAttempt(Session session, Result result) {
+  private CompletableFuture<Result> finishAttempt( Result result) {
     return session.getJournal().stopWriting().thenCombine(deleteCopy(session), (_, _) -> result);
   }
 
   private CompletableFuture<Result> failAttempt(
-      Session session, Request request, IOException error) {
-    boolean hasChanged = error instanceof FileChangedException || error instanceof EOFException;
+       IOException error) {
+    boolean hasChanged = error instanceof FileChangedException || error instanceof EOFException || error instanceof NoSuchFileException;
     session.changeCount += hasChanged ? 1 : 0;
     // Only a failure of the grid leaves the copy usable.
     CompletableFuture<Void> cleaned =
@@ -302,13 +322,5 @@ public final class LargeFileUploader {
                 hasChanged ? new FileChangedException(request.diskPath()) : error));
   }
 
-  private CompletableFuture<Void> deleteCopy(Session session) {
-    List<String> paths = session.copy == null ? List.of() : List.of(session.copy.path());
-    session.copy = null;
-    return files.deleteFiles(paths);
-  }
-
-  private static Hash getHash(Upload upload) {
-    return upload.getContents().getFirst().hash();
-  }
+}
 }

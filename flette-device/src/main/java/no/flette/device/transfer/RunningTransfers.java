@@ -42,11 +42,11 @@ final class RunningTransfers {
       return new FileTransfer(
           file,
           priority,
-          byteCount -> {
+          (position, byteCount) -> {
             if (isCancelled) {
               throw new IOException("the transfer of " + path + " is no longer needed");
             }
-            guard.checkAccess(byteCount);
+            guard.checkAccess(position, byteCount);
           },
           this::addProgress);
     }

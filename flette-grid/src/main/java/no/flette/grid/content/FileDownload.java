@@ -121,7 +121,7 @@ final class FileDownload {
   }
 
   private void writeExtents(List<Extent> extents, List<byte[]> plaintexts) throws IOException {
-    target.guard().checkAccess(sumSizes(extents));
+    target.guard().checkAccess(extents.getFirst().position(), sumSizes(extents));
     writer.writeExtents(extents, plaintexts);
   }
 

@@ -15,12 +15,12 @@ public record FileTransfer(
     FileHandle file, Priority priority, Guard guard, IntConsumer onProgress) {
   /** Runs on a worker after each read of an upload and before each write of a download. */
   public interface Guard {
-    /** Throws to end the transfer without using these {@code byteCount} bytes. */
-    void checkAccess(int byteCount) throws IOException;
+    /** Throws to end the transfer without using the {@code byteCount} bytes from {@code position}. */
+void checkAccess(long position, int byteCount) throws IOException;
   }
 
   /** Returns a transfer that nothing observes. */
   public static FileTransfer of(FileHandle file, Priority priority) {
-    return new FileTransfer(file, priority, _ -> {}, _ -> {});
+    return new FileTransfer(file, priority, (_, _) -> {}, _ -> {});
   }
 }

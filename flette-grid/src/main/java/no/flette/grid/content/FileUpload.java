@@ -157,7 +157,7 @@ final class FileUpload implements BlockPipeline.Source {
     try {
       return ContentChunker.readBlock(source.file(), size, start, context.memory().blockPool);
     } finally {
-      source.guard().checkAccess((int) Math.min(BLOCK_BYTES, size - start));
+      source.guard().checkAccess(start, (int) Math.min(BLOCK_BYTES, size - start));
     }
   }
 
