@@ -136,7 +136,10 @@ public final class GridServer implements TransferScheduler.Destination {
         findChannel(Lane.BULK).map(RpcChannel::getMinRoundTripNanos).orElse(0L));
   }
 
-  /** Sends a request that nothing waits for, again after a reconnect unless the server answers. */
+  @Override
+public long getResponseQueueNanos(Lane lane) { return findChannel(lane).map(RpcChannel::getResponseQueueNanos).orElse(0L); }
+
+/** Sends a request that nothing waits for, again after a reconnect unless the server answers. */
   public void sendCleanup(Request request) {
     environment
         .scheduler()

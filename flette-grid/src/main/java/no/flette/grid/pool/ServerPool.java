@@ -76,8 +76,8 @@ public final class ServerPool {
     this.self = self;
     this.store = store;
     this.gridClock = new GridClock(this, environment.clock());
-    this.uploads = new TransferScheduler(environment, Direction.UPLOAD);
-    this.downloads = new TransferScheduler(environment, Direction.DOWNLOAD);
+    this.uploads = new TransferScheduler(environment, Direction.UPLOAD, this::isDuplexBusy);
+    this.downloads = new TransferScheduler(environment, Direction.DOWNLOAD, this::isDuplexBusy);
   }
 
   public TransferScheduler getScheduler(Direction direction) {
@@ -260,7 +260,9 @@ public final class ServerPool {
     List.copyOf(listeners).forEach(listener -> listener.onNotification(server, notification));
   }
 
-  private void limitProbes(long startNanos) {
+  private boolean isDuplexBusy() { return uploads.isSaturated() && downloads.isSaturated(); }
+
+private void limitProbes(long startNanos) {
     long nowNanos = environment.clock().getMonotonicNanos();
     long deadlineNanos = nowNanos + Math.max(MIN_PROBE_TIMEOUT.toNanos(), nowNanos - startNanos);
     servers.values().forEach(server -> server.getHealth().limitProbe(deadlineNanos));

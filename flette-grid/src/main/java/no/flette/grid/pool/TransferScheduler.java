@@ -10,8 +10,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import no.flette.grid.coding.ContentChunker;
 import no.flette.grid.proto.Response;
+import no.flette.grid.rpc.RpcChannel;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -29,6 +31,9 @@ public final class TransferScheduler {
   interface Destination {
     /** Returns the shortest round-trip time of the current connection. */
     long getMinRoundTripNanos();
+
+/** Returns how long the latest response in {@code lane} waited on the downlink. */
+long getResponseQueueNanos(Lane lane);
   }
 
   /** Sends the request for a part of an upload's bytes, or for all of a download's. */
@@ -59,6 +64,7 @@ public final class TransferScheduler {
 
   private final Environment environment;
   private final Direction direction;
+private final BooleanSupplier isDuplexBusy;
   private final FairQueue<Job> queue = new FairQueue<>();
   private final Map<Long, List<Job>> jobsByGroup = new HashMap<>();
 
@@ -72,7 +78,9 @@ public final class TransferScheduler {
   private long pacedUntilNanos = Long.MIN_VALUE;
   private boolean isPacing;
 
-  TransferScheduler(Environment environment, Direction direction) {
+  /** {@code isDuplexBusy} returns whether requests wait in both directions. */
+TransferScheduler(Environment environment, Direction direction, BooleanSupplier isDuplexBusy) {
+this.isDuplexBusy = isDuplexBusy;
     this.environment = environment;
     this.direction = direction;
   }
@@ -198,20 +206,8 @@ public final class TransferScheduler {
       scheduler.observeFuture(
           job.sender.sendSlice(job.sentBytes, length),
           response -> {
-            long latencyNanos = environment.clock().getMonotonicNanos() - startNanos;
-            long serviceNanos = 1000 * Integer.toUnsignedLong(response.getServiceMicros());
-            // Requests that may overtake the others on their own connection measure no queue.
-            if (job.route.lane() == Lane.BULK || flightBytes == interactiveFlightBytes) {
-              controller.addSample(
-                  new LinkController.Sample(
-                      length,
-                      startFlightBytes,
-                      latencyNanos,
-                      serviceNanos,
-                      job.route.destination().getMinRoundTripNanos()),
-                  isSaturated() && 2 * flightBytes >= getWindowBytes());
-            }
-            job.answeredBytes += length;
+            measureLink(startFlightBytes, environment.clock().getMonotonicNanos() - startNanos, response);
+job.answeredBytes += length;
             if (job.answeredBytes == job.byteCount) {
               job.result.complete(response);
             }
@@ -226,6 +222,21 @@ public final class TransferScheduler {
       if (job.sentBytes < job.byteCount) {
         enqueueJob(job);
       }
+    }
+
+    private void measureLink(long startFlightBytes, long latencyNanos, Response response) {
+      // A request that may overtake the others on its own connection measures no queue.
+      if (job.route.lane() == Lane.INTERACTIVE && flightBytes > interactiveFlightBytes) {
+        return;
+      }
+      long roundTripNanos = job.route.destination().getMinRoundTripNanos();
+      long unrelatedNanos = RpcChannel.getServiceNanos(response);
+      if (isDuplexBusy.getAsBoolean()) {
+        long downlinkNanos = job.route.destination().getResponseQueueNanos(job.route.lane());
+        unrelatedNanos = direction == Direction.UPLOAD ? unrelatedNanos + downlinkNanos : latencyNanos - roundTripNanos - downlinkNanos;
+      }
+      controller.addSample(new LinkController.Sample(length, startFlightBytes, latencyNanos, unrelatedNanos, roundTripNanos),
+          isSaturated() && 2 * flightBytes >= getWindowBytes());
     }
 
     private void handleTimeout() {

@@ -59,8 +59,9 @@ public final class RpcChannel {
   private final InboundRequests inbound;
   private final StallDetector stallDetector;
   private final SequencedMap<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
-  private long nextRequestId = 1;
-  private long minRoundTripNanos = Long.MAX_VALUE;
+  private final PathDelays delays = new PathDelays();
+private long nextRequestId = 1;
+  
   private boolean isRequestAnnounced;
   private @Nullable IOException closeCause;
 
@@ -152,8 +153,13 @@ public final class RpcChannel {
 
   /** Returns the shortest time that the peer has taken to answer a request. */
   public long getMinRoundTripNanos() {
-    return minRoundTripNanos;
-  }
+    return delays.getMinRoundTripNanos(); }
+
+/** Returns how long the latest response, but not its request, waited in queues. */
+public long getResponseQueueNanos() { return delays.getResponseQueueNanos(); }
+
+/** Returns the time that the peer reports to have spent on the request of {@code response}. */
+public static long getServiceNanos(Response response) { return 1000 * Integer.toUnsignedLong(response.getServiceMicros()); }
 
   /** Returns the age of the oldest unanswered request, or 0. */
   public long getPendingNanos() {
@@ -202,7 +208,7 @@ public final class RpcChannel {
         inbound.addFrame(frame, bytes.length);
       }
       case NOTIFICATION -> inbound.addFrame(frame, bytes.length);
-      case RESPONSE -> receiveResponse(frame.getRequestId(), frame.getResponse());
+      case RESPONSE -> receiveResponse(frame.getRequestId(), frame.getResponse(), frame.getClockNanos());
       case HEARTBEAT -> {
         if (frame.getHeartbeat().getPrecedesRequest()) {
           isRequestAnnounced = true;
@@ -213,14 +219,14 @@ public final class RpcChannel {
     }
   }
 
-  private void receiveResponse(long requestId, Response response) {
+  private void receiveResponse(long requestId, Response response, long peerNanos) {
     PendingRequest request = pendingRequests.remove(requestId);
     if (request == null) {
       close(new IOException("peer answered request " + requestId + ", which is not pending"));
       return;
     }
-    minRoundTripNanos =
-        Math.min(minRoundTripNanos, clock.getMonotonicNanos() - request.startNanos());
+    long nowNanos = clock.getMonotonicNanos();
+delays.addResponse(nowNanos - request.startNanos(), getServiceNanos(response), nowNanos - peerNanos);
     if (response.hasFailure()) {
       request.result().completeExceptionally(RemoteException.fromFailure(response.getFailure()));
     } else {

@@ -10,6 +10,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import no.flette.grid.proto.Response;
+import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 
 /** A link with an unlimited buffer, which serves its connections in order of arrival or equally. */
@@ -37,7 +38,10 @@ final class ModelLink {
       return roundTrip.toNanos();
     }
 
-    CompletableFuture<Response> sendBytes(int byteCount) {
+    @Override
+public long getResponseQueueNanos(Lane lane) { throw new AssertionError("the link has one direction"); }
+
+CompletableFuture<Response> sendBytes(int byteCount) {
       Packet packet = new Packet(this, byteCount);
       queues.computeIfAbsent(isFair ? this : ModelLink.this, _ -> new ArrayDeque<>()).add(packet);
       queuedBytes += byteCount;

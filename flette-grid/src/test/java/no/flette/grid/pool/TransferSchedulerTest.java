@@ -45,7 +45,7 @@ class TransferSchedulerTest {
 
     Fixture(Conditions conditions) {
       direction = conditions.direction();
-      scheduler = new TransferScheduler(environment, direction);
+      scheduler = new TransferScheduler(environment, direction, () -> false);
       link.bytesPerSecond = 125_000L * conditions.megabitsPerSecond();
       link.roundTrip = Duration.ofMillis(conditions.roundTripMillis());
       link.isFair = conditions.isFair();

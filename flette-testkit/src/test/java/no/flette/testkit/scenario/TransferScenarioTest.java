@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.simulation.SimulatedNetwork;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedDevice;
 import no.flette.testkit.simulator.SimulatedServer;
@@ -186,8 +187,23 @@ class TransferScenarioTest extends BaseScenarioTest {
     assertThat(beta.listEntries()).containsOnlyKeys("plan.dwg");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {400_000, 3_000_000})
+  @Test
+  void queueOnTheUplinkDoesNotThrottleADownload() throws IOException {
+    SimulatedNetwork network = cluster.getWorld().getNetwork();
+    network.limitUplink(beta.getNode(), LINK_BYTES_PER_SECOND);
+    network.limitDownlink(beta.getNode(), CONTENT.length / 2);
+    beta.getDisk().writeFile("scan.e57", createRandomBytes(CONTENT.length, 2));
+    runFor(3);
+    alpha.getDisk().writeFile(PATH, CONTENT);
+    alpha.awaitAcknowledged();
+    long startNanos = cluster.getWorld().getNanos();
+
+    waitUntil(() -> beta.listEntries().containsKey(PATH));
+
+    assertThat(Duration.ofNanos(cluster.getWorld().getNanos() - startNanos)).as("1.5 times the link time").isLessThan(Duration.ofSeconds(3));
+  }
+
+  @ParameterizedTest @ValueSource(ints = {400_000, 3_000_000})
   void concurrentDownloadsLeaveTheDiskReserve(int fileSize) throws IOException {
     long reserveBytes = 64 << 20;
     beta.getDisk().setUsableBytes(reserveBytes + 8_000_000);
