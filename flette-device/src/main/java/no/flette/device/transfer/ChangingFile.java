@@ -57,9 +57,11 @@ record ChangingFile(FileSystem fileSystem, String diskPath, FileHandle file, Fil
   }
 
   /** Through a mapping or on NTFS, a writer may change no timestamp before it closes the file. */
-private boolean hasWriter() throws IOException {
+  private boolean hasWriter() throws IOException {
     FileStat atPath = fileSystem.statPath(diskPath);
-    return atPath != null && atPath.inode() == captured.inode() && fileSystem.isOpenForWriting(diskPath);
+    return atPath != null
+        && atPath.inode() == captured.inode()
+        && fileSystem.isOpenForWriting(diskPath);
   }
 
   /** Does the first read. The caller must find the same hash in the second. */
@@ -81,7 +83,8 @@ private boolean hasWriter() throws IOException {
   /**
    * Fills the empty file {@code copy}, and returns the state that it has.
    *
-   * @param needsTwoReads whether to compare the copy with the file, which also accepts a later state
+   * @param needsTwoReads whether to compare the copy with the file, which also accepts a later
+   *     state
    */
   FileStat copyContent(FileHandle copy, boolean needsTwoReads) throws IOException {
     if (!needsTwoReads) {

@@ -131,7 +131,8 @@ final class LargeFileDownloader {
                 content
                     .downloadFile(
                         request.version(),
-                        transfer.attachFile(open.target, (_, byteCount) -> open.claim.useSpace(byteCount)),
+                        transfer.attachFile(
+                            open.target, (_, byteCount) -> open.claim.useSpace(byteCount)),
                         open.copies)
                     // The batch that installs the file then does not wait for this much data.
                     .thenCompose(

@@ -131,8 +131,7 @@ public final class LargeFileUploader {
                 session.key,
                 () ->
                     prepareSession(session, request)
-                        .thenCompose(_ ->
-                            new Attempt(session, request, transfer).runAttempt())));
+                        .thenCompose(_ -> new Attempt(session, request, transfer).runAttempt())));
   }
 
   /** Ends the session of {@code path}, once its change is committed or no longer exists. */
@@ -189,138 +188,143 @@ public final class LargeFileUploader {
 
   /** One call of {@link #uploadFile}, which has its session to itself. */
   private final class Attempt {
-    private final Session session; private final Request request; private final RunningTransfers.Transfer transfer;
+    private final Session session;
+    private final Request request;
+    private final RunningTransfers.Transfer transfer;
 
-    Attempt(Session session, Request request, RunningTransfers.Transfer transfer) { this.session = session; this.request = request; this.transfer = transfer; }
+    Attempt(Session session, Request request, RunningTransfers.Transfer transfer) {
+      this.session = session;
+      this.request = request;
+      this.transfer = transfer;
+    }
 
     CompletableFuture<Result> runAttempt() {
-      return openAndUpload().thenCompose(this::finishAttempt).exceptionallyCompose(error -> failAttempt(Futures.requireIoException(error)));
+      return openAndUpload()
+          .thenCompose(this::finishAttempt)
+          .exceptionallyCompose(error -> failAttempt(Futures.requireIoException(error)));
     }
 
-  private CompletableFuture<Result> openAndUpload(
-      ) {
-    if (session.copy != null) {
-      return uploadCopy( session.copy);
+    private CompletableFuture<Result> openAndUpload() {
+      if (session.copy != null) {
+        return uploadCopy(session.copy);
+      }
+      return OpenFiles.useFile(
+          scheduler,
+          () -> fileSystem.openFile(request.diskPath(), FileSystem.OpenMode.READ),
+          file -> {
+            ChangingFile source =
+                new ChangingFile(fileSystem, request.diskPath(), file, request.stat());
+            boolean isForced = session.acceptsLaterState(request);
+            return scheduler
+                .offloadWork(Lane.BULK, () -> isForced || source.isOpenAndUnchanged())
+                .thenCompose(needsTwoReads -> uploadSource(source, needsTwoReads));
+          });
     }
-    return OpenFiles.useFile(
-        scheduler,
-        () -> fileSystem.openFile(request.diskPath(), FileSystem.OpenMode.READ),
-        file -> {
-          ChangingFile source =
-              new ChangingFile(fileSystem, request.diskPath(), file, request.stat());
-          boolean isForced = session.acceptsLaterState(request);
-          return scheduler
-              .offloadWork(Lane.BULK, () -> isForced || source.isOpenAndUnchanged())
-              .thenCompose(needsTwoReads -> uploadSource( source, needsTwoReads));
-        });
-  }
 
-  private CompletableFuture<Result> uploadSource( ChangingFile source, boolean needsTwoReads) {
-    if (session.changeCount == 0) {
-      return uploadInPlace( source, needsTwoReads);
+    private CompletableFuture<Result> uploadSource(ChangingFile source, boolean needsTwoReads) {
+      if (session.changeCount == 0) {
+        return uploadInPlace(source, needsTwoReads);
+      }
+      String copyPath = files.registerFile(session.key, "copy");
+      return scheduler
+          .offloadWork(Lane.BULK, () -> createCopy(copyPath, source, needsTwoReads))
+          .thenCompose(copy ->
+              copy.isPresent() ? uploadCopy(copy.get()) : uploadInPlace(source, needsTwoReads));
     }
-    String copyPath = files.registerFile(session.key, "copy");
-    return scheduler
-        .offloadWork(Lane.BULK, () -> createCopy(copyPath, source, needsTwoReads))
-        .thenCompose(copy -> copy.isPresent()
-            ? uploadCopy( copy.get())
-            : uploadInPlace( source, needsTwoReads));
-  }
 
-  private CompletableFuture<Result> uploadInPlace(
-       ChangingFile source, boolean needsTwoReads) { if (!needsTwoReads) {
-      return content
-          .uploadFile(
-              transfer.attachFile(source.file(), source::verifyRead),
-              request.stat().size(),
-              request.predecessor(),
-              session.getJournal())
-          .thenApply(upload ->
-              new Result(upload, new Snapshot(request.stat(), getHash(upload), false), false));
+    private CompletableFuture<Result> uploadInPlace(ChangingFile source, boolean needsTwoReads) {
+      if (!needsTwoReads) {
+        return content
+            .uploadFile(
+                transfer.attachFile(source.file(), source::verifyRead),
+                request.stat().size(),
+                request.predecessor(),
+                session.getJournal())
+            .thenApply(upload ->
+                new Result(upload, new Snapshot(request.stat(), getHash(upload), false), false));
+      }
+      return scheduler
+          .offloadWork(Lane.BULK, source::hashContent)
+          .thenCompose(snapshot ->
+              content
+                  .uploadFile(
+                      transfer.attachFile(source.file(), (_, _) -> {}),
+                      snapshot.stat().size(),
+                      request.predecessor(),
+                      session.getJournal())
+                  .thenCompose(upload ->
+                      scheduler.offloadWork(
+                          Lane.BULK,
+                          () -> {
+                            if (!getHash(upload).equals(snapshot.hash())) {
+                              throw new FileChangedException(request.diskPath());
+                            }
+                            syncSource(request);
+                            return new Result(upload, snapshot, false);
+                          })));
     }
-    return scheduler
-        .offloadWork(Lane.BULK, source::hashContent)
-        .thenCompose(snapshot ->
-            content
-                .uploadFile(
-                    transfer.attachFile(source.file(), (_, _) -> {}),
-                    snapshot.stat().size(),
-                    request.predecessor(),
-                    session.getJournal())
-                .thenCompose(upload ->
-                    scheduler.offloadWork(
-                        Lane.BULK,
-                        () -> {
-                          if (!getHash(upload).equals(snapshot.hash())) {
-                            throw new FileChangedException(request.diskPath());
-                          }
-                          syncSource(request);
-                          return new Result(upload, snapshot, false);
-                        })));
-  }
 
-  /** Returns nothing if a copy would leave no room to save the file again. Blocking. */
-  private Optional<Copy> createCopy(
-      String copyPath, ChangingFile source, boolean needsTwoReads)
-      throws IOException {
-    FileOperations.deleteIfExists(fileSystem, copyPath);
-    try (var _ = reserve.claimSpace(request.path(), 2 * request.stat().size());
-        FileHandle target = files.openFile(copyPath)) {
-      FileStat stat = source.copyContent(target, needsTwoReads);
-      syncSource(request);
-      return Optional.of(new Copy(copyPath, request, stat));
-    } catch (NoSpaceException _) {
+    /** Returns nothing if a copy would leave no room to save the file again. Blocking. */
+    private Optional<Copy> createCopy(String copyPath, ChangingFile source, boolean needsTwoReads)
+        throws IOException {
       FileOperations.deleteIfExists(fileSystem, copyPath);
-      return Optional.empty();
+      try (var _ = reserve.claimSpace(request.path(), 2 * request.stat().size());
+          FileHandle target = files.openFile(copyPath)) {
+        FileStat stat = source.copyContent(target, needsTwoReads);
+        syncSource(request);
+        return Optional.of(new Copy(copyPath, request, stat));
+      } catch (NoSpaceException _) {
+        FileOperations.deleteIfExists(fileSystem, copyPath);
+        return Optional.empty();
+      }
+    }
+
+    /** The caller's sync may have preceded the writes that were read. Blocking. */
+    private void syncSource(Request request) throws IOException {
+      fileSystem.syncPaths(List.of(request.diskPath()));
+    }
+
+    private CompletableFuture<Result> uploadCopy(Copy copy) {
+      session.copy = copy;
+      boolean isCurrent =
+          copy.stat().equals(request.stat()) && copy.request().stat().equals(request.stat());
+      boolean isOutdated = !copy.request().stat().equals(request.stat());
+      return OpenFiles.useFile(
+              scheduler,
+              () -> fileSystem.openFile(copy.path(), FileSystem.OpenMode.READ),
+              file ->
+                  content.uploadFile(
+                      transfer.attachFile(file, (_, _) -> {}),
+                      copy.stat().size(),
+                      request.predecessor(),
+                      session.getJournal()))
+          .thenApply(upload ->
+              new Result(
+                  upload,
+                  new Snapshot(
+                      copy.stat(), getHash(upload), !isCurrent || !copy.request().isSettled()),
+                  isOutdated));
+    }
+
+    private CompletableFuture<Result> finishAttempt(Result result) {
+      return session.getJournal().stopWriting().thenCombine(deleteCopy(session), (_, _) -> result);
+    }
+
+    private CompletableFuture<Result> failAttempt(IOException error) {
+      boolean hasChanged =
+          error instanceof FileChangedException
+              || error instanceof EOFException
+              || error instanceof NoSuchFileException;
+      session.changeCount += hasChanged ? 1 : 0;
+      // Only a failure of the grid leaves the copy usable.
+      CompletableFuture<Void> cleaned =
+          hasChanged || error instanceof FileSystemException
+              ? deleteCopy(session)
+              : CompletableFuture.completedFuture(null);
+      return CompletableFuture.allOf(cleaned, session.getJournal().flushPacks())
+          .thenCompose(_ ->
+              CompletableFuture.failedFuture(
+                  hasChanged ? new FileChangedException(request.diskPath()) : error));
     }
   }
-
-  /** The caller's sync may have preceded the writes that were read. Blocking. */
-  private void syncSource(Request request) throws IOException {
-    fileSystem.syncPaths(List.of(request.diskPath()));
-  }
-
-  private CompletableFuture<Result> uploadCopy(
-       Copy copy) {
-    session.copy = copy;
-    boolean isCurrent =
-        copy.stat().equals(request.stat()) && copy.request().stat().equals(request.stat());
-    boolean isOutdated = !copy.request().stat().equals(request.stat());
-    return OpenFiles.useFile(
-            scheduler,
-            () -> fileSystem.openFile(copy.path(), FileSystem.OpenMode.READ),
-            file ->
-                content.uploadFile(
-                    transfer.attachFile(file, (_, _) -> {}),
-                    copy.stat().size(),
-                    request.predecessor(),
-                    session.getJournal()))
-        .thenApply(upload ->
-            new Result(
-                upload,
-                new Snapshot(
-                    copy.stat(), getHash(upload), !isCurrent || !copy.request().isSettled()),
-                isOutdated));
-  }
-
-  private CompletableFuture<Result> finishAttempt( Result result) {
-    return session.getJournal().stopWriting().thenCombine(deleteCopy(session), (_, _) -> result);
-  }
-
-  private CompletableFuture<Result> failAttempt(
-       IOException error) {
-    boolean hasChanged = error instanceof FileChangedException || error instanceof EOFException || error instanceof NoSuchFileException;
-    session.changeCount += hasChanged ? 1 : 0;
-    // Only a failure of the grid leaves the copy usable.
-    CompletableFuture<Void> cleaned =
-        hasChanged || error instanceof FileSystemException
-            ? deleteCopy(session)
-            : CompletableFuture.completedFuture(null);
-    return CompletableFuture.allOf(cleaned, session.getJournal().flushPacks())
-        .thenCompose(_ ->
-            CompletableFuture.failedFuture(
-                hasChanged ? new FileChangedException(request.diskPath()) : error));
-  }
-
-}
 }

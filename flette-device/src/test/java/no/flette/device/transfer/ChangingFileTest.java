@@ -35,7 +35,9 @@ class ChangingFileTest {
   void openSource() throws IOException {
     disk.writeFile("file", generateBytes(SIZE));
     FileSystem fileSystem = node.getFileSystem("disk");
-    source = new ChangingFile(fileSystem, "file", fileSystem.openFile("file", OpenMode.READ), disk.statPath("file"));
+    source =
+        new ChangingFile(
+            fileSystem, "file", fileSystem.openFile("file", OpenMode.READ), disk.statPath("file"));
     world.runFor(Duration.ofSeconds(3));
   }
 
@@ -68,7 +70,9 @@ class ChangingFileTest {
     Snapshot snapshot = source.hashContent();
 
     assertThat(snapshot.stat().size()).isGreaterThan(SIZE);
-    assertThat(snapshot.hash()).isEqualTo(ContentHasher.hashFile(disk.openFile("file", OpenMode.READ), snapshot.stat().size()));
+    assertThat(snapshot.hash())
+        .isEqualTo(
+            ContentHasher.hashFile(disk.openFile("file", OpenMode.READ), snapshot.stat().size()));
   }
 
   @Test

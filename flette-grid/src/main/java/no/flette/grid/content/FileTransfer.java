@@ -15,8 +15,10 @@ public record FileTransfer(
     FileHandle file, Priority priority, Guard guard, IntConsumer onProgress) {
   /** Runs on a worker after each read of an upload and before each write of a download. */
   public interface Guard {
-    /** Throws to end the transfer without using the {@code byteCount} bytes from {@code position}. */
-void checkAccess(long position, int byteCount) throws IOException;
+    /**
+     * Throws to end the transfer without using the {@code byteCount} bytes from {@code position}.
+     */
+    void checkAccess(long position, int byteCount) throws IOException;
   }
 
   /** Returns a transfer that nothing observes. */

@@ -94,6 +94,11 @@ final class FileUpload implements BlockPipeline.Source {
   private final Set<ServerSet> packHolders = new HashSet<>();
 
   private ServerSet placement;
+
+  /** The holders of the reusable chunks, while it pays to return to them; otherwise empty. */
+  private ServerSet preferredHolders;
+
+  private int sentChunkCount;
   private long position;
   private boolean hasReusedChunks;
 
@@ -112,6 +117,7 @@ final class FileUpload implements BlockPipeline.Source {
     this.keys = store.getKeys();
     this.source = source;
     this.size = size;
+    this.preferredHolders = preferredHolders;
     this.placement = store.choosePlacement(preferredHolders);
   }
 
@@ -233,6 +239,16 @@ final class FileUpload implements BlockPipeline.Source {
   }
 
   private CompletableFuture<Void> storePack(Pack pack, List<ChunkRef> chunks) {
+    sentChunkCount += chunks.size();
+    try {
+      // A holder that had not reconnected when this attempt began may be back.
+      if (sentChunkCount < reusableChunks.size()
+          && store.choosePlacement(preferredHolders).equals(preferredHolders)) {
+        placement = preferredHolders;
+      }
+    } catch (IOException e) {
+      return failedFuture(e);
+    }
     ServerSet requested = placement;
     return store
         .storePack(order, pack, requested)
@@ -241,6 +257,7 @@ final class FileUpload implements BlockPipeline.Source {
           packHolders.add(holders);
           if (!holders.equals(requested)) {
             placement = holders;
+            preferredHolders = ServerSet.EMPTY;
           }
         });
   }

@@ -137,9 +137,11 @@ public final class GridServer implements TransferScheduler.Destination {
   }
 
   @Override
-public long getResponseQueueNanos(Lane lane) { return findChannel(lane).map(RpcChannel::getResponseQueueNanos).orElse(0L); }
+  public long getResponseQueueNanos(Lane lane) {
+    return findChannel(lane).map(RpcChannel::getResponseQueueNanos).orElse(0L);
+  }
 
-/** Sends a request that nothing waits for, again after a reconnect unless the server answers. */
+  /** Sends a request that nothing waits for, again after a reconnect unless the server answers. */
   public void sendCleanup(Request request) {
     environment
         .scheduler()

@@ -26,11 +26,16 @@ final class LinkController {
    * One response.
    *
    * @param flightBytes the bytes in flight when the request was sent, including its own
-   * @param unrelatedNanos the part of {@code latencyNanos} in the server or in the other direction's queue
+   * @param unrelatedNanos the part of {@code latencyNanos} in the server or in the other
+   *     direction's queue
    * @param roundTripNanos the server's latency on an idle link
    */
   record Sample(
-      int byteCount, long flightBytes, long latencyNanos, long unrelatedNanos, long roundTripNanos) {}
+      int byteCount,
+      long flightBytes,
+      long latencyNanos,
+      long unrelatedNanos,
+      long roundTripNanos) {}
 
   private long windowBytes = MIN_WINDOW_BYTES;
   private boolean hasSeenQueue;
@@ -77,7 +82,8 @@ final class LinkController {
     double ownNanos = meanLatencyNanos * sample.byteCount() / sample.flightBytes();
     double delayNanos =
         Math.max(
-            0, sample.latencyNanos() - sample.unrelatedNanos() - sample.roundTripNanos() - ownNanos);
+            0,
+            sample.latencyNanos() - sample.unrelatedNanos() - sample.roundTripNanos() - ownNanos);
     meanDelayNanos += weight * (delayNanos - meanDelayNanos);
     seriesBytes += sample.byteCount();
     // A server that is much nearer than the others is on this side of the slow link.

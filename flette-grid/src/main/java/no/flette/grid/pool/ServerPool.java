@@ -260,9 +260,11 @@ public final class ServerPool {
     List.copyOf(listeners).forEach(listener -> listener.onNotification(server, notification));
   }
 
-  private boolean isDuplexBusy() { return uploads.isSaturated() && downloads.isSaturated(); }
+  private boolean isDuplexBusy() {
+    return uploads.isSaturated() && downloads.isSaturated();
+  }
 
-private void limitProbes(long startNanos) {
+  private void limitProbes(long startNanos) {
     long nowNanos = environment.clock().getMonotonicNanos();
     long deadlineNanos = nowNanos + Math.max(MIN_PROBE_TIMEOUT.toNanos(), nowNanos - startNanos);
     servers.values().forEach(server -> server.getHealth().limitProbe(deadlineNanos));

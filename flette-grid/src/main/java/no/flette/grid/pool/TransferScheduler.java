@@ -32,8 +32,8 @@ public final class TransferScheduler {
     /** Returns the shortest round-trip time of the current connection. */
     long getMinRoundTripNanos();
 
-/** Returns how long the latest response in {@code lane} waited on the downlink. */
-long getResponseQueueNanos(Lane lane);
+    /** Returns how long the latest response in {@code lane} waited on the downlink. */
+    long getResponseQueueNanos(Lane lane);
   }
 
   /** Sends the request for a part of an upload's bytes, or for all of a download's. */
@@ -64,7 +64,7 @@ long getResponseQueueNanos(Lane lane);
 
   private final Environment environment;
   private final Direction direction;
-private final BooleanSupplier isDuplexBusy;
+  private final BooleanSupplier isDuplexBusy;
   private final FairQueue<Job> queue = new FairQueue<>();
   private final Map<Long, List<Job>> jobsByGroup = new HashMap<>();
 
@@ -79,8 +79,8 @@ private final BooleanSupplier isDuplexBusy;
   private boolean isPacing;
 
   /** {@code isDuplexBusy} returns whether requests wait in both directions. */
-TransferScheduler(Environment environment, Direction direction, BooleanSupplier isDuplexBusy) {
-this.isDuplexBusy = isDuplexBusy;
+  TransferScheduler(Environment environment, Direction direction, BooleanSupplier isDuplexBusy) {
+    this.isDuplexBusy = isDuplexBusy;
     this.environment = environment;
     this.direction = direction;
   }
@@ -206,8 +206,9 @@ this.isDuplexBusy = isDuplexBusy;
       scheduler.observeFuture(
           job.sender.sendSlice(job.sentBytes, length),
           response -> {
-            measureLink(startFlightBytes, environment.clock().getMonotonicNanos() - startNanos, response);
-job.answeredBytes += length;
+            measureLink(
+                startFlightBytes, environment.clock().getMonotonicNanos() - startNanos, response);
+            job.answeredBytes += length;
             if (job.answeredBytes == job.byteCount) {
               job.result.complete(response);
             }
@@ -233,9 +234,14 @@ job.answeredBytes += length;
       long unrelatedNanos = RpcChannel.getServiceNanos(response);
       if (isDuplexBusy.getAsBoolean()) {
         long downlinkNanos = job.route.destination().getResponseQueueNanos(job.route.lane());
-        unrelatedNanos = direction == Direction.UPLOAD ? unrelatedNanos + downlinkNanos : latencyNanos - roundTripNanos - downlinkNanos;
+        unrelatedNanos =
+            direction == Direction.UPLOAD
+                ? unrelatedNanos + downlinkNanos
+                : latencyNanos - roundTripNanos - downlinkNanos;
       }
-      controller.addSample(new LinkController.Sample(length, startFlightBytes, latencyNanos, unrelatedNanos, roundTripNanos),
+      controller.addSample(
+          new LinkController.Sample(
+              length, startFlightBytes, latencyNanos, unrelatedNanos, roundTripNanos),
           isSaturated() && 2 * flightBytes >= getWindowBytes());
     }
 

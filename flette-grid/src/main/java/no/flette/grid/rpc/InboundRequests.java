@@ -117,7 +117,11 @@ final class InboundRequests {
           activeBytes -= cost;
           barrierCount -= barrierCost;
           connection.sendMessage(
-              Frame.newBuilder().setRequestId(requestId).setClockNanos(clock.getMonotonicNanos()).setResponse(response).build());
+              Frame.newBuilder()
+                  .setRequestId(requestId)
+                  .setClockNanos(clock.getMonotonicNanos())
+                  .setResponse(response)
+                  .build());
           drainBacklog();
         };
     CompletableFuture<Response> result =

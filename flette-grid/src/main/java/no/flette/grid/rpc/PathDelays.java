@@ -9,19 +9,17 @@ final class PathDelays {
 
   private long responseQueueNanos;
 
-  
   long getMinRoundTripNanos() {
     return minRoundTripNanos;
   }
 
-  
   long getResponseQueueNanos() {
     return responseQueueNanos;
   }
 
   /**
-   * Adds one response. Its own queue is between none and all of the round trip's, so each exchange on
-   * an idle link determines the base, and follows the drift of the clocks.
+   * Adds one response. Its own queue is between none and all of the round trip's, so each exchange
+   * on an idle link determines the base, and follows the drift of the clocks.
    *
    * @param transitNanos the local clock at its arrival minus the peer's clock at its departure
    */

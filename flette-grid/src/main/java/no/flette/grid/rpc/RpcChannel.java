@@ -60,8 +60,8 @@ public final class RpcChannel {
   private final StallDetector stallDetector;
   private final SequencedMap<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
   private final PathDelays delays = new PathDelays();
-private long nextRequestId = 1;
-  
+  private long nextRequestId = 1;
+
   private boolean isRequestAnnounced;
   private @Nullable IOException closeCause;
 
@@ -153,13 +153,18 @@ private long nextRequestId = 1;
 
   /** Returns the shortest time that the peer has taken to answer a request. */
   public long getMinRoundTripNanos() {
-    return delays.getMinRoundTripNanos(); }
+    return delays.getMinRoundTripNanos();
+  }
 
-/** Returns how long the latest response, but not its request, waited in queues. */
-public long getResponseQueueNanos() { return delays.getResponseQueueNanos(); }
+  /** Returns how long the latest response, but not its request, waited in queues. */
+  public long getResponseQueueNanos() {
+    return delays.getResponseQueueNanos();
+  }
 
-/** Returns the time that the peer reports to have spent on the request of {@code response}. */
-public static long getServiceNanos(Response response) { return 1000 * Integer.toUnsignedLong(response.getServiceMicros()); }
+  /** Returns the time that the peer reports to have spent on the request of {@code response}. */
+  public static long getServiceNanos(Response response) {
+    return 1000 * Integer.toUnsignedLong(response.getServiceMicros());
+  }
 
   /** Returns the age of the oldest unanswered request, or 0. */
   public long getPendingNanos() {
@@ -208,7 +213,8 @@ public static long getServiceNanos(Response response) { return 1000 * Integer.to
         inbound.addFrame(frame, bytes.length);
       }
       case NOTIFICATION -> inbound.addFrame(frame, bytes.length);
-      case RESPONSE -> receiveResponse(frame.getRequestId(), frame.getResponse(), frame.getClockNanos());
+      case RESPONSE ->
+          receiveResponse(frame.getRequestId(), frame.getResponse(), frame.getClockNanos());
       case HEARTBEAT -> {
         if (frame.getHeartbeat().getPrecedesRequest()) {
           isRequestAnnounced = true;
@@ -226,7 +232,8 @@ public static long getServiceNanos(Response response) { return 1000 * Integer.to
       return;
     }
     long nowNanos = clock.getMonotonicNanos();
-delays.addResponse(nowNanos - request.startNanos(), getServiceNanos(response), nowNanos - peerNanos);
+    delays.addResponse(
+        nowNanos - request.startNanos(), getServiceNanos(response), nowNanos - peerNanos);
     if (response.hasFailure()) {
       request.result().completeExceptionally(RemoteException.fromFailure(response.getFailure()));
     } else {

@@ -39,9 +39,11 @@ final class ModelLink {
     }
 
     @Override
-public long getResponseQueueNanos(Lane lane) { throw new AssertionError("the link has one direction"); }
+    public long getResponseQueueNanos(Lane lane) {
+      throw new AssertionError("the link has one direction");
+    }
 
-CompletableFuture<Response> sendBytes(int byteCount) {
+    CompletableFuture<Response> sendBytes(int byteCount) {
       Packet packet = new Packet(this, byteCount);
       queues.computeIfAbsent(isFair ? this : ModelLink.this, _ -> new ArrayDeque<>()).add(packet);
       queuedBytes += byteCount;

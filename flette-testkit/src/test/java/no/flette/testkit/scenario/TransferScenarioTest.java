@@ -200,10 +200,13 @@ class TransferScenarioTest extends BaseScenarioTest {
 
     waitUntil(() -> beta.listEntries().containsKey(PATH));
 
-    assertThat(Duration.ofNanos(cluster.getWorld().getNanos() - startNanos)).as("1.5 times the link time").isLessThan(Duration.ofSeconds(3));
+    assertThat(Duration.ofNanos(cluster.getWorld().getNanos() - startNanos))
+        .as("1.5 times the link time")
+        .isLessThan(Duration.ofSeconds(3));
   }
 
-  @ParameterizedTest @ValueSource(ints = {400_000, 3_000_000})
+  @ParameterizedTest
+  @ValueSource(ints = {400_000, 3_000_000})
   void concurrentDownloadsLeaveTheDiskReserve(int fileSize) throws IOException {
     long reserveBytes = 64 << 20;
     beta.getDisk().setUsableBytes(reserveBytes + 8_000_000);
