@@ -25,7 +25,7 @@ public interface DeviceApi {
    * @param downloadCount remote changes that are not in the working copy
    * @param fileCount paths with a live file or symbolic link
    * @param problems why the folder as a whole cannot make progress, and warnings
-   * @param blocked the first of the {@code blockedCount} paths that cannot be synced
+   * @param blocked the first of the {@code blockedCount} paths that cannot be synced, errors first
    * @param warnings the first of the {@code warningCount} paths whose treatment may be unintended
    */
   record FolderStatus(

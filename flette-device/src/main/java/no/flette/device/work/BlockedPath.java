@@ -11,6 +11,7 @@ public record BlockedPath(String path, String reason, Kind kind) {
     /** The file exists only on this device until the user decides otherwise. */
     WITHHELD,
     /** A version is missing because the disk is full. */
-    NO_SPACE
-  }
+    NO_SPACE;
+
+ public boolean isError() { return this != NOTICE; } }
 }

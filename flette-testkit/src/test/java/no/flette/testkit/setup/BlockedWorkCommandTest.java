@@ -34,6 +34,26 @@ class BlockedWorkCommandTest extends SharedGridTest {
     assertThat(grid.getRoot(GUEST, folder).resolve("Archive/new.txt")).hasContent("new");
   }
 
+  @Test
+  void errorAmongMoreThanOneHundredListedPathsIsNamedAndFails() throws IOException {
+    for (int index = 0; index < 120; index++) {
+      Files.writeString(ownerRoot.resolve("\u00e5" + index), "composed");
+      Files.writeString(ownerRoot.resolve("a\u030a" + index), "decomposed");
+    }
+    grid.syncDevices(OWNER);
+    assertThat(runAsOwner("health")).isZero();
+
+    Files.move(ownerRoot.resolve("plan.txt"), ownerRoot.resolve(".Flette"));
+    assertThat(runAsOwner("wait", "--until", "acknowledged", "--timeout", "60")).isOne();
+    assertThat(runAsOwner("health")).isOne();
+    assertThat(runAsOwner("folder", "leave", folder)).isOne();
+    assertThat(grid.runCommand(OWNER, "status")).contains("plan.txt");
+
+    Files.move(ownerRoot.resolve(".Flette"), ownerRoot.resolve("plan.txt"));
+    grid.syncDevices(OWNER);
+    assertThat(runAsOwner("health")).isZero();
+  }
+
   private int runAsOwner(String... arguments) throws IOException {
     return grid.tryRun(OWNER, arguments).exitCode();
   }
