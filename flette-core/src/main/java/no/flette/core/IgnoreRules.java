@@ -1,5 +1,15 @@
 package no.flette.core;
 
+import java.util.Optional;
+
+import java.util.Collections;
+
+import java.util.ArrayList;
+
+import java.util.List;
+
+import java.util.Set;
+
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -21,6 +31,7 @@ public final class IgnoreRules {
   private static final String OFFICE_LOCK_PREFIX = "~$";
   private static final String LIBREOFFICE_LOCK_PREFIX = ".~lock.";
   private static final int MAX_WORD_REPLACED_CHAR_COUNT = 2;
+ private static final Set<String> INDESIGN_EXTENSIONS = Set.of(".indd", ".indt", ".indb", ".indl", ".icml");
 
   /** An Office owner file has under 200 bytes, and an empty Office document has several KiB. */
   private static final int MAX_OFFICE_LOCK_BYTES = 1024;
@@ -97,31 +108,44 @@ public final class IgnoreRules {
     String document = PathKeys.normalizePath(documentName).toLowerCase(Locale.ROOT);
     String extension = PathKeys.getExtension(document);
     String stem = document.substring(0, document.length() - extension.length());
-    if (lock.equals(LIBREOFFICE_LOCK_PREFIX + document + "#")
+    return listExactLockNames(document).contains(lock)
         || isOfficeLockFor(lock, document, extension)
-        || isVimLockFor(lock, document)) {
-      return true;
-    }
-    return switch (extension) {
-      // AutoCAD
-      case ".dwg", ".dxf", ".dwt", ".dws" ->
-          lock.equals(stem + ".dwl") || lock.equals(stem + ".dwl2");
-      // Archicad
-      case ".pln" -> lock.equals(document + ".lck");
-      // Rhino
-      case ".3dm" ->
-          lock.equals(document + ".rhl")
-              || lock.equals(stem + ".rhl")
-              || lock.equals(stem + ".3dmrhl");
-      case ".indd", ".indt", ".indb", ".indl", ".icml" -> isInDesignLockFor(lock, stem);
-      default -> false;
-    };
+        || (INDESIGN_EXTENSIONS.contains(extension) && isInDesignLockFor(lock, stem));
   }
 
-  /** Vim writes ".NAME.swp", then ".swo" and ".swn". It does not double a leading dot. */
-  private static boolean isVimLockFor(String lock, String document) {
-    String prefix = (document.startsWith(".") ? "" : ".") + document + ".sw";
-    return lock.length() == prefix.length() + 1 && lock.startsWith(prefix);
+  /**
+   * Returns the lock names for {@code documentName} as applications spell them, or nothing if such
+   * a name has a random part. {@link #isLockFor} decides which of them apply.
+   */
+  public static Optional<List<String>> deriveLockNames(String documentName) {
+    if (INDESIGN_EXTENSIONS.contains(PathKeys.getExtension(documentName).toLowerCase(Locale.ROOT))) {
+      return Optional.empty();
+    }
+    List<String> names = listExactLockNames(documentName);
+    for (int count = 0; count <= MAX_WORD_REPLACED_CHAR_COUNT && count < documentName.length(); count++) {
+      names.add(OFFICE_LOCK_PREFIX + documentName.substring(count));
+    }
+    return Optional.of(names);
+  }
+
+  private static List<String> listExactLockNames(String document) {
+    String extension = PathKeys.getExtension(document);
+    String stem = document.substring(0, document.length() - extension.length());
+    List<String> names = new ArrayList<>();
+    switch (extension.toLowerCase(Locale.ROOT)) {
+      // AutoCAD
+      case ".dwg", ".dxf", ".dwt", ".dws" -> Collections.addAll(names, stem + ".dwl", stem + ".dwl2");
+      // Archicad
+      case ".pln" -> names.add(document + ".lck");
+      // Rhino
+      case ".3dm" -> Collections.addAll(names, document + ".rhl", stem + ".rhl", stem + ".3dmrhl");
+      default -> {}
+    }
+    names.add(LIBREOFFICE_LOCK_PREFIX + document + "#");
+    // Vim writes ".NAME.swp", then ".swo" and ".swn". It does not double a leading dot.
+    String vimPrefix = (document.startsWith(".") ? "" : ".") + document;
+    Collections.addAll(names, vimPrefix + ".swp", vimPrefix + ".swo", vimPrefix + ".swn");
+    return names;
   }
 
   /** Excel and PowerPoint prepend "~$". Word may overwrite the first characters with it. */

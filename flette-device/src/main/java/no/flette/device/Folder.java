@@ -1,5 +1,7 @@
 package no.flette.device;
 
+import no.flette.device.disk.LockNames;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -180,8 +182,7 @@ final class Folder implements Closeable {
             workingCopy,
             new FilterLoader(
                 environment.scheduler(), workingCopy.fileSystem(), index, content, selection),
-            privateArea,
-            writeAccess,
+            privateArea, new LockNames(environment.clock()), writeAccess,
             shared.grid().openLog(access.id()),
             content,
             new FolderTransfers(environment, workingCopy, privateArea, content),

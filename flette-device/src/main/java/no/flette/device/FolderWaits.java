@@ -62,7 +62,8 @@ record FolderWaits(
   private CompletableFuture<List<BlockedPath>> awaitUnblockedChanges() {
     CompletableFuture<Void> matched =
         recovered
-            .thenCompose(_ -> monitor.flushEvents())
+            .thenCompose(_ -> engine.queueDisplacedSaves())
+.thenCompose(_ -> monitor.flushEvents())
             .thenCompose(_ -> {
               context.filterLoader().retryRules();
               engine.retryChanges();

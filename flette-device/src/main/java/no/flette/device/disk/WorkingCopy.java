@@ -66,6 +66,14 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, RootMarker marker)
     return new Snapshot(stat, hash, false);
   }
 
+  /** Like {@link #takeSnapshot}, and racy if a later write could keep the modification time. */
+  public @Nullable Snapshot takeRacySnapshot(String diskPath) throws IOException {
+    long startMillis = clock.getWallMillis();
+    Snapshot snapshot = takeSnapshot(diskPath);
+    return snapshot != null && isRecent(snapshot.stat().modifiedNanos(), getTimestampTick(snapshot.stat()).plusMillis(clock.getWallMillis() - startMillis))
+        ? snapshot.markRacy() : snapshot;
+  }
+
   /** Copies a regular file's content to the new file {@code targetPath}. */
   public void copyFile(String sourcePath, String targetPath) throws IOException {
     try (FileHandle source = fileSystem.openYielding(sourcePath);

@@ -31,6 +31,7 @@ record EngineState(
     DeleteBurst deleteBurst,
     RestoreBurst restoreBurst,
     BlockedTargets blockedTargets,
+    RetainedFiles retainedFiles,
     Rebuild rebuild) {
   LocalState getLocalState(Entry entry) {
     LocalFile file = entry.local();

@@ -75,6 +75,11 @@ public final class FolderEngine {
     return new DisplacedFileRecovery(state);
   }
 
+  /** Completes when every earlier save through a descriptor of a displaced file is queued. */
+  public CompletableFuture<Void> queueDisplacedSaves() {
+    return state.retainedFiles().queueSaves();
+  }
+
   public LocalState getLocalState(Entry entry) {
     return state.getLocalState(entry);
   }

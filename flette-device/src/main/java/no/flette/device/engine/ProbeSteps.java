@@ -1,5 +1,7 @@
 package no.flette.device.engine;
 
+import java.util.Optional;
+
 import java.io.IOException;
 import java.text.Normalizer;
 import java.util.ArrayList;
@@ -115,11 +117,10 @@ final class ProbeSteps {
     addProbe(
         task,
         () -> {
-          boolean isHeld =
-              hold.kind() == Outcome.Kind.NOT_EMPTY
-                  ? !OsMetadata.hasOnlyMetadata(fileSystem, filter, diskPath)
-                  : new OpenDocuments(fileSystem, filter).isOpen(diskPath);
-          return isHeld ? () -> task.install.recordOutcome(hold, context.getScheduler()) : release;
+          Optional<Outcome> current =
+ hold.kind() == Outcome.Kind.OPEN ? new OpenDocuments(fileSystem, filter, context.lockNames()).findHold(diskPath)
+ : OsMetadata.hasOnlyMetadata(fileSystem, filter, diskPath) ? Optional.empty() : Optional.of(hold);
+ return current.isPresent() ? () -> task.install.recordOutcome(current.get(), context.getScheduler()) : release;
         },
         release);
   }

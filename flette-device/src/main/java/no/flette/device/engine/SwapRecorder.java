@@ -126,15 +126,12 @@ final class SwapRecorder {
     if (displaced == null || previous == null) {
       return;
     }
-    if (!displaced.snapshot().hasContentOf(previous.snapshot())) {
-      state.addDisplacedSave(
-          task.path,
-          displaced.path(),
-          displaced.snapshot(),
-          previous.copy() == null ? previous.base() : DotSet.EMPTY);
-    } else if (!state.moves().offerFile(task, previous, displaced)) {
-      garbage.add(displaced.path());
-    }
+    DotSet base = previous.copy() == null ? previous.base() : DotSet.EMPTY;
+boolean isSave = !displaced.snapshot().hasContentOf(previous.snapshot());
+if (isSave) { state.addDisplacedSave(task.path, displaced.path(), displaced.snapshot(), base); }
+else if (state.moves().offerFile(task, previous, displaced)) { return; }
+if (displaced.mayBeOpen()) { state.retainedFiles().retainFile(task, displaced, base); }
+else if (!isSave) { garbage.add(displaced.path()); }
   }
 
   private void requestScans(PathTask task, Intent intent, SwapExecutor.Result result) {

@@ -135,7 +135,7 @@ final class SwapSteps {
             lane,
             retryCount ->
                 () ->
-                    new SwapExecutor(context.workingCopy(), filter)
+                    new SwapExecutor(context.workingCopy(), filter, context.lockNames())
                         .executeIntents(intents, conflictCopies, attempt + retryCount > 0))
         .thenCompose(results -> recordResults(lane, swaps, results, attempt));
   }

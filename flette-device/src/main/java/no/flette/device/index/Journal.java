@@ -88,6 +88,24 @@ public final class Journal {
         .toList();
   }
 
+  public void putRetained(RetainedFile file) {
+    putRow(Table.RETAINED_FILES.getKey(file.privatePath()), RowCodec.encodeRetained(file));
+  }
+
+  public void removeRetained(RetainedFile file) {
+    removeRow(Table.RETAINED_FILES.getKey(file.privatePath()));
+  }
+
+  public boolean isRetained(String privatePath) {
+    return store.getValue(Table.RETAINED_FILES.getKey(privatePath)) != null;
+  }
+
+  public List<RetainedFile> listRetained() {
+    return Table.RETAINED_FILES.scanAll(store).stream()
+        .map(row -> RowCodec.parseRow(() -> RowCodec.decodeRetained(row.value())))
+        .toList();
+  }
+
   public void putUnreadRoot(String path) {
     putRow(Table.UNREAD_ROOTS.getKey(path), new byte[0]);
   }

@@ -141,6 +141,23 @@ final class RowCodec {
         row.readNumber() == 0 ? null : WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes())));
   }
 
+  static byte[] encodeRetained(RetainedFile file) {
+    RowWriter row = new RowWriter();
+    row.writeText(file.path());
+    row.writeText(file.privatePath());
+    LocalFileRows.writeSnapshot(row, file.snapshot(), null);
+    row.writeBytes(WireTypes.toProto(file.base()).toByteArray());
+    row.writeNumber(file.displacedMillis());
+    row.writeNumber(file.isBulk() ? 1 : 0);
+    return row.toBytes();
+  }
+
+  static RetainedFile decodeRetained(byte[] bytes) throws IOException {
+    RowReader row = new RowReader(bytes);
+    return new RetainedFile(row.readText(), row.readText(), LocalFileRows.readSnapshot(row, null),
+        WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes())), row.readNumber(), row.readNumber() != 0);
+  }
+
   private static @Nullable String toNullIfEmpty(String text) {
     return text.isEmpty() ? null : text;
   }

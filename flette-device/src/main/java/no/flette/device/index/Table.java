@@ -29,6 +29,7 @@ enum Table {
   SIGNED_COMMITS('l'),
   VERIFICATION('K'),
   SPOOL('s'),
+  RETAINED_FILES('h'),
   BLOCKED_ENTRIES('z'),
   UNREAD_ROOTS('u');
 

@@ -1,5 +1,11 @@
 package no.flette.device.install;
 
+import no.flette.device.disk.LockNames;
+
+import no.flette.platform.fs.WriterState;
+
+import java.util.Optional;
+
 import java.io.IOException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
@@ -45,8 +51,12 @@ public final class SwapExecutor {
     }
   }
 
-  /** A file that was moved out of the working copy. */
-  public record Displaced(String path, Snapshot snapshot) {}
+  /**
+   * A file that was moved out of the working copy.
+   *
+   * @param mayBeOpen whether the operating system cannot rule out a writer
+   */
+  public record Displaced(String path, Snapshot snapshot, boolean mayBeOpen) {}
 
   /**
    * A conflict copy beside the main file. If the user has removed it, the main file as it is now is
@@ -63,11 +73,11 @@ public final class SwapExecutor {
   private final OpenDocuments openDocuments;
   private final Set<String> directoriesToSync = new LinkedHashSet<>();
 
-  public SwapExecutor(WorkingCopy workingCopy, PathFilter filter) {
+  public SwapExecutor(WorkingCopy workingCopy, PathFilter filter, LockNames lockNames) {
     this.filter = filter;
     this.workingCopy = workingCopy;
     this.fileSystem = workingCopy.fileSystem();
-    this.openDocuments = new OpenDocuments(fileSystem, filter);
+    this.openDocuments = new OpenDocuments(fileSystem, filter, lockNames);
   }
 
   /**
@@ -116,9 +126,9 @@ public final class SwapExecutor {
           return new Result(Outcome.of(Kind.CHANGED));
         }
       }
-      Kind failure = findFailedPrecondition(intent);
+      Outcome failure = findFailedPrecondition(intent);
       if (failure != null) {
-        return new Result(Outcome.of(failure));
+        return new Result(failure);
       }
       if (isRebase(intent)) {
         return new Result(Outcome.of(Kind.APPLIED), updateDirectory(intent), null);
@@ -145,7 +155,7 @@ public final class SwapExecutor {
   }
 
   /** A new path needs no check, because the rename and mkdir never replace anything. */
-  private @Nullable Kind findFailedPrecondition(Intent intent) throws IOException {
+  private @Nullable Outcome findFailedPrecondition(Intent intent) throws IOException {
     LocalFile previous = intent.previous();
     if (previous == null) {
       return null;
@@ -155,12 +165,10 @@ public final class SwapExecutor {
     if (stat == null
         || !expected.matchesStat(stat)
         || WorkingCopy.findTypeProblem(stat).isPresent()) {
-      return Kind.CHANGED;
-    }
-    if (expected.isFile() && !isRebase(intent) && openDocuments.isOpen(intent.diskPath())) {
-      return Kind.OPEN;
-    }
-    return hasContent(intent.diskPath(), stat, expected) ? null : Kind.CHANGED;
+      return Outcome.of(Kind.CHANGED); }
+Optional<Outcome> hold = expected.isFile() && !isRebase(intent) ? openDocuments.findHold(intent.diskPath()) : Optional.empty();
+if (hold.isPresent()) { return hold.get(); }
+    return hasContent(intent.diskPath(), stat, expected) ? null : Outcome.of(Kind.CHANGED);
   }
 
   /** Reads the entry only if its {@code stat}, which matches {@code expected}, proves nothing. */
@@ -308,13 +316,13 @@ public final class SwapExecutor {
     if (stat == null) {
       return null;
     }
-    if (stat.type() == FileStat.Type.FILE && fileSystem.isOpenForWriting(path)) {
+    WriterState writers = stat.type() == FileStat.Type.FILE ? fileSystem.probeWriters(path) : WriterState.CLOSED;
+if (writers == WriterState.OPEN) {
       // The intent stays, and a later attempt publishes the finished save as a concurrent edit.
       throw new IOException(intent.diskPath() + " was opened for writing during its replacement");
     }
     if (stat.type() == FileStat.Type.SYMLINK || stat.type() == FileStat.Type.FILE) {
-      Snapshot snapshot = workingCopy.takeSnapshot(path);
-      return snapshot == null ? null : new Displaced(path, snapshot);
+      Snapshot snapshot = workingCopy.takeRacySnapshot(path); return snapshot == null ? null : new Displaced(path, snapshot, writers == WriterState.UNKNOWN);
     }
     String directory = PathKeys.getParent(intent.diskPath());
     directory = isDirectory(fileSystem.statPath(directory)) ? directory : "";

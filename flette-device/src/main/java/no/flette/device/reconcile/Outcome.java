@@ -13,7 +13,7 @@ public record Outcome(Kind kind, String reason) {
     OBSOLETE,
     /** The disk does not hold what the index says. */
     CHANGED,
-    /** An application has the document open. */
+    /** An application has the document open. The reason is the name of its lock file, if any. */
     OPEN,
     /** The directory holds files that are not synced. */
     NOT_EMPTY,
@@ -52,7 +52,7 @@ public record Outcome(Kind kind, String reason) {
   public String describeFailure() {
     return switch (kind) {
       case UNAVAILABLE -> "the download is waiting for the servers: " + reason;
-      case OPEN -> "the file is open on this device; it is updated when it is closed";
+      case OPEN -> "the file is open on this device; it is updated when it is closed" + (reason.isEmpty() ? "" : " or its lock file '" + reason + "' is deleted");
       default -> reason.isEmpty() ? "the file on disk is in use or keeps changing" : reason;
     };
   }

@@ -70,7 +70,8 @@ public final class Scanner {
       hasCapacity = startBatch(Lane.BULK);
     }
     if (!scans.hasBulkBatch()) {
-      firstScanEnded.complete(null);
+      context.lockNames().markScanned();
+firstScanEnded.complete(null);
     }
   }
 

@@ -1,5 +1,7 @@
 package no.flette.device.scan;
 
+import no.flette.device.disk.LockNames;
+
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,11 +22,13 @@ import no.flette.platform.fs.DirectoryEntry;
  * What applications' side files in the working copy reveal. Each listing replaces its directory's.
  */
 public final class SideFileState {
-  private final Consumer<List<String>> onOpenPathsChange;
+  private final LockNames lockNames;
+private final Consumer<List<String>> onOpenPathsChange;
   private final Map<String, List<String>> openPathsByDirectory = new TreeMap<>();
   private final NavigableSet<String> worksharingDirectories = new TreeSet<>();
 
-  SideFileState(Consumer<List<String>> onOpenPathsChange) {
+  SideFileState(LockNames lockNames, Consumer<List<String>> onOpenPathsChange) {
+this.lockNames = lockNames;
     this.onOpenPathsChange = onOpenPathsChange;
   }
 
@@ -43,15 +47,17 @@ public final class SideFileState {
 
   void updateDirectory(PathFilter filter, String directory, List<DirectoryEntry> entries) {
     Predicate<String> isLock = name -> filter.isLockFile(PathKeys.joinPath(directory, name));
-    List<String> lockNames = entries.stream().map(DirectoryEntry::name).filter(isLock).toList();
+    List<DirectoryEntry> locks = entries.stream().filter(entry -> isLock.test(entry.name())).toList();
+lockNames.setNames(directory, locks.stream().map(DirectoryEntry::name).toList());
+List<String> activeNames = locks.stream().filter(lock -> lock.stat() == null || !lockNames.isStale(lock.stat())).map(DirectoryEntry::name).toList();
     List<String> openPaths =
-        lockNames.isEmpty()
+        activeNames.isEmpty()
             ? List.of()
             : entries.stream()
                 .map(DirectoryEntry::name)
                 .filter(name ->
                     !isLock.test(name)
-                        && lockNames.stream()
+                        && activeNames.stream()
                             .anyMatch(lockName -> IgnoreRules.isLockFor(lockName, name)))
                 .map(name -> PathKeys.joinPath(directory, PathKeys.normalizePath(name)))
                 .toList();

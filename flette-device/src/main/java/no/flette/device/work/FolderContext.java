@@ -1,5 +1,7 @@
 package no.flette.device.work;
 
+import no.flette.device.disk.LockNames;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +35,7 @@ public record FolderContext(
     WorkingCopy workingCopy,
     FilterLoader filterLoader,
     PrivateArea privateArea,
+    LockNames lockNames,
     WriteAccess writeAccess,
     FolderLog log,
     FolderContent content,

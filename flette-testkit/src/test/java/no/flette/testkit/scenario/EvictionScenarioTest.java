@@ -102,7 +102,7 @@ class EvictionScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = false)
+  @ValueSource(booleans = {false, true})
   void saveToAFileThatWasOpenDuringItsExclusionIsPublished(boolean areWritersUnknown)
       throws IOException {
     alpha.getDisk().setWritersUnknown(areWritersUnknown);

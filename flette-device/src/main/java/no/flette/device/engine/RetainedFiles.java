@@ -1,0 +1,179 @@
+package no.flette.device.engine;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.DotSet;
+import no.flette.core.Version;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.RetainedFile;
+import no.flette.device.index.Snapshot;
+import no.flette.device.install.SwapExecutor;
+import no.flette.device.publish.Draft;
+import no.flette.device.publish.Spool;
+import no.flette.device.reconcile.RetentionBudget;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the displaced files whose writers the operating system cannot report, and publishes each
+ * save through a remaining descriptor as a concurrent version (I8). See journal/open-files.md.
+ */
+final class RetainedFiles {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
+
+  /** The state of {@code file} on disk; null if it is absent. */
+  private record Observation(RetainedFile file, @Nullable Snapshot current) {}
+
+  private record Poll(List<Observation> observations, long usableBytes) {}
+
+  private final FolderContext context;
+  private final PathTable table;
+  private final Spool spool;
+  private final Map<String, RetainedFile> filesByPrivatePath = new LinkedHashMap<>();
+  private boolean isPollScheduled;
+
+  RetainedFiles(FolderContext context, PathTable table, Spool spool) {
+    this.context = context;
+    this.table = table;
+    this.spool = spool;
+    for (RetainedFile file : context.index().getJournal().listRetained()) {
+      filesByPrivatePath.put(file.privatePath(), file);
+    }
+    schedulePoll();
+  }
+
+  void retainFile(PathTask task, SwapExecutor.Displaced displaced, DotSet base) {
+    putFile(
+        new RetainedFile(
+            task.path,
+            displaced.path(),
+            displaced.snapshot(),
+            base,
+            context.environment().clock().getWallMillis(),
+            task.lane == Lane.BULK));
+    schedulePoll();
+  }
+
+  /** Makes the merged version of {@code draft} the base of its retained file's next save. */
+  void recordPublication(Draft draft) {
+    Snapshot published = draft.snapshot();
+    RetainedFile file =
+        draft.spooled() == null ? null : filesByPrivatePath.get(draft.spooled().spoolPath());
+    if (file != null && published != null) {
+      putFile(
+          file.withState(
+              published,
+              DotSet.ofDots(
+                  context.index().getEntry(draft.path()).getLive().stream()
+                      .filter(version -> published.hasContentOf(version.item()))
+                      .filter(version -> version.author().equals(context.deviceName()))
+                      .map(Version::dot)
+                      .toList())));
+    }
+  }
+
+  /** Completes when every save made before the call is queued. */
+  CompletableFuture<Void> queueSaves() {
+    return pollFiles(Set.of());
+  }
+
+  /** Skips the spooled files, because the spool reads their newest state when it publishes them. */
+  private void schedulePoll() {
+    if (isPollScheduled || filesByPrivatePath.isEmpty()) {
+      return;
+    }
+    isPollScheduled = true;
+    context
+        .getScheduler()
+        .scheduleTask(
+            POLL_INTERVAL,
+            () ->
+                context.getScheduler().observeFuture(pollFiles(spool.listDisplacedFiles()), _ -> {
+                  isPollScheduled = false;
+                  schedulePoll();
+                }));
+  }
+
+  private CompletableFuture<Void> pollFiles(Set<String> skippedPaths) {
+    List<RetainedFile> files =
+        filesByPrivatePath.values().stream()
+            .filter(file -> !skippedPaths.contains(file.privatePath()))
+            .toList();
+    return files.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : context.retryOnWorker(Lane.INTERACTIVE, _ -> () -> readFiles(files)).thenAccept(this::applyPoll);
+  }
+
+  private Poll readFiles(List<RetainedFile> files) throws IOException {
+    List<Observation> observations = new ArrayList<>();
+    context.workingCopy().verifyRoot();
+    for (RetainedFile file : files) {
+      try {
+        FileStat stat = context.getFileSystem().statPath(file.privatePath());
+        observations.add(
+            new Observation(
+                file,
+                stat != null && file.snapshot().isCurrent(stat)
+                    ? file.snapshot()
+                    : context.workingCopy().takeRacySnapshot(file.privatePath())));
+      } catch (IOException e) {
+        LoggerFactory.getLogger(RetainedFiles.class)
+            .warn("cannot read {}, which was displaced from {}", file.privatePath(), file.path(), e);
+      }
+    }
+    context.workingCopy().verifyRoot();
+    return new Poll(observations, context.getFileSystem().getUsableBytes());
+  }
+
+  private void applyPoll(Poll poll) {
+    List<RetainedFile> unchanged = new ArrayList<>();
+    Set<String> spooledPaths = spool.listDisplacedFiles();
+    for (Observation observation : poll.observations()) {
+      // A concurrent poll or a seal may have updated the row since the read began.
+      RetainedFile file = filesByPrivatePath.get(observation.file().privatePath());
+      Snapshot current = observation.current();
+      if (file == null) {
+        continue; }
+ if (current == null) {
+        removeFile(file);
+      } else if (!current.equals(observation.file().snapshot())) {
+        recordState(file, current);
+      } else if (!spooledPaths.contains(file.privatePath())) {
+        unchanged.add(file);
+      }
+    }
+    List<RetainedFile> expired =
+        RetentionBudget.listExpired(
+            unchanged, poll.usableBytes(), context.environment().clock().getWallMillis());
+    expired.forEach(this::removeFile);
+    context.discardAfterSync(expired.stream().map(RetainedFile::privatePath).toList());
+  }
+
+  private void recordState(RetainedFile file, Snapshot current) {
+    putFile(file.withState(current, file.base()));
+    if (!current.hasContentOf(file.snapshot())) {
+      spool.addDisplaced(file.path(), file.privatePath(), current, file.base());
+      table.requestRead(file.path(), Lane.INTERACTIVE, Generations.OLDEST);
+    }
+  }
+
+  private void putFile(RetainedFile file) {
+    filesByPrivatePath.put(file.privatePath(), file);
+    context.index().getJournal().putRetained(file);
+  }
+
+  private void removeFile(RetainedFile file) {
+    filesByPrivatePath.remove(file.privatePath());
+    context.index().getJournal().removeRetained(file);
+  }
+}

@@ -1,0 +1,26 @@
+package no.flette.device.index;
+
+import no.flette.core.DotSet;
+
+/**
+ * A file that an install has displaced from {@code path}, and that a process may still have open.
+ *
+ * @param snapshot its last state that is published or spooled
+ * @param base the dots that a later state replaces
+ * @param isBulk whether it was displaced in the bulk lane
+ */
+public record RetainedFile(
+    String path,
+    String privatePath,
+    Snapshot snapshot,
+    DotSet base,
+    long displacedMillis,
+    boolean isBulk) {
+  public RetainedFile withState(Snapshot newSnapshot, DotSet newBase) {
+    return new RetainedFile(path, privatePath, newSnapshot, newBase, displacedMillis, isBulk);
+  }
+
+  public long getSize() {
+    return snapshot.stat().size();
+  }
+}
