@@ -1,16 +1,11 @@
 package no.flette.core;
 
-import java.util.Optional;
-
-import java.util.Collections;
-
 import java.util.ArrayList;
-
+import java.util.Collections;
 import java.util.List;
-
-import java.util.Set;
-
 import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** The names that are not synced by default. All rules ignore letter case. */
@@ -31,7 +26,8 @@ public final class IgnoreRules {
   private static final String OFFICE_LOCK_PREFIX = "~$";
   private static final String LIBREOFFICE_LOCK_PREFIX = ".~lock.";
   private static final int MAX_WORD_REPLACED_CHAR_COUNT = 2;
- private static final Set<String> INDESIGN_EXTENSIONS = Set.of(".indd", ".indt", ".indb", ".indl", ".icml");
+  private static final Set<String> INDESIGN_EXTENSIONS =
+      Set.of(".indd", ".indt", ".indb", ".indl", ".icml");
 
   /** An Office owner file has under 200 bytes, and an empty Office document has several KiB. */
   private static final int MAX_OFFICE_LOCK_BYTES = 1024;
@@ -118,11 +114,14 @@ public final class IgnoreRules {
    * a name has a random part. {@link #isLockFor} decides which of them apply.
    */
   public static Optional<List<String>> deriveLockNames(String documentName) {
-    if (INDESIGN_EXTENSIONS.contains(PathKeys.getExtension(documentName).toLowerCase(Locale.ROOT))) {
+    if (INDESIGN_EXTENSIONS.contains(
+        PathKeys.getExtension(documentName).toLowerCase(Locale.ROOT))) {
       return Optional.empty();
     }
     List<String> names = listExactLockNames(documentName);
-    for (int count = 0; count <= MAX_WORD_REPLACED_CHAR_COUNT && count < documentName.length(); count++) {
+    for (int count = 0;
+        count <= MAX_WORD_REPLACED_CHAR_COUNT && count < documentName.length();
+        count++) {
       names.add(OFFICE_LOCK_PREFIX + documentName.substring(count));
     }
     return Optional.of(names);
@@ -134,7 +133,8 @@ public final class IgnoreRules {
     List<String> names = new ArrayList<>();
     switch (extension.toLowerCase(Locale.ROOT)) {
       // AutoCAD
-      case ".dwg", ".dxf", ".dwt", ".dws" -> Collections.addAll(names, stem + ".dwl", stem + ".dwl2");
+      case ".dwg", ".dxf", ".dwt", ".dws" ->
+          Collections.addAll(names, stem + ".dwl", stem + ".dwl2");
       // Archicad
       case ".pln" -> names.add(document + ".lck");
       // Rhino

@@ -1,7 +1,5 @@
 package no.flette.device;
 
-import no.flette.device.disk.LockNames;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -10,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import no.flette.core.PathKeys;
+import no.flette.device.disk.LockNames;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.filter.FilterLoader;
@@ -182,7 +181,9 @@ final class Folder implements Closeable {
             workingCopy,
             new FilterLoader(
                 environment.scheduler(), workingCopy.fileSystem(), index, content, selection),
-            privateArea, new LockNames(environment.clock()), writeAccess,
+            privateArea,
+            new LockNames(environment.clock()),
+            writeAccess,
             shared.grid().openLog(access.id()),
             content,
             new FolderTransfers(environment, workingCopy, privateArea, content),

@@ -62,7 +62,12 @@ final class FolderStatusReporter {
                 orphans.getProblem())
             .flatMap(Optional::stream)
             .toList();
-    List<BlockedPath> blocked = Stream.concat(streamBlocked().filter(path -> path.kind().isError()), streamBlocked().filter(path -> !path.kind().isError())).limit(MAX_REPORTED_PATH_COUNT).toList();
+    List<BlockedPath> blocked =
+        Stream.concat(
+                streamBlocked().filter(path -> path.kind().isError()),
+                streamBlocked().filter(path -> !path.kind().isError()))
+            .limit(MAX_REPORTED_PATH_COUNT)
+            .toList();
     long blockedCount = detector.getProblems().countBlocked() + engine.getBlockedCount();
     return new DeviceApi.FolderStatus(
         Math.max(engine.getQueuedCount(), index.getCount(Counter.UNPUBLISHED) - blockedCount),

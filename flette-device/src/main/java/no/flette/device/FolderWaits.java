@@ -63,7 +63,7 @@ record FolderWaits(
     CompletableFuture<Void> matched =
         recovered
             .thenCompose(_ -> engine.queueDisplacedSaves())
-.thenCompose(_ -> monitor.flushEvents())
+            .thenCompose(_ -> monitor.flushEvents())
             .thenCompose(_ -> {
               context.filterLoader().retryRules();
               engine.retryChanges();

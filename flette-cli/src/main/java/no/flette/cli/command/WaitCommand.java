@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
     description = {
       "Wait until local changes are saved, or until the device is up to date.",
       "Exits with code 1 if an error blocks a local change, or if 'synced' finds the disk full."
- + " Open, ignored and unsyncable files are only listed. The daemon may restart meanwhile."
+          + " Open, ignored and unsyncable files are only listed. The daemon may restart meanwhile."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class WaitCommand extends HomeCommand {

@@ -54,7 +54,9 @@ public final class NodeReports {
         if (!folder.problems().isEmpty()) {
           report.addProblem("folder %s has a problem; see 'flette status'".formatted(name));
         } else if (folder.blocked().stream().anyMatch(path -> path.kind().isError())) {
- report.addProblem("folder %s has paths that an error blocks; see 'flette status'".formatted(name)); }
+          report.addProblem(
+              "folder %s has paths that an error blocks; see 'flette status'".formatted(name));
+        }
       });
     }
     return report;

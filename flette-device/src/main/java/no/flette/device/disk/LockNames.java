@@ -29,7 +29,8 @@ public final class LockNames {
   /** Returns names that may have been deleted since, or nothing before the first scan has ended. */
   public Optional<List<String>> findNames(String diskDirectory) {
     return isScanned
-        ? Optional.of(namesByDirectory.getOrDefault(PathKeys.normalizePath(diskDirectory), List.of()))
+        ? Optional.of(
+            namesByDirectory.getOrDefault(PathKeys.normalizePath(diskDirectory), List.of()))
         : Optional.empty();
   }
 

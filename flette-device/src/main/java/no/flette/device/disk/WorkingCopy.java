@@ -70,8 +70,12 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, RootMarker marker)
   public @Nullable Snapshot takeRacySnapshot(String diskPath) throws IOException {
     long startMillis = clock.getWallMillis();
     Snapshot snapshot = takeSnapshot(diskPath);
-    return snapshot != null && isRecent(snapshot.stat().modifiedNanos(), getTimestampTick(snapshot.stat()).plusMillis(clock.getWallMillis() - startMillis))
-        ? snapshot.markRacy() : snapshot;
+    return snapshot != null
+            && isRecent(
+                snapshot.stat().modifiedNanos(),
+                getTimestampTick(snapshot.stat()).plusMillis(clock.getWallMillis() - startMillis))
+        ? snapshot.markRacy()
+        : snapshot;
   }
 
   /** Copies a regular file's content to the new file {@code targetPath}. */

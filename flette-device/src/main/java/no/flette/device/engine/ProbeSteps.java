@@ -1,7 +1,5 @@
 package no.flette.device.engine;
 
-import java.util.Optional;
-
 import java.io.IOException;
 import java.text.Normalizer;
 import java.util.ArrayList;
@@ -9,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.OsMetadata;
@@ -118,9 +117,14 @@ final class ProbeSteps {
         task,
         () -> {
           Optional<Outcome> current =
- hold.kind() == Outcome.Kind.OPEN ? new OpenDocuments(fileSystem, filter, context.lockNames()).findHold(diskPath)
- : OsMetadata.hasOnlyMetadata(fileSystem, filter, diskPath) ? Optional.empty() : Optional.of(hold);
- return current.isPresent() ? () -> task.install.recordOutcome(current.get(), context.getScheduler()) : release;
+              hold.kind() == Outcome.Kind.OPEN
+                  ? new OpenDocuments(fileSystem, filter, context.lockNames()).findHold(diskPath)
+                  : OsMetadata.hasOnlyMetadata(fileSystem, filter, diskPath)
+                      ? Optional.empty()
+                      : Optional.of(hold);
+          return current.isPresent()
+              ? () -> task.install.recordOutcome(current.get(), context.getScheduler())
+              : release;
         },
         release);
   }

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
 import no.flette.core.Version;
-import no.flette.device.index.LocalFile;
 import no.flette.device.index.RetainedFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.install.SwapExecutor;
@@ -98,10 +97,14 @@ final class RetainedFiles {
         .scheduleTask(
             POLL_INTERVAL,
             () ->
-                context.getScheduler().observeFuture(pollFiles(spool.listDisplacedFiles()), _ -> {
-                  isPollScheduled = false;
-                  schedulePoll();
-                }));
+                context
+                    .getScheduler()
+                    .observeFuture(
+                        pollFiles(spool.listDisplacedFiles()),
+                        _ -> {
+                          isPollScheduled = false;
+                          schedulePoll();
+                        }));
   }
 
   private CompletableFuture<Void> pollFiles(Set<String> skippedPaths) {
@@ -111,7 +114,9 @@ final class RetainedFiles {
             .toList();
     return files.isEmpty()
         ? CompletableFuture.completedFuture(null)
-        : context.retryOnWorker(Lane.INTERACTIVE, _ -> () -> readFiles(files)).thenAccept(this::applyPoll);
+        : context
+            .retryOnWorker(Lane.INTERACTIVE, _ -> () -> readFiles(files))
+            .thenAccept(this::applyPoll);
   }
 
   private Poll readFiles(List<RetainedFile> files) throws IOException {
@@ -128,7 +133,8 @@ final class RetainedFiles {
                     : context.workingCopy().takeRacySnapshot(file.privatePath())));
       } catch (IOException e) {
         LoggerFactory.getLogger(RetainedFiles.class)
-            .warn("cannot read {}, which was displaced from {}", file.privatePath(), file.path(), e);
+            .warn(
+                "cannot read {}, which was displaced from {}", file.privatePath(), file.path(), e);
       }
     }
     context.workingCopy().verifyRoot();
@@ -143,8 +149,9 @@ final class RetainedFiles {
       RetainedFile file = filesByPrivatePath.get(observation.file().privatePath());
       Snapshot current = observation.current();
       if (file == null) {
-        continue; }
- if (current == null) {
+        continue;
+      }
+      if (current == null) {
         removeFile(file);
       } else if (!current.equals(observation.file().snapshot())) {
         recordState(file, current);

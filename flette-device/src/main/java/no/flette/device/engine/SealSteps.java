@@ -108,7 +108,7 @@ final class SealSteps {
     }
     if (spooled != null) {
       state.spool().removeFromQueue(spooled);
- state.retainedFiles().recordPublication(draft);
+      state.retainedFiles().recordPublication(draft);
     }
     table.setRow(task, file);
     state.endChange(task);

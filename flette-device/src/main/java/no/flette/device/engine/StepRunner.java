@@ -65,7 +65,7 @@ final class StepRunner {
             new DeleteBurst(),
             new RestoreBurst(context.environment().clock()),
             new BlockedTargets(context.index().getJournal()),
- new RetainedFiles(context, table, spool),
+            new RetainedFiles(context, table, spool),
             rebuild);
     this.sweep = new IndexSweep(state);
     this.reads = new ReadSteps(state);
@@ -212,8 +212,11 @@ final class StepRunner {
 
   private void startWait(PathTask task, Step.Wait wait) {
     // Errors have capacity of their own, so that paths that are only listed cannot hide them all.
-boolean isError = task.install.hasFailed(Outcome.Kind.NO_SPACE) || (wait.blockage() != null && wait.blockage().kind().isError());
-if (table.getCounts().getCount(TaskCounts.Group.FAILED) >= MAX_FAILED_TASK_COUNT * (isError ? 2 : 1)
+    boolean isError =
+        task.install.hasFailed(Outcome.Kind.NO_SPACE)
+            || (wait.blockage() != null && wait.blockage().kind().isError());
+    if (table.getCounts().getCount(TaskCounts.Group.FAILED)
+            >= MAX_FAILED_TASK_COUNT * (isError ? 2 : 1)
         && canPostpone(task, wait)) {
       if (task.change == null) {
         sweep.requestLaterSweep(task.installGeneration);

@@ -127,11 +127,17 @@ final class SwapRecorder {
       return;
     }
     DotSet base = previous.copy() == null ? previous.base() : DotSet.EMPTY;
-boolean isSave = !displaced.snapshot().hasContentOf(previous.snapshot());
-if (isSave) { state.addDisplacedSave(task.path, displaced.path(), displaced.snapshot(), base); }
-else if (state.moves().offerFile(task, previous, displaced)) { return; }
-if (displaced.mayBeOpen()) { state.retainedFiles().retainFile(task, displaced, base); }
-else if (!isSave) { garbage.add(displaced.path()); }
+    boolean isSave = !displaced.snapshot().hasContentOf(previous.snapshot());
+    if (isSave) {
+      state.addDisplacedSave(task.path, displaced.path(), displaced.snapshot(), base);
+    } else if (state.moves().offerFile(task, previous, displaced)) {
+      return;
+    }
+    if (displaced.mayBeOpen()) {
+      state.retainedFiles().retainFile(task, displaced, base);
+    } else if (!isSave) {
+      garbage.add(displaced.path());
+    }
   }
 
   private void requestScans(PathTask task, Intent intent, SwapExecutor.Result result) {

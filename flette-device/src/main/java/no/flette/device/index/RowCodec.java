@@ -154,8 +154,13 @@ final class RowCodec {
 
   static RetainedFile decodeRetained(byte[] bytes) throws IOException {
     RowReader row = new RowReader(bytes);
-    return new RetainedFile(row.readText(), row.readText(), LocalFileRows.readSnapshot(row, null),
-        WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes())), row.readNumber(), row.readNumber() != 0);
+    return new RetainedFile(
+        row.readText(),
+        row.readText(),
+        LocalFileRows.readSnapshot(row, null),
+        WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes())),
+        row.readNumber(),
+        row.readNumber() != 0);
   }
 
   private static @Nullable String toNullIfEmpty(String text) {

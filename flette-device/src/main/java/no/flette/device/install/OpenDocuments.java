@@ -57,7 +57,9 @@ public final class OpenDocuments {
     return Optional.empty();
   }
 
-  /** The derived names cover a lock that is newer than the last event; scans add other spellings. */
+  /**
+   * The derived names cover a lock that is newer than the last event; scans add other spellings.
+   */
   private List<String> listCandidates(String directory, String name) throws IOException {
     Optional<List<String>> scanned = lockNames.findNames(directory);
     Optional<List<String>> derived = IgnoreRules.deriveLockNames(name);

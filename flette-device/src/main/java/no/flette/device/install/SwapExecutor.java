@@ -1,11 +1,5 @@
 package no.flette.device.install;
 
-import no.flette.device.disk.LockNames;
-
-import no.flette.platform.fs.WriterState;
-
-import java.util.Optional;
-
 import java.io.IOException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
@@ -15,10 +9,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.DisplacedName;
 import no.flette.device.disk.InstallAccess;
+import no.flette.device.disk.LockNames;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
@@ -29,6 +25,7 @@ import no.flette.device.reconcile.Outcome;
 import no.flette.device.reconcile.Outcome.Kind;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.WriterState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -165,9 +162,15 @@ public final class SwapExecutor {
     if (stat == null
         || !expected.matchesStat(stat)
         || WorkingCopy.findTypeProblem(stat).isPresent()) {
-      return Outcome.of(Kind.CHANGED); }
-Optional<Outcome> hold = expected.isFile() && !isRebase(intent) ? openDocuments.findHold(intent.diskPath()) : Optional.empty();
-if (hold.isPresent()) { return hold.get(); }
+      return Outcome.of(Kind.CHANGED);
+    }
+    Optional<Outcome> hold =
+        expected.isFile() && !isRebase(intent)
+            ? openDocuments.findHold(intent.diskPath())
+            : Optional.empty();
+    if (hold.isPresent()) {
+      return hold.get();
+    }
     return hasContent(intent.diskPath(), stat, expected) ? null : Outcome.of(Kind.CHANGED);
   }
 
@@ -316,13 +319,17 @@ if (hold.isPresent()) { return hold.get(); }
     if (stat == null) {
       return null;
     }
-    WriterState writers = stat.type() == FileStat.Type.FILE ? fileSystem.probeWriters(path) : WriterState.CLOSED;
-if (writers == WriterState.OPEN) {
+    WriterState writers =
+        stat.type() == FileStat.Type.FILE ? fileSystem.probeWriters(path) : WriterState.CLOSED;
+    if (writers == WriterState.OPEN) {
       // The intent stays, and a later attempt publishes the finished save as a concurrent edit.
       throw new IOException(intent.diskPath() + " was opened for writing during its replacement");
     }
     if (stat.type() == FileStat.Type.SYMLINK || stat.type() == FileStat.Type.FILE) {
-      Snapshot snapshot = workingCopy.takeRacySnapshot(path); return snapshot == null ? null : new Displaced(path, snapshot, writers == WriterState.UNKNOWN);
+      Snapshot snapshot = workingCopy.takeRacySnapshot(path);
+      return snapshot == null
+          ? null
+          : new Displaced(path, snapshot, writers == WriterState.UNKNOWN);
     }
     String directory = PathKeys.getParent(intent.diskPath());
     directory = isDirectory(fileSystem.statPath(directory)) ? directory : "";

@@ -139,7 +139,11 @@ public final class Spool {
       fileCount--;
       context.index().getJournal().removeSpooled(file);
     }
-    context.discardAfterSync(files.stream().map(SpooledFile::spoolPath).filter(path -> !context.index().getJournal().isRetained(path)).toList());
+    context.discardAfterSync(
+        files.stream()
+            .map(SpooledFile::spoolPath)
+            .filter(path -> !context.index().getJournal().isRetained(path))
+            .toList());
   }
 
   /** Copies the save that {@code capture} describes, if it is new and the budget allows. */

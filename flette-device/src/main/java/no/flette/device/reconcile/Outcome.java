@@ -52,7 +52,9 @@ public record Outcome(Kind kind, String reason) {
   public String describeFailure() {
     return switch (kind) {
       case UNAVAILABLE -> "the download is waiting for the servers: " + reason;
-      case OPEN -> "the file is open on this device; it is updated when it is closed" + (reason.isEmpty() ? "" : " or its lock file '" + reason + "' is deleted");
+      case OPEN ->
+          "the file is open on this device; it is updated when it is closed"
+              + (reason.isEmpty() ? "" : " or its lock file '" + reason + "' is deleted");
       default -> reason.isEmpty() ? "the file on disk is in use or keeps changing" : reason;
     };
   }

@@ -152,7 +152,7 @@ public final class ChangeMonitor implements Closeable {
     }
     engine.reportActivity(PathKeys.getParent(path));
     if (SideFileState.isSideFile(context.filter(), path)) {
-context.lockNames().addName(PathKeys.getParent(path), PathKeys.getName(diskPath));
+      context.lockNames().addName(PathKeys.getParent(path), PathKeys.getName(diskPath));
       scans.scanDirectory(PathKeys.getParent(path), Lane.BULK, context.getGeneration());
     }
     SaveTrace.EVENT.recordStage(context, path);

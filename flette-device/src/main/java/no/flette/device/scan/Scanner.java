@@ -71,7 +71,7 @@ public final class Scanner {
     }
     if (!scans.hasBulkBatch()) {
       context.lockNames().markScanned();
-firstScanEnded.complete(null);
+      firstScanEnded.complete(null);
     }
   }
 

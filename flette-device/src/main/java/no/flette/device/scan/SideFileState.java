@@ -1,7 +1,5 @@
 package no.flette.device.scan;
 
-import no.flette.device.disk.LockNames;
-
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -14,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import no.flette.core.IgnoreRules;
 import no.flette.core.PathKeys;
+import no.flette.device.disk.LockNames;
 import no.flette.device.filter.PathFilter;
 import no.flette.grid.client.OpenNotices;
 import no.flette.platform.fs.DirectoryEntry;
@@ -23,12 +22,12 @@ import no.flette.platform.fs.DirectoryEntry;
  */
 public final class SideFileState {
   private final LockNames lockNames;
-private final Consumer<List<String>> onOpenPathsChange;
+  private final Consumer<List<String>> onOpenPathsChange;
   private final Map<String, List<String>> openPathsByDirectory = new TreeMap<>();
   private final NavigableSet<String> worksharingDirectories = new TreeSet<>();
 
   SideFileState(LockNames lockNames, Consumer<List<String>> onOpenPathsChange) {
-this.lockNames = lockNames;
+    this.lockNames = lockNames;
     this.onOpenPathsChange = onOpenPathsChange;
   }
 
@@ -47,9 +46,14 @@ this.lockNames = lockNames;
 
   void updateDirectory(PathFilter filter, String directory, List<DirectoryEntry> entries) {
     Predicate<String> isLock = name -> filter.isLockFile(PathKeys.joinPath(directory, name));
-    List<DirectoryEntry> locks = entries.stream().filter(entry -> isLock.test(entry.name())).toList();
-lockNames.setNames(directory, locks.stream().map(DirectoryEntry::name).toList());
-List<String> activeNames = locks.stream().filter(lock -> lock.stat() == null || !lockNames.isStale(lock.stat())).map(DirectoryEntry::name).toList();
+    List<DirectoryEntry> locks =
+        entries.stream().filter(entry -> isLock.test(entry.name())).toList();
+    lockNames.setNames(directory, locks.stream().map(DirectoryEntry::name).toList());
+    List<String> activeNames =
+        locks.stream()
+            .filter(lock -> lock.stat() == null || !lockNames.isStale(lock.stat()))
+            .map(DirectoryEntry::name)
+            .toList();
     List<String> openPaths =
         activeNames.isEmpty()
             ? List.of()

@@ -13,5 +13,8 @@ public record BlockedPath(String path, String reason, Kind kind) {
     /** A version is missing because the disk is full. */
     NO_SPACE;
 
- public boolean isError() { return this != NOTICE; } }
+    public boolean isError() {
+      return this != NOTICE;
+    }
+  }
 }

@@ -19,24 +19,33 @@ class RetentionBudgetTest {
     for (int index = 1; index <= RetentionBudget.MAX_FILE_COUNT; index++) {
       files.add(createFile(10, index, true));
     }
-    assertThat(RetentionBudget.listExpired(files, Long.MAX_VALUE, 5000)).containsExactly(files.get(1));
+    assertThat(RetentionBudget.listExpired(files, Long.MAX_VALUE, 5000))
+        .containsExactly(files.get(1));
   }
 
   @Test
   void oversizedFileExpiresAlone() {
     RetainedFile oversized = createFile(500, 1, false);
-    assertThat(RetentionBudget.listExpired(List.of(SAVED, oversized), 1000, 2)).containsExactly(oversized);
+    assertThat(RetentionBudget.listExpired(List.of(SAVED, oversized), 1000, 2))
+        .containsExactly(oversized);
   }
 
   @Test
   void fileExpiresAfterTheMaximumAge() {
     long maxMillis = RetentionBudget.MAX_AGE.toMillis();
     assertThat(RetentionBudget.listExpired(List.of(SAVED), 1000, maxMillis)).isEmpty();
-    assertThat(RetentionBudget.listExpired(List.of(SAVED), 1000, maxMillis + 1)).containsExactly(SAVED);
+    assertThat(RetentionBudget.listExpired(List.of(SAVED), 1000, maxMillis + 1))
+        .containsExactly(SAVED);
   }
 
   private static RetainedFile createFile(long size, long displacedMillis, boolean isBulk) {
     FileStat stat = new FileStat(FileStat.Type.FILE, size, 0, 0, 0, false, false);
-    return new RetainedFile("plan.dwg", "private-" + displacedMillis, new Snapshot(stat, Snapshot.DIRECTORY_HASH, false), DotSet.EMPTY, displacedMillis, isBulk);
+    return new RetainedFile(
+        "plan.dwg",
+        "private-" + displacedMillis,
+        new Snapshot(stat, Snapshot.DIRECTORY_HASH, false),
+        DotSet.EMPTY,
+        displacedMillis,
+        isBulk);
   }
 }

@@ -1,22 +1,18 @@
 package no.flette.testkit.scenario;
 
-import no.flette.simulation.WatcherFaults;
-
-import no.flette.simulation.OperationHook.Operation;
-
-import java.time.Duration;
-
-import java.util.ArrayList;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.simulation.OperationHook.Operation;
+import no.flette.simulation.WatcherFaults;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,7 +135,8 @@ class OpenFileScenarioTest extends BaseScenarioTest {
   void lockFileWithoutAnEventHoldsItsDocument(String path, String lockPath) throws IOException {
     writeAndSync(alpha, path, "original");
     runFor(5);
-    beta.getDisk().setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 1, Integer.MAX_VALUE));
+    beta.getDisk()
+        .setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 1, Integer.MAX_VALUE));
     beta.writeText(lockPath, "lock");
     alpha.writeText(path, "second");
     waitUntil(() -> containsText(beta, "second"));
@@ -152,13 +149,16 @@ class OpenFileScenarioTest extends BaseScenarioTest {
     writeAndSync(beta, "SITE.DWL", "lock");
     runFor(5);
     List<String> listedPaths = new ArrayList<>();
-    beta.getNode().setOperationHook((operation, _, path) -> {
-      if (operation == Operation.LIST) {
-        listedPaths.add(path);
-      }
-    });
+    beta.getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == Operation.LIST) {
+            listedPaths.add(path);
+          }
+        });
     writeFiles(alpha, Map.of(PATH, "second", "site.dwg", "second"));
-    assertThat(beta.readAllTexts()).containsEntry(PATH, "second").containsEntry("site.dwg", "original");
+    assertThat(beta.readAllTexts())
+        .containsEntry(PATH, "second")
+        .containsEntry("site.dwg", "original");
     assertThat(listedPaths).doesNotContain("");
   }
 
