@@ -25,7 +25,7 @@ A record names a dot, so it needs no ordering with the acknowledgement. If the c
 in the knowledge after the barrier, and the file is published. If it is in the knowledge and not live, it is dead by the same
 rule as with an intact index. The first design hashed the inode and the change time too. They are not needed once a record is
 withdrawn when its file leaves, and without them the log also works in a restored backup. The modification time stays, so
-that saving the same bytes again counts as an edit.
+that saving the same bytes again counts as an edit. It was [removed later](restores.md).
 
 A log that lacks a withdrawal is the dangerous state. It is therefore deleted after a write error, ignored after any damage,
 and rewritten if its size differs from the one that the index recorded after the last sync.

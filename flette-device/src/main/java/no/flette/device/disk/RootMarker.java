@@ -184,9 +184,9 @@ public final class RootMarker {
     }
     return cached != null
             && cached.inode() == stat.inode()
-            && cached.changeNanos() == stat.changeNanos()
+            && cached.changeNanos() == stat.changeNanos() && cached.modifiedNanos() == stat.modifiedNanos()
         ? cached
-        : new RootIdentity(stat.inode(), stat.changeNanos(), fileSystem.readBirthNanos(path));
+        : new RootIdentity(stat.inode(), stat.changeNanos(), fileSystem.readBirthNanos(path), stat.modifiedNanos());
   }
 
   private static String getIdentityPath(FolderId folderId) {

@@ -37,7 +37,7 @@ public final class IndexMetadata {
         var identity = metadata.getRootIdentity();
         rootIdentity =
             new RootIdentity(
-                identity.getInode(), identity.getChangeNanos(), identity.getBirthNanos());
+                identity.getInode(), identity.getChangeNanos(), identity.getBirthNanos(), identity.getModifiedNanos());
       }
       isRebuilding = metadata.getIsRebuilding();
       isHashing = metadata.getIsHashing();
@@ -146,7 +146,7 @@ public final class IndexMetadata {
           RootIdentityProto.newBuilder()
               .setInode(rootIdentity.inode())
               .setChangeNanos(rootIdentity.changeNanos())
-              .setBirthNanos(rootIdentity.birthNanos()));
+              .setBirthNanos(rootIdentity.birthNanos()).setModifiedNanos(rootIdentity.modifiedNanos()));
     }
     COUNTERS.forEach(counter -> metadata.putCounters(counter.name(), getCount(counter)));
     store.putValue(Table.METADATA.getStartKey(), metadata.build().toByteArray());

@@ -1,13 +1,18 @@
 package no.flette.device.index;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RootIdentityTest {
-  @ParameterizedTest
-  @CsvSource({
+  @Test
+  void overwriteInPlaceWithoutTimestampsIsACopy() {
+    assertThat(new RootIdentity(1, 9, 3, 9).isCopyOf(new RootIdentity(1, 2, 3, 4))).isTrue();
+  }
+
+  @ParameterizedTest @CsvSource({
     "unchanged, 3, 1, 2, 3, false",
     "remount that renumbers inodes, 3, 9, 2, 3, false",
     "remount without a birth time, 0, 9, 2, 0, false",
@@ -24,8 +29,8 @@ class RootIdentityTest {
       long birthNanos,
       boolean isCopy) {
     assertThat(
-            new RootIdentity(inode, changeNanos, birthNanos)
-                .isCopyOf(new RootIdentity(1, 2, originalBirthNanos)))
+            new RootIdentity(inode, changeNanos, birthNanos, 4)
+                .isCopyOf(new RootIdentity(1, 2, originalBirthNanos, 4)))
         .as(event)
         .isEqualTo(isCopy);
   }

@@ -1,5 +1,7 @@
 package no.flette.platform.fs;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.lang.ref.Cleaner;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -14,17 +16,22 @@ final class LinuxFileHandle implements FileHandle {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
   private static final long UTIME_OMIT = (1L << 30) - 2;
 
-  private final LinuxRoot root;
+  /** Closes the files of a node that was stopped within its process, as the JDK does its own. */
+ private static final Cleaner CLEANER = Cleaner.create();
+
+ private final LinuxRoot root;
   private final Descriptor file;
 
   /** Keeps close from releasing the descriptor number for reuse while an operation uses it. */
   private final StampedLock closeLock = new StampedLock();
 
-  private boolean isClosed;
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+ private final Cleaner.Cleanable cleanup;
 
   LinuxFileHandle(LinuxRoot root, Descriptor file) {
     this.root = root;
     this.file = file;
+ this.cleanup = CLEANER.register(this, createCleanup(file, isClosed));
   }
 
   @Override
@@ -134,8 +141,8 @@ final class LinuxFileHandle implements FileHandle {
   public void close() throws IOException {
     long stamp = closeLock.writeLock();
     try {
-      if (!isClosed) {
-        isClosed = true;
+      if (!isClosed.getAndSet(true)) {
+ cleanup.clean();
         file.close();
       }
     } finally {
@@ -143,9 +150,17 @@ final class LinuxFileHandle implements FileHandle {
     }
   }
 
+  private static Runnable createCleanup(Descriptor file, AtomicBoolean isClosed) {
+    return () -> {
+      if (!isClosed.getAndSet(true)) {
+        Syscall.CLOSE.invoke(file.number());
+      }
+    };
+  }
+
   private long lockOpenFile() throws IOException {
     long stamp = closeLock.readLock();
-    if (isClosed) {
+    if (isClosed.get()) {
       closeLock.unlockRead(stamp);
       throw new FileSystemException(file.path(), null, "the file is closed");
     }

@@ -11,7 +11,6 @@ final class PendingChecks {
           "RACES",
           "race .*rm-copies.*",
           "TOUCH_FILE",
-          "restored backup",
           "CHANGE_SELECTION",
           "rule /d/",
           "REMOVE_ROOT",
