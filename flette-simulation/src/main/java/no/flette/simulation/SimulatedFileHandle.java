@@ -54,7 +54,8 @@ final class SimulatedFileHandle implements FileHandle {
     requireWritable();
     if (size > inode.data.getSize()) {
       writeBytes(size - 1, ByteBuffer.allocate(1));
-    } else if (size < inode.data.getSize()) {
+    } else {
+      // Like O_TRUNC, this updates the timestamps even if the size stays the same.
       tree.usableBytes += inode.data.getSize() - size;
       inode.data.resizeFile((int) size);
       recordWrite();
