@@ -20,12 +20,13 @@ The name and the identity of a second file are used together. For the identity, 
 it and ext4 reuses it, and the change time alone because `chmod -R` sets it. A false alarm undoes offline deletes, so the birth time
 decides where there is one.
 
-A rotation takes three fsyncs, but no save or install waits for it. Accepting the next name in advance would save one. It was
-rejected because every backup of the index would then accept one later state. After a burst of four, rotations are a second apart,
-so a rollback by less than that can go unnoticed.
+The first design let the index accept two names and renamed in the background, once a second. In the simulator, an index that was
+restored from 0.1 s before an install still matched, and the installed conflict copy was published as a new file. Now each commit
+raises the highest accepted generation, and the worker that syncs the index renames the marker before anything acts on the commit.
+That costs a save one rename and no fsync. Only the lowest accepted generation needs a durable rename, so it follows in the
+background. What remains is a snapshot from the last second before a crash, which looks like a power loss.
 
-The first version ignored the identity file's modification time. The simulator then failed 3 of 500 seeds, all restores without
-timestamps of a working copy and index of the same generation.
+The identity also has the modification time, because `cp -r` over the present tree keeps the inode and the birth time.
 
 The log of shown versions no longer hashes the modification time. With it, `cp -r` revived every file whose delete was older than
 the retention.

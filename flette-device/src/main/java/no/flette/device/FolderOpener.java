@@ -1,5 +1,6 @@
 package no.flette.device;
 
+import no.flette.device.disk.MarkerNames;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashSet;
@@ -100,7 +101,7 @@ final class FolderOpener {
     }
     boolean isKnown = !isRestored && !evidence.markerNames().isEmpty();
     String newName =
-        RootMarker.createName(
+        MarkerNames.createName(
             folder.id(),
             Stream.concat(evidence.markerNames().stream(), metadata.getRootMarkers().stream())
                 .toList(),

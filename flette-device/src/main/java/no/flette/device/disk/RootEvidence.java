@@ -18,12 +18,12 @@ public record RootEvidence(
   /**
    * Returns why this working copy and an index are from different moments, if they are.
    *
-   * @param expectedNames the marker names that the index accepts
+   * @param expectedNames the oldest and newest marker name that the index accepts
    * @param expectedIdentity null if the index has not recorded one yet
    */
   public Optional<String> findRestoreSign(
       List<String> expectedNames, @Nullable RootIdentity expectedIdentity) {
-    if (!expectedNames.containsAll(markerNames) || markerNames.size() > 1) {
+    if (markerNames.size() > 1 || !markerNames.stream().allMatch(name -> MarkerNames.isWithin(name, expectedNames))) {
       return Optional.of(
           "the root markers are " + markerNames + "; expected one of " + expectedNames);
     }

@@ -28,9 +28,7 @@ import org.jspecify.annotations.Nullable;
  * shows that the working copy is a copy. Thread-safe and blocking.
  */
 public final class RootMarker {
-  private static final String PREFIX = "root-";
-  private static final Pattern NAME =
-      Pattern.compile("root-v2-.+-(?<generation>[0-9a-f]{16})-[0-9a-f]{16}");
+  
 
   private final FileSystem fileSystem;
   private final FolderId folderId;
@@ -77,20 +75,7 @@ public final class RootMarker {
     identity = current;
   }
 
-  /** Returns a new name that sorts after all {@code previousNames}. */
-  public static String createName(
-      FolderId folderId, List<String> previousNames, RandomGenerator random) {
-    long generation =
-        previousNames.stream()
-            .map(NAME::matcher)
-            .filter(Matcher::matches)
-            .map(matcher -> matcher.group("generation"))
-            .filter(Objects::nonNull)
-            .mapToLong(HexFormat::fromHexDigitsToLong)
-            .max()
-            .orElse(0);
-    return "root-v2-%s-%016x-%016x".formatted(folderId, generation + 1, random.nextLong());
-  }
+  
 
   /** Fails if the root is unreadable or is the working copy of another folder only. */
   public static RootEvidence readEvidence(FileSystem fileSystem, FolderId folderId)
@@ -122,15 +107,16 @@ public final class RootMarker {
     }
   }
 
-  /** Durably gives the marker {@code newName}. May be repeated after a failure. */
-  public void renameMarker(String newName) throws IOException {
-    synchronized (this) {
-      verifyExclusively();
-      if (!name.equals(newName)) {
+  /** Gives the marker {@code newName}, unless it already has that or a later name. */
+  public synchronized void renameMarker(String newName) throws IOException {
+      if (name.compareTo(newName) < 0) {
         fileSystem.renamePath(getPath(name), getPath(newName));
         name = newName;
       }
-    }
+  }
+
+  /** Makes the current name durable. */
+  public void syncMarker() throws IOException {
     fileSystem.syncPaths(List.of(PathKeys.METADATA_DIRECTORY));
     // The sync skips a directory that was moved away meanwhile.
     verifyMarker();
@@ -157,10 +143,8 @@ public final class RootMarker {
     List<String> foreignNames = new ArrayList<>();
     if (identity != null || fileSystem.statPath(PathKeys.METADATA_DIRECTORY) != null) {
       for (String name : fileSystem.listNames(PathKeys.METADATA_DIRECTORY)) {
-        if (name.startsWith(PREFIX)) {
-          boolean isOwn =
-              name.startsWith("root-v2-" + folderId) || name.startsWith("root-v1-" + folderId);
-          (isOwn ? markerNames : foreignNames).add(name);
+        if (name.startsWith(MarkerNames.PREFIX)) {
+          (MarkerNames.belongsToFolder(name, folderId) ? markerNames : foreignNames).add(name);
         }
       }
     }

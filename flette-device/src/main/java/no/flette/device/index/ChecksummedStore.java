@@ -22,16 +22,18 @@ final class ChecksummedStore implements KeyValueStore {
 
   private final KeyValueStore store;
   private final Executor loop;
-  private Runnable writeObserver = () -> {};
+  private boolean hasNewWrites;
 
   ChecksummedStore(KeyValueStore store, Executor loop) {
     this.store = store;
     this.loop = loop;
   }
 
-  /** Reports each later write, except those of the metadata row. */
-  void setWriteObserver(Runnable observer) {
-    writeObserver = observer;
+  /** Returns whether a row other than the metadata was written since the last call. */
+  boolean pollWrites() {
+    boolean result = hasNewWrites;
+    hasNewWrites = false;
+    return result;
   }
 
   /** Stops the device, whose next start rebuilds the index. Returns the error. */
@@ -58,13 +60,13 @@ final class ChecksummedStore implements KeyValueStore {
   @Override
   public void putValue(byte[] key, byte[] value) {
     store.putValue(key, RowChecksums.appendChecksum(key, value));
-    reportWrite(key);
+    hasNewWrites |= !Arrays.equals(key, METADATA_KEY);
   }
 
   @Override
   public void deleteKey(byte[] key) {
     store.deleteKey(key);
-    reportWrite(key);
+    hasNewWrites = true;
   }
 
   @Override
@@ -97,11 +99,7 @@ final class ChecksummedStore implements KeyValueStore {
     store.close();
   }
 
-  private void reportWrite(byte[] key) {
-    if (!Arrays.equals(key, METADATA_KEY)) {
-      writeObserver.run();
-    }
-  }
+  
 
   private <T extends @Nullable Object> T readStore(Supplier<T> read) {
     try {

@@ -50,7 +50,8 @@ public final class FolderIndex implements FolderState, Closeable {
   private BiConsumer<Entry, Entry> localObserver = (_, _) -> {};
   private @Nullable IndexView view;
   private CompletableFuture<Void> checkpointMerged = new CompletableFuture<>();
-  private Consumer<CommittedSegment> segmentObserver = _ -> {};
+  private Runnable commitObserver = () -> {};
+ private Consumer<CommittedSegment> segmentObserver = _ -> {};
 
   public FolderIndex(Scheduler scheduler, KeyValueStore backingStore, SharedBudget cacheBudget)
       throws IOException {
@@ -88,9 +89,9 @@ public final class FolderIndex implements FolderState, Closeable {
     current.forEach(entries::addToCache);
   }
 
-  /** Reports each later write to the store, except those of the {@link IndexMetadata}. */
-  public void setWriteObserver(Runnable observer) {
-    store.setWriteObserver(observer);
+  /** Runs {@code observer} within each later commit that changes more than the metadata. */
+  public void setCommitObserver(Runnable observer) {
+    commitObserver = observer;
   }
 
   /** Restarts the device in a later task, and rebuilds this index. Queued saves are kept. */
@@ -424,6 +425,9 @@ public final class FolderIndex implements FolderState, Closeable {
   private void flushChanges() {
     entries.flushEntries();
     digests.flushDeltas();
-    metadata.writeRow();
+    if (store.pollWrites()) {
+ commitObserver.run();
+ }
+ metadata.writeRow();
   }
 }

@@ -1,5 +1,6 @@
 package no.flette.device.index;
 
+import java.util.function.Supplier;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +23,8 @@ public final class Transactions {
   private final KeyValueStore store;
   private final Runnable beforeCommit;
   private final Runnable onIdle;
-  private boolean isDirty;
+  private Supplier<Runnable> syncEpilogues = () -> () -> {};
+ private boolean isDirty;
   private @Nullable UncheckedIOException failure;
   private Scheduler.@Nullable Timer timer;
 
@@ -36,7 +38,16 @@ public final class Transactions {
   /** Makes all writes so far durable. Call it only when the index is consistent. */
   public CompletableFuture<Void> syncStore(Lane lane) {
     commitTransaction();
-    return Workers.runAction(scheduler, lane, store::syncCommits);
+    Runnable epilogue = syncEpilogues.get();
+    return Workers.runAction(scheduler, lane, () -> {
+      store.syncCommits();
+      epilogue.run();
+    });
+  }
+
+  /** Each later sync gets a task from {@code supplier}, which its worker runs after the fsync. */
+  public void setSyncEpilogues(Supplier<Runnable> supplier) {
+    syncEpilogues = supplier;
   }
 
   void markDirty() {

@@ -1,5 +1,8 @@
 package no.flette.device.recovery;
 
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import no.flette.device.disk.MarkerNames;
 import java.time.Duration;
 import java.util.List;
 import no.flette.device.disk.RootMarker;
@@ -11,16 +14,18 @@ import no.flette.platform.Scheduler;
 import no.flette.platform.Workers;
 
 /**
- * Renames the {@link RootMarker} after the index changes, so that older copies of either no longer
- * match the other. No save or install waits for it.
+ * Renames the {@link RootMarker} as the index changes, so that older copies of either no longer
+ * match the other.
  *
- * <p>The index durably accepts both names before the rename, and drops the old one only once the
- * rename is durable. So no crash or power loss looks like a restore.
+ * <p>The index accepts a range of names. Each commit raises the upper bound, and the marker follows
+ * once that commit is durable, before anything acts on it. The lower bound follows in the
+ * background, once the rename is durable. So no crash or power loss looks like a restore, and no
+ * save waits for another fsync.
  */
 public final class MarkerRotation {
   private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** After an idle period, this many rotations start without delay. */
+  /** After an idle period, this many syncs start without delay. */
   private static final int BURST_COUNT = 4;
 
   /** Outdates a backup that read the files before the last change, and the marker after it. */
@@ -45,7 +50,11 @@ public final class MarkerRotation {
   }
 
   public void startRotations() {
-    index.setWriteObserver(this::requestRotation);
+    index.setCommitObserver(this::raiseUpperBound);
+    index.getTransactions().setSyncEpilogues(() -> {
+      String name = getUpperBound();
+      return () -> tryRename(name);
+    });
     scheduleIdleRotation();
   }
 
@@ -53,16 +62,34 @@ public final class MarkerRotation {
     scheduler.scheduleTask(
         IDLE_INTERVAL,
         () -> {
-          requestRotation();
-          scheduleIdleRotation();
+          raiseUpperBound();
+ scheduleIdleRotation();
         });
   }
 
-  private void requestRotation() {
+  private String getUpperBound() {
+    return index.getMetadata().getRootMarkers().getLast();
+  }
+
+  private void raiseUpperBound() {
+    String lowerBound = index.getMetadata().getRootMarkers().getFirst();
+    index.getMetadata().setRootMarkers(List.of(lowerBound, MarkerNames.getNextName(getUpperBound())));
+    requestSync();
+  }
+
+  private void tryRename(String name) {
+    try {
+      marker.renameMarker(name);
+    } catch (IOException _) {
+      // The index must stay writable without its root. syncMarker repeats the rename.
+    }
+  }
+
+  private void requestSync() {
     isRequested = true;
     if (!isRunning) {
       isRunning = true;
-      scheduleAttempt(this::acceptNewName);
+      scheduleAttempt(this::raiseLowerBound);
     }
   }
 
@@ -73,31 +100,35 @@ public final class MarkerRotation {
     scheduler.scheduleTask(Duration.ofNanos(Math.max(0, earliestStartNanos - nowNanos)), attempt);
   }
 
-  private void acceptNewName() {
-    List<String> names = index.getMetadata().getRootMarkers();
-    String newName = RootMarker.createName(folderId, names, environment.random());
-    storeNames(List.of(names.getFirst(), newName), () -> renameMarker(newName));
+  private void raiseLowerBound() {
+    CompletableFuture<Void> synced = syncIndex();
+    String name = getUpperBound();
     isRequested = false;
+    scheduler.observeFuture(synced, _ -> syncMarker(name));
   }
 
-  private void renameMarker(String newName) {
+  private void syncMarker(String name) {
     scheduler.observeFuture(
-        Workers.runAction(scheduler, Lane.INTERACTIVE, () -> marker.renameMarker(newName)),
-        _ -> storeNames(List.of(newName), this::finishRotation),
+        Workers.runAction(scheduler, Lane.INTERACTIVE, () -> {
+          marker.renameMarker(name);
+          marker.syncMarker();
+        }),
+        _ -> {
+          index.getMetadata().setRootMarkers(List.of(name, getUpperBound()));
+          scheduler.observeFuture(syncIndex(), _ -> finishSync());
+        },
         // The folder's scans report a missing root or a failing disk.
-        _ -> scheduleAttempt(() -> renameMarker(newName)));
+        _ -> scheduleAttempt(() -> syncMarker(name)));
   }
 
-  private void finishRotation() {
+  private void finishSync() {
     isRunning = false;
     if (isRequested) {
-      requestRotation();
+      requestSync();
     }
   }
 
-  private void storeNames(List<String> names, Runnable onDurable) {
-    index.getMetadata().setRootMarkers(names);
-    scheduler.observeFuture(
-        index.getTransactions().syncStore(Lane.INTERACTIVE), _ -> onDurable.run());
+  private CompletableFuture<Void> syncIndex() {
+    return index.getTransactions().syncStore(Lane.INTERACTIVE);
   }
 }

@@ -91,6 +91,16 @@ class BackupScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void stateFromJustBeforeAnInstallRevivesNothing() throws IOException {
+    for (int index = 0; index < 10; index++) {
+      writeAndSync(alpha, "new", "burst " + index);
+    }
+    nodeImage = beta.getNode().takeSnapshot();
+    writeAndSync(alpha, "new", "last");
+    restoredStateRevivesNothing(false);
+  }
+
+  @Test
   void backupThatReadTheFilesBeforeTheMarkerRevertsNothing() throws IOException {
     beta.getNode().crashNode();
     backup.keySet().removeIf(BackupScenarioTest::isPrivate);
