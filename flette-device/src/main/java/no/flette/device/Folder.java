@@ -85,7 +85,7 @@ final class Folder implements Closeable {
         new FolderOpener(shared.environment(), root, access, index)
             .openWorkingCopy(reason -> problem = reason),
         this::startSync,
-        this::retryOpen);
+        error -> retryLater(error, this::openFolder));
   }
 
   /** Completes when the root is verified and the folder is running. */
@@ -163,9 +163,9 @@ final class Folder implements Closeable {
             .orElse(status);
   }
 
-  private void retryOpen(IOException error) {
+  private void retryLater(IOException error, Runnable step) {
     problem = Errors.describeError(error);
-    shared.environment().scheduler().scheduleTask(OPEN_RETRY_DELAY, this::openFolder);
+    shared.environment().scheduler().scheduleTask(OPEN_RETRY_DELAY, step);
   }
 
   private void startSync(WorkingCopy workingCopy) {
@@ -198,7 +198,7 @@ final class Folder implements Closeable {
               shared.uploadSlots(),
               shared.downloadSlots());
     } catch (IOException e) {
-      retryOpen(e);
+      retryLater(e, () -> startSync(workingCopy));
       return;
     }
     history =

@@ -1,6 +1,5 @@
 package no.flette.device;
 
-import no.flette.device.disk.MarkerNames;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.HashSet;
@@ -13,6 +12,7 @@ import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.DisplacedName;
+import no.flette.device.disk.MarkerNames;
 import no.flette.device.disk.Orphans;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.RestoredBackupException;
@@ -143,7 +143,7 @@ final class FolderOpener {
           RootMarker marker = workingCopy.marker();
           metadata.setRootMarkers(List.of(newName));
           metadata.setRootIdentity(marker.getIdentity());
-          new MarkerRotation(environment, folder.id(), index, marker).startRotations();
+          new MarkerRotation(environment, index, marker).startRotations();
           return workingCopy;
         });
   }

@@ -13,7 +13,6 @@ import no.flette.cli.api.ApiMessages.Empty;
 import no.flette.cli.api.ApiMessages.WaitResult;
 import no.flette.cli.api.LocalApiClient.UnavailableException;
 import no.flette.cli.home.DaemonInfo;
-import no.flette.cli.home.DiskSpace;
 import no.flette.cli.home.Home;
 import no.flette.cli.home.HomeLock;
 import no.flette.cli.home.Json;
@@ -137,17 +136,12 @@ public final class DeviceClient {
     return reached.stream().findFirst();
   }
 
-  /**
-   * Sends a request to any route. A daemon that is starting gets time, unless it waits for disk
-   * space.
-   */
+  /** Sends a request to any route. A daemon that is starting gets time. */
   public <T> T sendRequest(
       String method, String path, Map<String, String> parameters, Class<T> responseType)
       throws IOException {
     new Deadline(RESPONSE_TIMEOUT)
-        .pollUntil(() ->
-            HomeLock.findDaemon(home).map(DaemonInfo::isReady).orElse(true)
-                || DiskSpace.isDiskFull(home));
+        .pollUntil(() -> HomeLock.findDaemon(home).map(DaemonInfo::isReady).orElse(true));
     return findApi().sendRequest(method, path, parameters, RESPONSE_TIMEOUT, responseType);
   }
 

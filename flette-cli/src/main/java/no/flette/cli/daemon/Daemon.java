@@ -138,9 +138,9 @@ public final class Daemon implements Closeable {
         throw error;
       }
     }
- run = new NodeRun(this::haltUnlessRecoverable);
- // Closes the files of abandoned transfers, which would keep their disk space.
- System.gc();
+    run = new NodeRun(this::haltUnlessRecoverable);
+    // Closes the files of abandoned transfers, which would keep their disk space.
+    System.gc();
   }
 
   private Optional<Node.Loader> findRecovery(Throwable failure) throws IOException {

@@ -23,7 +23,8 @@ public record RootEvidence(
    */
   public Optional<String> findRestoreSign(
       List<String> expectedNames, @Nullable RootIdentity expectedIdentity) {
-    if (markerNames.size() > 1 || !markerNames.stream().allMatch(name -> MarkerNames.isWithin(name, expectedNames))) {
+    if (markerNames.size() > 1
+        || !markerNames.stream().allMatch(name -> MarkerNames.isWithin(name, expectedNames))) {
       return Optional.of(
           "the root markers are " + markerNames + "; expected one of " + expectedNames);
     }

@@ -3,14 +3,9 @@ package no.flette.device.disk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import no.flette.core.PathKeys;
 import no.flette.device.index.RootIdentity;
 import no.flette.grid.FolderId;
@@ -28,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * shows that the working copy is a copy. Thread-safe and blocking.
  */
 public final class RootMarker {
-  
 
   private final FileSystem fileSystem;
   private final FolderId folderId;
@@ -75,8 +69,6 @@ public final class RootMarker {
     identity = current;
   }
 
-  
-
   /** Fails if the root is unreadable or is the working copy of another folder only. */
   public static RootEvidence readEvidence(FileSystem fileSystem, FolderId folderId)
       throws IOException {
@@ -109,10 +101,10 @@ public final class RootMarker {
 
   /** Gives the marker {@code newName}, unless it already has that or a later name. */
   public synchronized void renameMarker(String newName) throws IOException {
-      if (name.compareTo(newName) < 0) {
-        fileSystem.renamePath(getPath(name), getPath(newName));
-        name = newName;
-      }
+    if (name.compareTo(newName) < 0) {
+      fileSystem.renamePath(getPath(name), getPath(newName));
+      name = newName;
+    }
   }
 
   /** Makes the current name durable. */
@@ -168,9 +160,14 @@ public final class RootMarker {
     }
     return cached != null
             && cached.inode() == stat.inode()
-            && cached.changeNanos() == stat.changeNanos() && cached.modifiedNanos() == stat.modifiedNanos()
+            && cached.changeNanos() == stat.changeNanos()
+            && cached.modifiedNanos() == stat.modifiedNanos()
         ? cached
-        : new RootIdentity(stat.inode(), stat.changeNanos(), fileSystem.readBirthNanos(path), stat.modifiedNanos());
+        : new RootIdentity(
+            stat.inode(),
+            stat.changeNanos(),
+            fileSystem.readBirthNanos(path),
+            stat.modifiedNanos());
   }
 
   private static String getIdentityPath(FolderId folderId) {

@@ -99,8 +99,6 @@ final class ChecksummedStore implements KeyValueStore {
     store.close();
   }
 
-  
-
   private <T extends @Nullable Object> T readStore(Supplier<T> read) {
     try {
       return read.get();

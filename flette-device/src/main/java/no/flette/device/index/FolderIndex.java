@@ -51,7 +51,7 @@ public final class FolderIndex implements FolderState, Closeable {
   private @Nullable IndexView view;
   private CompletableFuture<Void> checkpointMerged = new CompletableFuture<>();
   private Runnable commitObserver = () -> {};
- private Consumer<CommittedSegment> segmentObserver = _ -> {};
+  private Consumer<CommittedSegment> segmentObserver = _ -> {};
 
   public FolderIndex(Scheduler scheduler, KeyValueStore backingStore, SharedBudget cacheBudget)
       throws IOException {
@@ -426,8 +426,8 @@ public final class FolderIndex implements FolderState, Closeable {
     entries.flushEntries();
     digests.flushDeltas();
     if (store.pollWrites()) {
- commitObserver.run();
- }
- metadata.writeRow();
+      commitObserver.run();
+    }
+    metadata.writeRow();
   }
 }

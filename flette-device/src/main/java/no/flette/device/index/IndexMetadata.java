@@ -37,7 +37,10 @@ public final class IndexMetadata {
         var identity = metadata.getRootIdentity();
         rootIdentity =
             new RootIdentity(
-                identity.getInode(), identity.getChangeNanos(), identity.getBirthNanos(), identity.getModifiedNanos());
+                identity.getInode(),
+                identity.getChangeNanos(),
+                identity.getBirthNanos(),
+                identity.getModifiedNanos());
       }
       isRebuilding = metadata.getIsRebuilding();
       isHashing = metadata.getIsHashing();
@@ -146,7 +149,8 @@ public final class IndexMetadata {
           RootIdentityProto.newBuilder()
               .setInode(rootIdentity.inode())
               .setChangeNanos(rootIdentity.changeNanos())
-              .setBirthNanos(rootIdentity.birthNanos()).setModifiedNanos(rootIdentity.modifiedNanos()));
+              .setBirthNanos(rootIdentity.birthNanos())
+              .setModifiedNanos(rootIdentity.modifiedNanos()));
     }
     COUNTERS.forEach(counter -> metadata.putCounters(counter.name(), getCount(counter)));
     store.putValue(Table.METADATA.getStartKey(), metadata.build().toByteArray());

@@ -1,6 +1,8 @@
 package no.flette.device.index;
 
-/** The attributes of a file in {@code .flette} that no copy keeps together. Each is 0 if unknown. */
+/**
+ * The attributes of a file in {@code .flette} that no copy keeps together. Each is 0 if unknown.
+ */
 public record RootIdentity(long inode, long changeNanos, long birthNanos, long modifiedNanos) {
   /**
    * A remount can renumber inodes, chmod sets the change time, and a copy can get the inode of a
@@ -8,9 +10,9 @@ public record RootIdentity(long inode, long changeNanos, long birthNanos, long m
    */
   public boolean isCopyOf(RootIdentity original) {
     if (modifiedNanos != original.modifiedNanos) {
- return true;
- }
- if (birthNanos == 0 || original.birthNanos == 0) {
+      return true;
+    }
+    if (birthNanos == 0 || original.birthNanos == 0) {
       return changeNanos != original.changeNanos;
     }
     return birthNanos != original.birthNanos

@@ -1,9 +1,9 @@
 package no.flette.device.index;
 
-import java.util.function.Supplier;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.Workers;
@@ -24,7 +24,7 @@ public final class Transactions {
   private final Runnable beforeCommit;
   private final Runnable onIdle;
   private Supplier<Runnable> syncEpilogues = () -> () -> {};
- private boolean isDirty;
+  private boolean isDirty;
   private @Nullable UncheckedIOException failure;
   private Scheduler.@Nullable Timer timer;
 
@@ -39,10 +39,13 @@ public final class Transactions {
   public CompletableFuture<Void> syncStore(Lane lane) {
     commitTransaction();
     Runnable epilogue = syncEpilogues.get();
-    return Workers.runAction(scheduler, lane, () -> {
-      store.syncCommits();
-      epilogue.run();
-    });
+    return Workers.runAction(
+        scheduler,
+        lane,
+        () -> {
+          store.syncCommits();
+          epilogue.run();
+        });
   }
 
   /** Each later sync gets a task from {@code supplier}, which its worker runs after the fsync. */

@@ -1,13 +1,12 @@
 package no.flette.device.recovery;
 
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
-import no.flette.device.disk.MarkerNames;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import no.flette.device.disk.MarkerNames;
 import no.flette.device.disk.RootMarker;
 import no.flette.device.index.FolderIndex;
-import no.flette.grid.FolderId;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -33,28 +32,27 @@ public final class MarkerRotation {
 
   private final Environment environment;
   private final Scheduler scheduler;
-  private final FolderId folderId;
   private final FolderIndex index;
   private final RootMarker marker;
   private long earliestStartNanos = Long.MIN_VALUE;
   private boolean isRequested;
   private boolean isRunning;
 
-  public MarkerRotation(
-      Environment environment, FolderId folderId, FolderIndex index, RootMarker marker) {
+  public MarkerRotation(Environment environment, FolderIndex index, RootMarker marker) {
     this.environment = environment;
     this.scheduler = environment.scheduler();
-    this.folderId = folderId;
     this.index = index;
     this.marker = marker;
   }
 
   public void startRotations() {
     index.setCommitObserver(this::raiseUpperBound);
-    index.getTransactions().setSyncEpilogues(() -> {
-      String name = getUpperBound();
-      return () -> tryRename(name);
-    });
+    index
+        .getTransactions()
+        .setSyncEpilogues(() -> {
+          String name = getUpperBound();
+          return () -> tryRename(name);
+        });
     scheduleIdleRotation();
   }
 
@@ -63,7 +61,7 @@ public final class MarkerRotation {
         IDLE_INTERVAL,
         () -> {
           raiseUpperBound();
- scheduleIdleRotation();
+          scheduleIdleRotation();
         });
   }
 
@@ -73,7 +71,9 @@ public final class MarkerRotation {
 
   private void raiseUpperBound() {
     String lowerBound = index.getMetadata().getRootMarkers().getFirst();
-    index.getMetadata().setRootMarkers(List.of(lowerBound, MarkerNames.getNextName(getUpperBound())));
+    index
+        .getMetadata()
+        .setRootMarkers(List.of(lowerBound, MarkerNames.getNextName(getUpperBound())));
     requestSync();
   }
 
@@ -109,10 +109,13 @@ public final class MarkerRotation {
 
   private void syncMarker(String name) {
     scheduler.observeFuture(
-        Workers.runAction(scheduler, Lane.INTERACTIVE, () -> {
-          marker.renameMarker(name);
-          marker.syncMarker();
-        }),
+        Workers.runAction(
+            scheduler,
+            Lane.INTERACTIVE,
+            () -> {
+              marker.renameMarker(name);
+              marker.syncMarker();
+            }),
         _ -> {
           index.getMetadata().setRootMarkers(List.of(name, getUpperBound()));
           scheduler.observeFuture(syncIndex(), _ -> finishSync());

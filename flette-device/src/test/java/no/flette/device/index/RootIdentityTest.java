@@ -1,8 +1,8 @@
 package no.flette.device.index;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -12,7 +12,8 @@ class RootIdentityTest {
     assertThat(new RootIdentity(1, 9, 3, 9).isCopyOf(new RootIdentity(1, 2, 3, 4))).isTrue();
   }
 
-  @ParameterizedTest @CsvSource({
+  @ParameterizedTest
+  @CsvSource({
     "unchanged, 3, 1, 2, 3, false",
     "remount that renumbers inodes, 3, 9, 2, 3, false",
     "remount without a birth time, 0, 9, 2, 0, false",

@@ -1,12 +1,12 @@
 package no.flette.platform.fs;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.lang.ref.Cleaner;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.StampedLock;
 import no.flette.core.Permissions;
 import no.flette.platform.fs.NativeBuffers.Region;
@@ -17,21 +17,21 @@ final class LinuxFileHandle implements FileHandle {
   private static final long UTIME_OMIT = (1L << 30) - 2;
 
   /** Closes the files of a node that was stopped within its process, as the JDK does its own. */
- private static final Cleaner CLEANER = Cleaner.create();
+  private static final Cleaner CLEANER = Cleaner.create();
 
- private final LinuxRoot root;
+  private final LinuxRoot root;
   private final Descriptor file;
 
   /** Keeps close from releasing the descriptor number for reuse while an operation uses it. */
   private final StampedLock closeLock = new StampedLock();
 
   private final AtomicBoolean isClosed = new AtomicBoolean();
- private final Cleaner.Cleanable cleanup;
+  private final Cleaner.Cleanable cleanup;
 
   LinuxFileHandle(LinuxRoot root, Descriptor file) {
     this.root = root;
     this.file = file;
- this.cleanup = CLEANER.register(this, createCleanup(file, isClosed));
+    this.cleanup = CLEANER.register(this, createCleanup(file, isClosed));
   }
 
   @Override
@@ -142,7 +142,7 @@ final class LinuxFileHandle implements FileHandle {
     long stamp = closeLock.writeLock();
     try {
       if (!isClosed.getAndSet(true)) {
- cleanup.clean();
+        cleanup.clean();
         file.close();
       }
     } finally {
