@@ -23,7 +23,9 @@ public record RootEvidence(
    */
   public Optional<String> findRestoreSign(
       List<String> expectedNames, @Nullable RootIdentity expectedIdentity) {
-    if (markerNames.size() > 1
+    // A backup misses the marker if that is renamed between the listing and the read.
+    if ((markerNames.isEmpty() && identity != null)
+        || markerNames.size() > 1
         || !markerNames.stream().allMatch(name -> MarkerNames.isWithin(name, expectedNames))) {
       return Optional.of(
           "the root markers are " + markerNames + "; expected one of " + expectedNames);

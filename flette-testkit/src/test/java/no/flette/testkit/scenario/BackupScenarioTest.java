@@ -101,6 +101,19 @@ class BackupScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void backupWithoutTheMarkerIsARestore() throws IOException {
+    beta.getNode().crashNode();
+    restoreWorkingCopy(Restore.ROLLBACK);
+    for (String path : backup.keySet()) {
+      if (path.startsWith(".flette/root-")) {
+        beta.getDisk().deleteFile(path);
+      }
+    }
+    beta.startProcess();
+    assertEverywhere(CURRENT);
+  }
+
+  @Test
   void backupThatReadTheFilesBeforeTheMarkerRevertsNothing() throws IOException {
     beta.getNode().crashNode();
     backup.keySet().removeIf(BackupScenarioTest::isPrivate);
