@@ -61,7 +61,7 @@ final class Ancestry {
     paths = new RenamedPaths(operations);
     for (Operation operation : operations) {
       operationIds.add(operation.start().id());
-      if (!operation.isComplete() || operation.getKind() == OperationKind.RESOLVE) {
+      if (!operation.isExact()) {
         inexactOperations.add(operation);
       }
       if (operation.getKind().isSave()) {

@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import no.flette.testkit.checker.Event.BurstDamaged;
 import no.flette.testkit.checker.Plan.Burst;
@@ -29,25 +30,33 @@ final class BurstFiles {
     this.clock = clock;
   }
 
+  static long sumFileSizes(Burst burst) {
+    return IntStream.range(0, burst.fileCount())
+        .mapToLong(index -> computeSize(getContentId(burst, index)))
+        .sum();
+  }
+
   /** Writes the files that are missing or damaged, in place and without fsync, as a copy does. */
   void writeFiles() throws IOException {
     for (int index = 0; index < burst.fileCount(); index++) {
       String id = getContentId(index);
       if (!identifyFile(index).equals(Optional.of(id))) {
-        int size = TestFiles.drawFileSize(new SplittableRandom(id.hashCode()));
         Path file = getFile(index);
         Files.createDirectories(file.resolveSibling(""));
-        Files.write(file, Contents.generateBytes(id, Contents.HEADER_BYTES + size));
+        Files.write(file, Contents.generateBytes(id, computeSize(id)));
       }
     }
     record.appendEvent(new Event.BurstWritten(clock.getMillis(), burst.name()));
   }
 
-  /** Verifies the files that arrived since the last call, and returns whether all are present. */
-  boolean verifyNewFiles() throws IOException {
+  /** Verifies the files that arrived since the last call. */
+  void verifyNewFiles() throws IOException {
     while (shownCount < burst.fileCount() && verifyFile(shownCount)) {
       shownCount++;
     }
+  }
+
+  boolean isShown() {
     return shownCount == burst.fileCount();
   }
 
@@ -97,6 +106,15 @@ final class BurstFiles {
   }
 
   private String getContentId(int index) {
+    return getContentId(burst, index);
+  }
+
+  private static String getContentId(Burst burst, int index) {
     return burst.name() + "-" + index;
+  }
+
+  private static int computeSize(String contentId) {
+    return Contents.HEADER_BYTES
+        + TestFiles.drawFileSize(new SplittableRandom(contentId.hashCode()));
   }
 }

@@ -59,6 +59,10 @@ final class Checker {
         (device, reachability) -> historyChecks.checkDevice(getHistory(device), reachability));
     checkListedConflicts();
     checkFinalTrees();
+    PublicationChecks publications =
+        new PublicationChecks(plan, histories.values(), ancestry, report);
+    publications.checkPublications();
+    publications.checkStoredBytes();
     return report;
   }
 
@@ -211,6 +215,9 @@ final class Checker {
     Map<String, Set<String>> filesByPath = new TreeMap<>();
     Map<String, Set<String>> flaggedByPath = new TreeMap<>();
     for (Conflict conflict : conflicts) {
+      if (conflict.path().equals(FileNames.IGNORE_FILE)) {
+        continue;
+      }
       filesByPath.putIfAbsent(conflict.path(), new TreeSet<>());
       flaggedByPath.put(
           conflict.path(),

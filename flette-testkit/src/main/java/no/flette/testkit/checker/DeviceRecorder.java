@@ -13,6 +13,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
 import no.flette.cli.api.Deadline;
 import no.flette.cli.api.DeviceClient;
@@ -30,6 +33,7 @@ final class DeviceRecorder {
   /** How long the healed phase may take before the device counts as not converged. */
   static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(10);
 
+  private static final Duration FAULT_WAIT_TIMEOUT = Duration.ofSeconds(10);
   private static final long SCAN_DELAY_MILLIS = 400;
   private static final long ACKNOWLEDGEMENT_DELAY_MILLIS = 250;
   private static final long QUERY_DELAY_MILLIS = 1000;
@@ -49,6 +53,9 @@ final class DeviceRecorder {
 
   /** Keeps scans from reading the recorder's own incomplete writes. Guards {@link #scanner}. */
   private final Object treeLock = new Object();
+
+  /** Shared by all that use the working copy, and exclusive while a fault replaces it. */
+  private final ReadWriteLock rootLock = new ReentrantReadWriteLock();
 
   private volatile NavigableMap<String, String> shownFiles = new TreeMap<>();
   private volatile String lastPath = FileNames.DONE_DIRECTORY;
@@ -115,12 +122,34 @@ final class DeviceRecorder {
     scanTree();
   }
 
-  void startTasks(TaskGroup tasks) {
+  /**
+   * Stops the user, and runs {@code task} once all operations are acknowledged. Returns false
+   * instead if the device is offline or importing.
+   */
+  boolean runWhenAcknowledged(TaskGroup.Task task) throws IOException, InterruptedException {
+    if (!rootLock.writeLock().tryLock(FAULT_WAIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+      return false;
+    }
+    try {
+      // A wait covers only the operations that ended in an earlier millisecond.
+      Thread.sleep(2);
+      boolean isAcknowledged = recordWait(WaitCondition.ACKNOWLEDGED, FAULT_WAIT_TIMEOUT);
+      if (isAcknowledged) {
+        task.run();
+      }
+      return isAcknowledged;
+    } finally {
+      rootLock.writeLock().unlock();
+    }
+  }
+
+  void startTasks(TaskGroup tasks, CountDownLatch faultsEnded) {
     if (name.equals(plan.getReader())) {
       tasks.startTask(name + " reader", () -> finishRun(new Deadline(CONVERGENCE_TIMEOUT)));
       return;
     }
-    tasks.startLoop(name + " scans", SCAN_DELAY_MILLIS, () -> runUnlessComplete(this::scanTree));
+    tasks.startLoop(
+        name + " scans", SCAN_DELAY_MILLIS, () -> runUnlessComplete(() -> useRoot(this::scanTree)));
     tasks.startLoop(
         name + " acknowledgements",
         ACKNOWLEDGEMENT_DELAY_MILLIS,
@@ -137,7 +166,16 @@ final class DeviceRecorder {
         HISTORY_DELAY_MILLIS,
         () -> runUnlessComplete(() -> history.recordHistory(lastPath)));
     plan.bursts().forEach(burst -> tasks.startTask(name + " burst", () -> runBurst(burst)));
-    tasks.startTask(name + " workload", this::runWorkload);
+    tasks.startTask(name + " workload", () -> runWorkload(faultsEnded));
+  }
+
+  private void useRoot(TaskGroup.Task task) throws IOException, InterruptedException {
+    rootLock.readLock().lockInterruptibly();
+    try {
+      task.run();
+    } finally {
+      rootLock.readLock().unlock();
+    }
   }
 
   private void runUnlessComplete(TaskGroup.Task task) throws IOException, InterruptedException {
@@ -146,15 +184,16 @@ final class DeviceRecorder {
     }
   }
 
-  private void runWorkload() throws IOException, InterruptedException {
+  private void runWorkload(CountDownLatch faultsEnded) throws IOException, InterruptedException {
     Workload workload =
         new Workload(plan, name, (int) streamPrevious(OperationStarted.class).count());
     clock.sleepUntil(0);
     while (clock.getMillis() < plan.durationMillis()) {
-      runOperation(workload.drawOperation(clock.getMillis(), shownFiles));
+      useRoot(() -> runOperation(workload.drawOperation(clock.getMillis(), shownFiles)));
       Thread.sleep(workload.drawIntervalMillis());
     }
     pendingBursts.await();
+    faultsEnded.await();
     Deadline deadline = new Deadline(CONVERGENCE_TIMEOUT);
     if (recordWait(WaitCondition.ACKNOWLEDGED, deadline.getRemaining())) {
       runOperation(workload.createLastOperation(clock.getMillis()));
@@ -220,13 +259,14 @@ final class DeviceRecorder {
     clock.sleepUntil(burst.startMillis());
     if (isOwnBurst(burst)) {
       if (findWriteMillis(burst) == Long.MAX_VALUE) {
-        filler.runWithFreeSpace(files::writeFiles);
+        useRoot(() -> filler.runWithFreeSpace(files::writeFiles));
       }
       pendingBursts.countDown();
     } else if (streamPrevious(Event.BurstShown.class)
         .noneMatch(shown -> shown.name().equals(burst.name()))) {
-      while (!files.verifyNewFiles()) {
+      while (!files.isShown()) {
         Thread.sleep(SCAN_DELAY_MILLIS);
+        useRoot(files::verifyNewFiles);
       }
       record.appendEvent(new Event.BurstShown(clock.getMillis(), burst.name()));
     }
@@ -251,6 +291,11 @@ final class DeviceRecorder {
         && recordWait(WaitCondition.SYNCED, deadline.getRemaining())) {
       for (Burst burst : plan.bursts()) {
         new BurstFiles(burst, root, record, clock).verifyAllFiles(true);
+      }
+      if (name.equals(plan.getReader())) {
+        HistoryRecorder history = new HistoryRecorder(client, record, clock);
+        history.recordPublications(FileNames.SHARED_DIRECTORY);
+        history.recordPublications(FileNames.ARCHIVE_DIRECTORY);
       }
       // A version counts as missing only if two consecutive scans lack it.
       scanTree();

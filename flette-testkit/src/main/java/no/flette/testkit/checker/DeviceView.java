@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import no.flette.testkit.checker.Ancestry.Version;
 import no.flette.testkit.checker.Event.Scanned;
@@ -22,6 +23,9 @@ final class DeviceView {
 
   /** The version of each file in the last scan. */
   final Map<String, Version> finalFiles = new TreeMap<>();
+
+  /** The scans of a working copy that a user has restored, removed or deselected since its sync. */
+  final BitSet staleScans = new BitSet();
 
   private final Ancestry ancestry;
   private final List<Synced> barriers;
@@ -47,20 +51,25 @@ final class DeviceView {
       }
       report.addChecks(Promise.INTEGRITY, scan.changed().size());
       scan.changed()
-          .forEach((file, contentId) ->
-              ancestry
-                  .findVersion(new FileContent(file, contentId))
-                  .ifPresentOrElse(
-                      version -> openSpans.put(file, new OpenSpan(version, scanIndex)),
-                      () ->
-                          report.addViolation(
-                              Promise.INTEGRITY,
-                              "%s shows %s at %s, which nobody wrote there, at %s"
-                                  .formatted(
-                                      history.name,
-                                      contentId,
-                                      file,
-                                      Report.formatTime(scan.timeMillis())))));
+          .forEach((file, contentId) -> {
+            Optional<Version> version = ancestry.findVersion(new FileContent(file, contentId));
+            if (version.isPresent()) {
+              openSpans.put(file, new OpenSpan(version.get(), scanIndex));
+            } else if (file.startsWith(FileNames.SECRET_PREFIX + history.name)) {
+              report.addChecks(Promise.NO_LEAK, 1);
+            } else {
+              report.addViolation(
+                  file.startsWith(FileNames.SECRET_PREFIX) ? Promise.NO_LEAK : Promise.INTEGRITY,
+                  "%s shows %s at %s, which nobody wrote there, at %s"
+                      .formatted(
+                          history.name, contentId, file, Report.formatTime(scan.timeMillis())));
+            }
+          });
+    }
+    for (NodeHistory.Interval interval : history.listStaleIntervals()) {
+      staleScans.set(
+          NodeHistory.findFirst(scans, scan -> scan.timeMillis() >= interval.startMillis()),
+          NodeHistory.findFirst(scans, scan -> scan.startMillis() > interval.endMillis()));
     }
     openSpans.forEach((file, span) -> {
       closeSpan(file, span, scans.size());

@@ -1,5 +1,7 @@
 package no.flette.testkit.checker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -11,6 +13,8 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +69,8 @@ final class Editor {
       case DELETE, DELETE_CONFLICT_COPY -> deleteFile(path);
       case RENAME, RENAME_DIRECTORY -> renamePath();
       case DELETE_DIRECTORY -> deleteDirectory();
+      case TOUCH -> touchFile();
+      case CREATE_IGNORED -> createSecret();
       case RESOLVE -> throw new IllegalArgumentException("RESOLVE is not a file operation");
     }
     fileSystem.syncPaths(List.of(PathKeys.getParent(path), PathKeys.getParent(operation.target())));
@@ -127,6 +133,29 @@ final class Editor {
     } catch (NoSuchFileException _) {
       swapIntoPlace(writeTemporaryFile());
     }
+  }
+
+  private void touchFile() throws IOException {
+    try {
+      Files.setLastModifiedTime(root.resolve(operation.path()), FileTime.from(Instant.now()));
+    } catch (NoSuchFileException _) {
+      // Like touch -c, this creates nothing.
+    }
+  }
+
+  /** Appends, so that no rule is dropped if the daemon installs another version meanwhile. */
+  private void createSecret() throws IOException {
+    String path = operation.path();
+    String rule = path.substring(0, path.lastIndexOf('-')) + "-*\n";
+    try (FileChannel channel =
+        FileChannel.open(root.resolve(FileNames.IGNORE_FILE), CREATE, READ, WRITE)) {
+      if (!new String(Channels.newInputStream(channel).readAllBytes(), UTF_8).contains(rule)) {
+        channel.write(UTF_8.encode(rule));
+        channel.force(true);
+      }
+    }
+    fileSystem.syncPaths(List.of(""));
+    Files.writeString(root.resolve(path), path);
   }
 
   private void deleteFile(String file) throws IOException {

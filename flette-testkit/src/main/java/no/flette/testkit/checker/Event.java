@@ -94,6 +94,14 @@ sealed interface Event {
       long startMillis, long timeMillis, String path, long size, String contentId, String error)
       implements Event {}
 
+  /** A file version or a delete in the folder's history. */
+  record Publication(String device, String path, boolean isDelete, long size) {}
+
+  /** The retained history of one directory, after the run. */
+  record PublicationsListed(long timeMillis, List<Publication> publications) implements Event {}
+
+  record VolumesMeasured(long timeMillis, long volumeBytes) implements Event {}
+
   record BurstWritten(long timeMillis, String name) implements Event {}
 
   /** Every file of the burst has been read from the working copy. */

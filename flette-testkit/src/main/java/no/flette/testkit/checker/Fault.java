@@ -21,10 +21,37 @@ record Fault(Kind kind, long startMillis, long endMillis, List<String> nodes, Li
     /** Copies a server's data or a device's index, and restores that copy at the end. */
     ROLLBACK,
     /** Takes all free space of the node's file system, and frees it at the end. */
-    FULL_DISK;
+    FULL_DISK,
+    /** A kill that also damages a file of the node's key-value stores. */
+    DAMAGE,
+    /**
+     * Copies a working copy, and restores it at the end: with or without the state and the
+     * timestamps, whole or over the present files.
+     */
+    RESTORE,
+    /** Removes a working copy while its daemon runs. The device starts anew at the end. */
+    REMOVE_ROOT,
+    /** Reduces a device's selection until the end, while its user keeps working everywhere. */
+    DESELECT,
+    /** Takes a device's write access until the end. */
+    READ_ONLY;
 
     boolean isDataLoss() {
-      return this == WIPE || this == ROLLBACK;
+      return this == WIPE || this == ROLLBACK || this == DAMAGE;
+    }
+
+    /** Returns whether the fault is planned in the gaps between the others. */
+    boolean isRare() {
+      return compareTo(DAMAGE) >= 0;
+    }
+
+    boolean isCausedByUser() {
+      return compareTo(RESTORE) >= 0;
+    }
+
+    /** Returns whether the fault itself removes files from the working copy, or adds old ones. */
+    boolean changesWorkingCopy() {
+      return isCausedByUser() && this != READ_ONLY;
     }
   }
 

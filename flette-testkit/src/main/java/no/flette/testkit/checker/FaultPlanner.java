@@ -2,6 +2,7 @@ package no.flette.testkit.checker;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,8 @@ final class FaultPlanner {
   private static final int MAX_FAILED_SERVER_COUNT =
       Plan.TOLERATED_SERVER_COUNT - DATA_LOSS_SERVER_COUNT;
   private static final long MEAN_GAP_PER_NODE_MILLIS = 150_000;
+  private static final long RARE_GAP_PER_DEVICE_MILLIS = 480_000;
+  private static final int MAX_PLACEMENT_ATTEMPT_COUNT = 1000;
   private static final long MIN_DURATION_MILLIS = 500;
   private static final long MAX_DURATION_MILLIS = 20_000;
 
@@ -40,6 +43,36 @@ final class FaultPlanner {
 
   /** Returns faults in start order that end with the workload and never overlap on one node. */
   List<Fault> planFaults(List<Kind> kinds) {
+    addFrequentFaults(kinds.stream().filter(kind -> !kind.isRare()).toList());
+    long rareCount = Math.ceilDiv(runMillis * devices.size(), RARE_GAP_PER_DEVICE_MILLIS);
+    for (long index = 0; index < rareCount; index++) {
+      kinds.stream().filter(Kind::isRare).forEach(this::addRareFault);
+    }
+    faults.sort(Comparator.comparingLong(Fault::startMillis));
+    return faults;
+  }
+
+  private void addRareFault(Kind kind) {
+    List<String> candidates =
+        kind == Kind.DAMAGE && random.nextBoolean()
+            ? servers.subList(0, DATA_LOSS_SERVER_COUNT)
+            : devices;
+    for (int attempt = 0; attempt < MAX_PLACEMENT_ATTEMPT_COUNT; attempt++) {
+      String node = candidates.get(random.nextInt(candidates.size()));
+      long duration =
+          Math.min(random.nextLong(MIN_DURATION_MILLIS, MAX_DURATION_MILLIS), runMillis / 6);
+      long start = random.nextLong(runMillis / 10, runMillis - duration);
+      long end = start + duration;
+      if (faults.stream()
+          .filter(other -> other.nodes().contains(node))
+          .allMatch(other -> other.endMillis() < start || other.startMillis() > end)) {
+        faults.add(new Fault(kind, start, end, List.of(node), List.of()));
+        return;
+      }
+    }
+  }
+
+  private void addFrequentFaults(List<Kind> kinds) {
     long meanGapMillis =
         Math.min(MEAN_GAP_PER_NODE_MILLIS / (servers.size() + devices.size()), runMillis / 15);
     for (long start = meanGapMillis;
@@ -52,7 +85,6 @@ final class FaultPlanner {
               : random.nextLong(MIN_DURATION_MILLIS, MAX_DURATION_MILLIS);
       addFault(kind, start, Math.min(runMillis, start + Math.min(duration, runMillis / 4)));
     }
-    return faults;
   }
 
   private void addFault(Kind kind, long start, long end) {

@@ -14,6 +14,11 @@ final class FileNames {
   static final String DONE_DIRECTORY = "done";
 
   static final String BURST_DIRECTORY = "bursts";
+  static final String IGNORE_FILE = ".fletteignore";
+
+  /** Followed by an operation ID. Such a file must stay on the device that created it. */
+  static final String SECRET_PREFIX = "secret-";
+
   static final String DOCUMENT_EXTENSION = ".dwg";
   static final String LOCK_EXTENSION = ".dwl";
   static final String TEMPORARY_EXTENSION = ".tmp";

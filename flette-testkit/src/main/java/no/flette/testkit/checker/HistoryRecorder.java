@@ -49,6 +49,20 @@ final class HistoryRecorder {
     }
   }
 
+  void recordPublications(String directory) throws IOException {
+    List<Event.Publication> publications =
+        client
+            .readHistory(Plan.FOLDER_NAME, directory, HistoryApi.MAX_HISTORY_LIMIT)
+            .versions()
+            .stream()
+            .filter(entry -> List.of("file", "delete").contains(entry.kind()))
+            .map(entry ->
+                new Event.Publication(
+                    entry.device(), entry.path(), entry.kind().equals("delete"), entry.size()))
+            .toList();
+    record.appendEvent(new Event.PublicationsListed(clock.getMillis(), publications));
+  }
+
   private void recordRestore(HistoryEntry entry) throws IOException {
     long startMillis = clock.getMillis();
     Path directory = Files.createTempDirectory("flette-restore-");

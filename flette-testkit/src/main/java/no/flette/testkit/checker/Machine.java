@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import no.flette.cli.cluster.ClusterLayout;
 import no.flette.testkit.process.ClusterDevice;
 import no.flette.testkit.process.ClusterNode;
 import no.flette.testkit.process.ProcessCluster;
@@ -21,6 +22,7 @@ final class Machine implements Closeable {
   private final Plan plan;
   private final RunClock clock;
   private final Path recordDirectory;
+  private final Path administratorHome;
   private final ProcessCluster cluster;
   private final List<ClusterNode> nodes;
   private final Map<String, NodeSupervisor> supervisorsByNode = new HashMap<>();
@@ -31,6 +33,8 @@ final class Machine implements Closeable {
     this.plan = directory.readPlan();
     this.clock = clock;
     this.recordDirectory = Files.createDirectories(recordDirectory);
+    this.administratorHome =
+        new ClusterLayout(directory.getClusterDirectory()).getAdministratorDirectory();
     this.cluster =
         ProcessCluster.openCluster(
             directory.getClusterDirectory(), plan.serverCount(), plan.deviceCount() + 1);
@@ -115,9 +119,12 @@ final class Machine implements Closeable {
             recorder.recoverWorkingCopy();
           }
           supervisor.startNode();
-          supervisor.startTasks(tasks);
-          if (recorder != null) {
-            recorder.startTasks(tasks);
+          if (recorder == null) {
+            supervisor.startTasks(tasks, null);
+          } else {
+            UserFaults userFaults =
+                new UserFaults((ClusterDevice) node, administratorHome, supervisor, recorder);
+            recorder.startTasks(tasks, supervisor.startTasks(tasks, userFaults));
           }
           started.complete(null);
         });

@@ -63,6 +63,24 @@ final class NodeHistory {
     return indexLosses.stream().anyMatch(loss -> loss.touchesSpan(startMillis, endMillis));
   }
 
+  /** Returns the spans from each fault that changes the working copy until the next sync. */
+  List<Interval> listStaleIntervals() {
+    List<Interval> intervals = new ArrayList<>();
+    for (Event.NodeDown down : listEvents(Event.NodeDown.class)) {
+      if (down.kind().changesWorkingCopy()) {
+        long upMillis = findOutage(down).endMillis();
+        long syncedMillis =
+            listEvents(Event.Synced.class).stream()
+                .filter(wait -> wait.startMillis() > upMillis)
+                .mapToLong(Event::timeMillis)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        intervals.add(new Interval(down.timeMillis(), syncedMillis));
+      }
+    }
+    return intervals;
+  }
+
   /** Returns whether the node's disk was full at some time between the two times. */
   boolean hasFullDisk(long startMillis, long endMillis) {
     return fullDiskOutages.stream().anyMatch(outage -> outage.touchesSpan(startMillis, endMillis));
@@ -154,11 +172,11 @@ final class NodeHistory {
         .noneMatch(other -> !other.equals(start) && other.hasRelatedPath(start));
   }
 
-  /** Returns the spans from each loss of the index until the new index has acknowledged a wait. */
+  /** Returns the spans from each fault that can void bases until the next acknowledged wait. */
   private List<Interval> listIndexLosses() {
     List<Interval> losses = new ArrayList<>();
     for (Event.NodeDown down : listEvents(Event.NodeDown.class)) {
-      if (down.kind().isDataLoss()) {
+      if (down.kind().isDataLoss() || down.kind().isCausedByUser()) {
         long upMillis = findOutage(down).endMillis();
         losses.add(new Interval(down.timeMillis(), findAcknowledgedMillis(upMillis)));
       }

@@ -4,17 +4,21 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.stream.Stream;
+import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
 import no.flette.cli.api.Deadline;
 import no.flette.cli.home.Directories;
 import no.flette.testkit.process.ClusterDevice;
 import no.flette.testkit.process.ClusterNode;
 import no.flette.testkit.process.CommandResult;
+import no.flette.testkit.process.DirectorySize;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps one daemon running, applies its planned faults and records when it is down. */
 final class NodeSupervisor {
   private static final long HEARTBEAT_INTERVAL_MILLIS = 1000;
   private static final long MIN_CLOCK_JUMP_MILLIS = 1000;
+  private static final long MEASUREMENT_INTERVAL_MILLIS = 5000;
   private static final long REFILL_INTERVAL_MILLIS = 500;
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(15);
 
@@ -44,8 +48,13 @@ final class NodeSupervisor {
   }
 
   void killNode() throws IOException {
-    record.appendEvent(new Event.NodeDown(clock.getMillis(), Fault.Kind.KILL));
+    recordOutage(Fault.Kind.KILL);
     node.killDaemon();
+  }
+
+  /** The outage lasts until the next {@link #startNode}. */
+  void recordOutage(Fault.Kind kind) throws IOException {
+    record.appendEvent(new Event.NodeDown(clock.getMillis(), kind));
   }
 
   /** Repeats {@code flette grid verify} in the node's home until it succeeds, or a timeout. */
@@ -60,8 +69,17 @@ final class NodeSupervisor {
             clock.getMillis(), result.exitCode() == 0, result.output() + result.errorOutput()));
   }
 
-  /** Applies the node's faults that have not ended yet, and then only supervises it. */
-  void startTasks(TaskGroup tasks) {
+  /**
+   * Applies the node's faults that have not ended yet, opens the returned latch, and then only
+   * supervises the node.
+   *
+   * @param userFaults null for a server
+   */
+  CountDownLatch startTasks(TaskGroup tasks, @Nullable UserFaults userFaults) {
+    CountDownLatch faultsEnded = new CountDownLatch(1);
+    if (userFaults == null) {
+      tasks.startLoop(node + " volumes", MEASUREMENT_INTERVAL_MILLIS, this::recordVolumes);
+    }
     tasks.startTask(
         node + " faults",
         () -> {
@@ -70,14 +88,25 @@ final class NodeSupervisor {
                 && fault.nodes().contains(node.getName())
                 && fault.endMillis() > clock.getMillis()) {
               superviseUntil(fault.startMillis());
-              applyFault(fault);
+              if (userFaults != null && fault.kind().isCausedByUser()) {
+                userFaults.applyFault(fault);
+              } else {
+                applyFault(fault);
+              }
             }
           }
+          faultsEnded.countDown();
           superviseUntil(Long.MAX_VALUE);
         });
+    return faultsEnded;
   }
 
-  private void superviseUntil(long timeMillis) throws IOException, InterruptedException {
+  private void recordVolumes() throws IOException {
+    long volumeBytes = DirectorySize.sumFileSizes(node.getStorageDirectory().resolve("volumes"));
+    record.appendEvent(new Event.VolumesMeasured(clock.getMillis(), volumeBytes));
+  }
+
+  void superviseUntil(long timeMillis) throws IOException, InterruptedException {
     do {
       clock.sleepUntil(Math.min(timeMillis, clock.getMillis() + HEARTBEAT_INTERVAL_MILLIS));
       record.appendEvent(new Event.Heartbeat(clock.getMillis()));
@@ -132,11 +161,16 @@ final class NodeSupervisor {
       rollBackStorage(fault.endMillis());
       return;
     }
-    record.appendEvent(new Event.NodeDown(clock.getMillis(), fault.kind()));
+    recordOutage(fault.kind());
     switch (fault.kind()) {
       case SUSPEND -> node.suspendProcess();
       case PAUSE -> ((ClusterDevice) node).getClient().setPaused(true);
       case WIPE -> node.wipeStorage();
+      case DAMAGE -> {
+        node.killDaemon();
+        StorageFaults.damageStore(
+            node.getStorageDirectory(), new SplittableRandom(fault.startMillis()));
+      }
       case FULL_DISK -> fillDiskUntil(fault.endMillis());
       default -> node.killDaemon();
     }
@@ -152,14 +186,10 @@ final class NodeSupervisor {
     Path backup = storage.resolveSibling("backup");
     killNode();
     Directories.deleteRecursively(backup);
-    try (Stream<Path> entries = Files.walk(storage)) {
-      for (Path entry : entries.toList()) {
-        Files.copy(entry, backup.resolve(storage.relativize(entry)));
-      }
-    }
+    StorageFaults.copyTree(storage, backup, false);
     startNode();
     superviseUntil(restoreMillis);
-    record.appendEvent(new Event.NodeDown(clock.getMillis(), Fault.Kind.ROLLBACK));
+    recordOutage(Fault.Kind.ROLLBACK);
     node.wipeStorage();
     Files.move(backup, storage);
     startNode();

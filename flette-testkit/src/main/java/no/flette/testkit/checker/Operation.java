@@ -10,8 +10,9 @@ import no.flette.testkit.checker.Event.OperationStarted;
  * @param acknowledgedMillis the end of the first successful wait that covers it, or {@link
  *     Long#MAX_VALUE}
  * @param isComplete whether {@code written} and {@code displaced} are its known effect
- * @param hasBase false if the device lost its index around that time. The edit may then be
- *     published as concurrent with what it displaced, and a delete or resolution may be undone.
+ * @param hasBase false if the device lost its index, selection or write access around that time.
+ *     The edit may then be published as concurrent with what it displaced, and a delete or
+ *     resolution may be undone.
  * @param isIsolated whether no other unacknowledged operation of the device had a related path. The
  *     device may publish several such operations as their net effect.
  */
@@ -31,6 +32,11 @@ record Operation(
 
   OperationKind getKind() {
     return start.kind();
+  }
+
+  /** Returns whether {@code displaced} is all that the operation can have replaced. */
+  boolean isExact() {
+    return isComplete && getKind() != OperationKind.RESOLVE;
   }
 
   /** Returns whether what the operation wrote must survive until something displaces it. */

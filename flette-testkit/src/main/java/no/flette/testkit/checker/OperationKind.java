@@ -1,6 +1,6 @@
 package no.flette.testkit.checker;
 
-/** What a user or an application does, with its percentage of the workload. */
+/** What a user or an application does, with its weight in the workload. */
 enum OperationKind {
   /** Writes a temporary file and swaps it with the document. */
   SAVE_BY_SWAP(22),
@@ -17,7 +17,11 @@ enum OperationKind {
   RENAME(5),
   RENAME_DIRECTORY(1),
   DELETE_DIRECTORY(3),
-  RESOLVE(10);
+  RESOLVE(10),
+  /** Changes only the modification time. */
+  TOUCH(4),
+  /** Creates a secret, after adding the device's rule to the ignore file if that lacks it. */
+  CREATE_IGNORED(1);
 
   final int weight;
 

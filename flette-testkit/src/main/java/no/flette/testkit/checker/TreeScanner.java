@@ -42,7 +42,8 @@ final class TreeScanner {
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
               throws IOException {
             try {
-              if (!FileNames.isIgnored(file.toString())) {
+              if (!FileNames.isIgnored(file.toString())
+                  && !file.toString().contains(FileNames.IGNORE_FILE)) {
                 files.put(file, identifyFile(file, attributes));
               }
               return FileVisitResult.CONTINUE;

@@ -64,11 +64,13 @@ final class VersionChecks {
           NodeHistory.findFirst(
               view.scans,
               scan -> scan.timeMillis() + Ancestry.CLOCK_TOLERANCE_MILLIS >= displacedMillis);
+      BitSet acceptedScans = (BitSet) showingScans.clone();
+      acceptedScans.or(view.staleScans);
       int gapIndex =
-          showingScans.nextClearBit(
+          acceptedScans.nextClearBit(
               view.findBindingScan(version.key.file(), writer.acknowledgedMillis()));
-      while (showingScans.get(gapIndex + 1)) {
-        gapIndex = showingScans.nextClearBit(gapIndex + 1);
+      while (acceptedScans.get(gapIndex + 1)) {
+        gapIndex = acceptedScans.nextClearBit(gapIndex + 1);
       }
       if (gapIndex + 1 < endIndex) {
         lackingDevices.add(
@@ -97,6 +99,7 @@ final class VersionChecks {
     List<String> showingDevices = new ArrayList<>();
     for (DeviceView view : views.values()) {
       BitSet showingScans = view.findShowingScans(version);
+      showingScans.andNot(view.staleScans);
       int staleIndex =
           showingScans.nextSetBit(
               view.findBindingScan(version.key.file(), displacer.acknowledgedMillis()));
@@ -168,7 +171,7 @@ final class VersionChecks {
     if (writer.equals(version.writers.getFirst())
         || (writer.isComplete()
             && writer.device().equals(displacer.device())
-            && writer.endMillis() <= displacer.endMillis())) {
+            && writer.getStartMillis() < displacer.getStartMillis())) {
       return true;
     }
     DeviceView view = getView(displacer);

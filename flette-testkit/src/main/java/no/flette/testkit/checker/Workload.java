@@ -62,7 +62,11 @@ final class Workload {
   OperationStarted drawOperation(long timeMillis, Map<String, String> shownFiles) {
     String id = allocateId();
     while (true) {
-      OperationKind kind = WEIGHTED_KINDS.get(random.nextInt(WEIGHTED_KINDS.size()));
+      // All devices start with an edit of the ignore file, which puts it in conflict.
+      OperationKind kind =
+          operationCount == 1
+              ? OperationKind.CREATE_IGNORED
+              : WEIGHTED_KINDS.get(random.nextInt(WEIGHTED_KINDS.size()));
       Optional<String> path = drawPath(kind, id, shownFiles);
       if (path.isPresent()) {
         String target =
@@ -85,11 +89,12 @@ final class Workload {
 
   private Optional<String> drawPath(OperationKind kind, String id, Map<String, String> files) {
     return switch (kind) {
-      case SAVE_BY_SWAP, SAVE_BY_RENAMES, SAVE_IN_PLACE, SAVE_OPEN_DOCUMENT, DELETE ->
+      case SAVE_BY_SWAP, SAVE_BY_RENAMES, SAVE_IN_PLACE, SAVE_OPEN_DOCUMENT, DELETE, TOUCH ->
           random.nextInt(5) > 0
               ? Optional.of(drawDocument())
               : drawFile(files, file -> !FileNames.isCopy(file));
       case CREATE -> Optional.of("%s/%s/%s.bin".formatted(FileNames.ARCHIVE_DIRECTORY, device, id));
+      case CREATE_IGNORED -> Optional.of(FileNames.SECRET_PREFIX + id);
       case DELETE_CONFLICT_COPY -> drawFile(files, FileNames::isCopy);
       case RENAME -> drawFile(files, _ -> true);
       case RENAME_DIRECTORY -> drawFile(files, _ -> true).map(PathKeys::getParent);

@@ -112,8 +112,13 @@ public sealed class ClusterNode permits ClusterDevice {
 
   /** Runs {@code flette} with {@code arguments} and this node's {@code --home} and JVM options. */
   public CommandResult runFlette(String... arguments) throws IOException {
+    return runFlette(getHome().directory(), arguments);
+  }
+
+  /** The same in another {@code home}. */
+  public CommandResult runFlette(Path home, String... arguments) throws IOException {
     List<String> command = NodeProcess.createCommand(arguments);
-    command.addAll(List.of("--home", getHome().toString()));
+    command.addAll(List.of("--home", home.toString()));
     ProcessBuilder builder = new ProcessBuilder(command);
     synchronized (this) {
       if (launcher != null) {

@@ -216,7 +216,7 @@ final class DeviceChecks {
   private void checkConflictFlags(List<ShownVersion> shown) throws IOException {
     Set<String> expected = new TreeSet<>();
     for (ShownVersion version : shown) {
-      if (version.role() == Role.CONFLICT_COPY) {
+      if (version.role() == Role.CONFLICT_COPY && workstation.isSelected(version.publishedPath())) {
         expected.add(version.publishedPath());
         if (workstation.disk.statPath(version.publishedPath()) == null) {
           throw new Violation(
@@ -226,6 +226,8 @@ final class DeviceChecks {
     }
     Set<String> flagged = new TreeSet<>();
     workstation.device.listConflicts().forEach(conflict -> flagged.add(conflict.path()));
+    // A conflict outside the selection is listed, but has no files.
+    flagged.removeIf(path -> !workstation.isSelected(path));
     if (!flagged.equals(expected)) {
       throw new Violation(
           Invariant.P3_CONCURRENT_KEPT,

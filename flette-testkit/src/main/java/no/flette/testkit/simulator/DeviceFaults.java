@@ -302,6 +302,10 @@ final class DeviceFaults {
         context.ignoreActions.deleteUncoveredSecrets(workstation);
       });
       inheritWrites(workstation, queued);
+      if (isImage || isWhole) {
+        // The orphans of an earlier index went with the private directory.
+        workstation.displacedWrites.clear();
+      }
       Set<VersionKey> shown =
           WorkingCopyReader.collectKeys(workstation.reader.listVersions(_ -> true));
       for (Write write : context.history.listUnacknowledged(workstation.name)) {

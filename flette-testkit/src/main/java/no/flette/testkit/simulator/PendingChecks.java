@@ -6,18 +6,7 @@ import java.util.List;
  * The actions, faults and scripts that are off until the product keeps the rules that they test.
  */
 final class PendingChecks {
-  private static final List<String> NAME_PATTERNS =
-      List.of(
-          "RACES",
-          "race .*rm-copies.*",
-          "TOUCH_FILE",
-          "CHANGE_SELECTION",
-          "rule /d/",
-          "REMOVE_ROOT",
-          "DELETE_WITHOUT_WRITE_ACCESS",
-          "RENAME_WITH_INVALID_RULES",
-          "EXCLUDE_QUEUED_CHANGES",
-          "DELETE_WITH_IGNORED_FILE");
+  private static final List<String> NAME_PATTERNS = List.of("RACES");
 
   private PendingChecks() {}
 

@@ -107,25 +107,26 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
     Workstation author = segment.author();
     String path = record.getWrittenPath();
     Item item = record.item();
+    List<Integer> contentIds =
+        switch (item) {
+          case Item.File file -> context.contents.listMatchingIds(file.content());
+          case Item.Symlink link ->
+              List.of(
+                  ContentRegistry.parseId(link.target(), ContentRegistry.SYMLINK_TARGET_PREFIX));
+          case null, default -> List.of();
+        };
+    String kind = item == null ? "Delete" : item.getClass().getSimpleName();
     context.world.traceMessage(
-        "%s publishes %s %s"
-            .formatted(
-                author.name, item == null ? "Delete" : item.getClass().getSimpleName(), path));
+        "%s publishes %s %s %s".formatted(author.name, kind, path, contentIds));
     author.publishedSequences.put(path, context.history.advanceSequence());
     publishedBytesByPath.merge(path, item == null ? 0 : item.getFileSize(), Long::sum);
     PublicationOracle oracle =
         new PublicationOracle(
             context.history, author.name, segment.sequence(), author.removedDirectories);
-    switch (item) {
-      case null -> oracle.checkDelete(path);
-      case Item.File file ->
-          oracle.checkEdit(path, context.contents.listMatchingIds(file.content()));
-      case Item.Symlink link ->
-          oracle.checkEdit(
-              path,
-              List.of(
-                  ContentRegistry.parseId(link.target(), ContentRegistry.SYMLINK_TARGET_PREFIX)));
-      default -> {}
+    if (item == null) {
+      oracle.checkDelete(path);
+    } else if (item instanceof Item.File || item instanceof Item.Symlink) {
+      oracle.checkEdit(path, contentIds);
     }
   }
 

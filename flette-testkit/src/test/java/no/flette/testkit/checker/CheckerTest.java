@@ -371,6 +371,60 @@ class CheckerTest {
         .isEqualTo(isShown ? List.of() : List.of(Promise.P1));
   }
 
+  @Test
+  void rejectsAnIgnoredFileOnAnotherDevice() {
+    scanFiles(FIRST, Map.of(PATH, "v1", "secret-d000-0", ""));
+    assertThat(finishWith(Map.of(PATH, "v1"))).isEmpty();
+
+    scanFiles(SECOND, Map.of(PATH, "v1", "secret-d000-0", ""));
+    assertThat(listViolations()).containsExactly(Promise.NO_LEAK);
+  }
+
+  @Test
+  void rejectsATouchThatRevivesADeletedFile() {
+    runOperation(FIRST, OperationKind.TOUCH, "touch");
+    runOperation(SECOND, OperationKind.DELETE, "delete", "v1");
+
+    assertThat(finishWith(Map.of(PATH, "v1"))).containsExactly(Promise.P4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void excusesARestoredVersionOnlyUntilTheNextSync(boolean isShownAfterSync) {
+    saveFile(FIRST, "v2", "v1");
+    syncDevices(Map.of(PATH, "v2"), FIRST, SECOND);
+    addEvent(SECOND, new Event.NodeDown(advanceTime(), Fault.Kind.RESTORE));
+    addEvent(SECOND, new Event.NodeUp(advanceTime()));
+    scanFiles(SECOND, Map.of(PATH, "v1"));
+    scanFiles(SECOND, Map.of(PATH, "v1"));
+    syncDevices(Map.of(PATH, isShownAfterSync ? "v1" : "v2"), SECOND);
+
+    assertThat(finishWith(Map.of(PATH, "v2")))
+        .isEqualTo(isShownAfterSync ? List.of(Promise.P2, Promise.P5) : List.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"d000, false", "d001, false", "d000, true", "d001, true"})
+  void rejectsAPublicationWithoutAnOperation(String device, boolean isDelete) {
+    runOperation(SECOND, OperationKind.DELETE, "delete", "v1");
+    int size = sizesById.get("v1");
+    List<Event.Publication> publications = new ArrayList<>();
+    publications.add(new Event.Publication(FIRST, PATH, false, size));
+    publications.add(new Event.Publication(SECOND, PATH, true, 0));
+    addEvent(READER, new Event.PublicationsListed(advanceTime(), publications));
+    assertThat(finishWith(Map.of())).isEmpty();
+
+    publications.add(new Event.Publication(device, PATH, isDelete, size));
+    assertThat(listViolations()).containsExactly(Promise.USER_ACTION);
+  }
+
+  @Test
+  void rejectsStoredBytesWithoutSaves() {
+    addEvent(SERVERS.getFirst(), new Event.VolumesMeasured(advanceTime(), 11 << 20));
+
+    assertThat(finishWith(Map.of(PATH, "v1"))).containsExactly(Promise.SPACE);
+  }
+
   /** Renames {@code PATH}, which holds the first version, or its directory. */
   private void renamePath(String device, OperationKind kind, String source, String target) {
     addEvent(device, new Event.OperationStarted(advanceTime(), target, kind, source, target, 0));
