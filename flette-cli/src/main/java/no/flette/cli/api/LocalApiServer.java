@@ -1,5 +1,6 @@
 package no.flette.cli.api;
 
+import java.io.InterruptedIOException;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.Closeable;
@@ -34,11 +35,16 @@ public final class LocalApiServer implements Closeable {
   private final HttpServer server;
   private final Credentials credentials = new Credentials(Credentials.CODE_LIFETIME);
   private final Map<String, Handler> handlersByRoute;
-  private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS);
+  private final NodeRoutes nodeRoutes = new NodeRoutes();
+private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS);
 
   private LocalApiServer(HttpServer server, Map<String, Handler> handlersByRoute) {
     this.server = server;
-    this.handlersByRoute = new HashMap<>(handlersByRoute);
+    this.handlersByRoute = new HashMap<>();
+nodeRoutes.setHandlers(handlersByRoute);
+for (String route : handlersByRoute.keySet()) {
+this.handlersByRoute.put(route, request -> nodeRoutes.handleRequest(route, request));
+}
     this.handlersByRoute.put("POST login-link", _ -> createLoginLink());
     this.handlersByRoute.put(
         LOGIN_ROUTE, request -> new Session(credentials.redeemCode(request.getParameter("code"))));
@@ -59,7 +65,13 @@ public final class LocalApiServer implements Closeable {
     return api;
   }
 
-  public ApiEndpoint getEndpoint() {
+  /** Disconnects the running requests and delays new ones. The port and the token stay valid. */
+public void suspendRoutes() {nodeRoutes.removeHandlers();}
+
+/** Continues with the handlers of a restarted node, which has the same routes. */
+public void resumeRoutes(Map<String, Handler> handlers) {nodeRoutes.setHandlers(handlers);}
+
+public ApiEndpoint getEndpoint() {
     return new ApiEndpoint(server.getAddress().getPort(), credentials.getToken());
   }
 
@@ -118,7 +130,10 @@ public final class LocalApiServer implements Closeable {
   private void runHandler(String route, Handler handler, ApiRequest request) throws IOException {
     try {
       request.sendResponse(HttpURLConnection.HTTP_OK, handler.handleRequest(request));
-    } catch (IOException error) {
+    } catch (InterruptedIOException _) {
+// Closes the channel at its next write, so that a response that has begun is not completed.
+Thread.currentThread().interrupt();
+} catch (IOException error) {
       request.sendResponse(
           HttpURLConnection.HTTP_BAD_REQUEST, new Failure(Errors.describeError(error)));
     } catch (RuntimeException error) {

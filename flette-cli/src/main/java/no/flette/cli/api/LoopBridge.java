@@ -33,11 +33,9 @@ public final class LoopBridge {
   /** Starts {@code operation} on the loop and blocks until its future completes. */
   public <T extends @Nullable Object> T runAsyncOperation(Operation<CompletableFuture<T>> operation)
       throws IOException {
-    try {
-      return startOperation(operation).join();
-    } catch (CompletionException error) {
-      throw Futures.requireIoException(error);
-    }
+    CompletableFuture<T> result = startOperation(operation);
+var _ = awaitFuture(result, Duration.ofMillis(Long.MAX_VALUE));
+return result.resultNow();
   }
 
   /**

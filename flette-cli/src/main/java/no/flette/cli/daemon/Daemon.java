@@ -39,7 +39,8 @@ public final class Daemon implements Closeable {
 
   private final Home home;
   private final HomeLock lock;
-  private NodeRun run;
+  private final DaemonApi api = new DaemonApi();
+private NodeRun run;
   private long nextRecoveryNanos = System.nanoTime();
   private String summary = "";
 
@@ -95,13 +96,14 @@ public final class Daemon implements Closeable {
 
   @Override
   public void close() throws IOException {
-    run.close();
+    api.close();
+run.close();
     LastFailure.clearFailure(home);
     lock.close();
   }
 
   private synchronized void startNode(Node node) throws IOException {
-    HomeReserve.runWithReserve(home, () -> summary = run.startNode(home, lock, node));
+    HomeReserve.runWithReserve(home, () -> summary = run.startNode(home, lock, api, node));
   }
 
   /** Returns the successor that {@code node} asks for, or the one that overcomes its failure. */

@@ -53,7 +53,7 @@ final class NodeRun implements Closeable {
   }
 
   /** Starts {@code node}, announces it in {@code lock} and returns its summary. */
-  String startNode(Home home, HomeLock lock, Node node) throws IOException {
+  String startNode(Home home, HomeLock lock, DaemonApi api, Node node) throws IOException {
     FileSystem homeFiles = FileSystems.openRoot(home.directory());
     Identity identity = Identity.loadIdentity(homeFiles);
     Node.Context context =
@@ -67,7 +67,7 @@ final class NodeRun implements Closeable {
     Node.Running running = runOnLoop(() -> node.startNode(context));
     resources.addFirst(() -> closeService(running.service()));
     LastFailure.clearFailure(home);
-    lock.publishReady(startApi(running));
+    lock.publishReady(startApi(api, running));
     return running.summary();
   }
 
@@ -117,7 +117,7 @@ final class NodeRun implements Closeable {
     }
   }
 
-  private @Nullable ApiEndpoint startApi(Node.Running running) throws IOException {
+  private @Nullable ApiEndpoint startApi(DaemonApi daemonApi, Node.Running running) throws IOException {
     Monitor monitor = running.monitor();
     if (monitor == null) {
       return null;
@@ -125,7 +125,8 @@ final class NodeRun implements Closeable {
     Map<String, LocalApiServer.Handler> routes = new HashMap<>(running.routes());
     routes.putAll(monitor.createRoutes());
     // The local API starts first, because it sets a property that the JDK reads only once.
-    LocalApiServer api = addResource(LocalApiServer.startServer(routes));
+    LocalApiServer api = daemonApi.serveRoutes(routes);
+resources.addFirst(api::suspendRoutes);
     resources.addFirst(monitor.startListener());
     return api.getEndpoint();
   }

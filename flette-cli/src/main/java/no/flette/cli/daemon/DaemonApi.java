@@ -1,0 +1,28 @@
+package no.flette.cli.daemon;
+
+import java.io.Closeable;
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.io.IOException;
+import no.flette.cli.api.LocalApiServer;
+
+/** The local API of a process. It outlives restarts of the node, so the page stays logged in. */
+final class DaemonApi implements Closeable {
+  private @Nullable LocalApiServer server;
+
+  LocalApiServer serveRoutes(Map<String, LocalApiServer.Handler> routes) throws IOException {
+    if (server == null) {
+      server = LocalApiServer.startServer(routes);
+    } else {
+      server.resumeRoutes(routes);
+    }
+    return server;
+  }
+
+  @Override
+  public void close() {
+    if (server != null) {
+      server.close();
+    }
+  }
+}
