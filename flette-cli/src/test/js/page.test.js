@@ -3,6 +3,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
 import http from "node:http";
@@ -57,6 +58,12 @@ function readFile(device, name) {
   return fs.readFileSync(getPath(device, name), "utf8");
 }
 
+/** @param {string} name */
+function stopServer(name) {
+  const daemonFile = path.join(cluster, "servers", name, "run", "daemon.json");
+  process.kill(JSON.parse(fs.readFileSync(daemonFile, "utf8")).process_id);
+}
+
 function syncDevices() {
   for (const condition of ["acknowledged", "synced"]) {
     for (const device of DEVICES) {
@@ -96,7 +103,7 @@ async function saveScreenshot(name) {
 
 /** @returns {Promise<string>} */
 function readToken() {
-  return page.evaluate("sessionStorage.token");
+  return page.evaluate("localStorage.token");
 }
 
 /**
@@ -116,7 +123,11 @@ before(async () => {
   runFlette("cluster", "init", cluster, "--servers=11", "--devices=2", `--folders=${FOLDER},Maler`);
   runFlette("cluster", "up", cluster);
   browser = await launchBrowser();
-  page = await browser.newPage({ viewport: { width: 1000, height: 680 }, locale: "en-GB" });
+  const context = await browser.newContext({
+    viewport: { width: 1000, height: 680 },
+    locale: "en-GB",
+  });
+  page = await context.newPage();
   page.setDefaultTimeout(TIMEOUT_SECONDS * 1000);
   page.on("pageerror", (error) => browserErrors.push(error.message));
   page.on("dialog", (dialog) => browserErrors.push(`dialog: ${dialog.message()}`));
@@ -264,8 +275,7 @@ test("a choice among outdated versions is refused", async () => {
   syncDevices();
   await page.getByRole("button", { name: "from d000" }).click();
   await page.getByText("have changed; choose again").waitFor();
-  await page.getByRole("button", { name: "Close" }).click();
-  await page.getByRole("button", { name: "Refresh" }).click();
+  await saveScreenshot("updated-conflict");
   await page.getByText("31 bytes").waitFor();
   await page.getByRole("button", { name: "from d001" }).click();
   await page.getByText("Kept", { exact: true }).waitFor();
@@ -286,9 +296,28 @@ test("an earlier version is restored from a file's history", async () => {
   await clickLink("Romprogram.xlsx");
   await page.getByRole("row", { name: "5 bytes" }).getByRole("button").click();
   await page.getByRole("row", { name: "5 bytes Current" }).waitFor();
+  await page.getByRole("row", { name: /d001 kept or restored by d000 .* Current/ }).waitFor();
   await saveScreenshot("history");
   syncDevices();
   DEVICES.forEach((device) => assert.equal(readFile(device, "Skole/Romprogram.xlsx"), "first"));
+});
+
+test("an open history follows a new version, and names a pause", async () => {
+  writeFile("d001", "Skole/Romprogram.xlsx", "the third");
+  await page.getByRole("row", { name: "9 bytes Current" }).waitFor();
+  assert.equal(await page.getByText("Current", { exact: true }).count(), 1);
+  await page.getByRole("button", { name: "Pause syncing" }).click();
+  await page.getByText("Syncing is paused; resume it").waitFor();
+  await page.getByRole("button", { name: "Resume syncing" }).click();
+  await page.getByRole("row", { name: "9 bytes Current" }).waitFor();
+});
+
+test("a link that is opened in a new tab is logged in", async () => {
+  const opened = page.context().waitForEvent("page");
+  await page.getByRole("link", { name: "Skole" }).click({ button: "middle" });
+  const tab = await opened;
+  await tab.getByRole("link", { name: "Romprogram.xlsx" }).waitFor();
+  await tab.close();
 });
 
 test("a deleted file is found in its directory's recent changes and restored", async () => {
@@ -328,10 +357,16 @@ test("a mass delete is undone, and a large directory is listed in pages", async 
   fs.rmSync(getPath("d001", "Foto"), { recursive: true });
   syncDevices();
   await openTab("Overview");
-  await page.getByText(/d001 deleted 15\d items/).waitFor();
+  await page.getByText("d001 deleted 150 files").waitFor();
   await saveScreenshot("mass-delete");
   const undoButton = page.getByRole("button", { name: "Undo delete" });
   await undoButton.click();
+  await page.getByLabel("101.jpg").uncheck();
+  await saveScreenshot("undo");
+  await page.getByRole("button", { name: "Restore 149 files" }).waitFor();
+  await page.getByLabel("101.jpg").check();
+  await page.getByRole("button", { name: "Restore 150 files" }).click();
+  await page.getByText("Foto: restored 151 items").waitFor();
   await undoButton.waitFor({ state: "detached" });
   syncDevices();
   names.forEach((name) => assert.equal(readFile("d001", name), name));
@@ -343,6 +378,66 @@ test("a mass delete is undone, and a large directory is listed in pages", async 
   await clickLink("Next page");
   await page.getByRole("link", { name: "200.jpg" }).waitFor();
   assert.equal(await page.locator("tbody tr").count(), 50);
+});
+
+test("a mass delete is in the status and the metrics until it is dismissed", async () => {
+  writeFile("d001", "Skole/Gammel SØKNAD.pdf", "application");
+  writeFile("d001", "Skole/Ny søknad.pdf", "application 2");
+  syncDevices();
+  fs.rmSync(getPath("d000", "Skole/Gammel SØKNAD.pdf"));
+  fs.rmSync(getPath("d001", "Foto"), { recursive: true });
+  syncDevices();
+  assert.match(runOnDevice("d000", "status"), /d001 deleted 150 files in Prosjekter\/Foto/);
+  assert.match(runOnDevice("d000", "metrics"), /mass_deleted_files\{folder="Prosjekter"\} 150/);
+  await openTab("Overview");
+  await page.getByRole("button", { name: "Dismiss" }).click();
+  await page.getByText("deleted 150 files").waitFor({ state: "detached" });
+  assert.doesNotMatch(runOnDevice("d000", "status"), /deleted/);
+});
+
+test("a search finds existing and deleted files, and leads to a restore", async () => {
+  await openTab("Files");
+  await page.getByLabel("Search in all folders").fill("pdf søk");
+  await page.keyboard.press("Enter");
+  await page.getByLabel("Existing files").getByText("Skole/Ny søknad.pdf").waitFor();
+  const deletedLink = page.getByLabel("Deleted files").getByText("Skole/Gammel SØKNAD.pdf");
+  await deletedLink.waitFor();
+  await saveScreenshot("search");
+  await deletedLink.click();
+  await page.getByRole("button", { name: "Restore" }).click();
+  await page.getByText("SØKNAD.pdf: restored 1 item").waitFor();
+  assert.equal(readFile("d000", "Skole/Gammel SØKNAD.pdf"), "application");
+});
+
+test("a directory shows its size, and its syncing is turned off and on", async () => {
+  writeFile("d001", "Arkiv/2019/plan.dwg", "x".repeat(3000));
+  writeFile("d001", "Arkiv/liste.txt", "x".repeat(500));
+  syncDevices();
+  await clickLink(FOLDER);
+  await page.getByRole("row", { name: "Arkiv 3.5 kB" }).waitFor();
+  await page.getByLabel("Sync Arkiv").uncheck();
+  await page.getByRole("row", { name: "Arkiv Not on this computer" }).waitFor();
+  await saveScreenshot("selection");
+  assert.ok(!fs.existsSync(getPath("d000", "Arkiv")));
+  await page.getByLabel("Sync Arkiv").check();
+  await page.getByRole("row", { name: "Arkiv 3.5 kB" }).waitFor();
+  syncDevices();
+  DEVICES.forEach((device) => assert.equal(readFile(device, "Arkiv/liste.txt").length, 500));
+});
+
+test("a large transfer shows its progress, rate and time left", async () => {
+  const configFile = path.join(cluster, "devices", "d000", "device.conf");
+  const config = fs.readFileSync(configFile, "utf8");
+  await openTab("Overview");
+  fs.writeFileSync(configFile, `${config}\ndownload_limit = 10 Mbit/s\n`);
+  runOnDevice("d000", "reload");
+  fs.writeFileSync(getPath("d001", "Skole/Modell.rvt"), randomBytes(60_000_000));
+  await page.getByText(/Downloading .* of 60 MB · .*B\/s · .* left/).waitFor();
+  assert.match(runOnDevice("d000", "status"), /Modell.rvt: .* of 57.2 MiB, .*\/s, .* left/);
+  await saveScreenshot("transfer");
+  fs.writeFileSync(configFile, config);
+  runOnDevice("d000", "reload");
+  syncDevices();
 });
 
 test("names like markup or commands stay text in the page and in the terminal", async () => {
@@ -385,14 +480,32 @@ test("the grid's picture shows a drained server", async () => {
 test("the grid's picture shows a stopped server", async () => {
   await openTab("Servers");
   await page.getByRole("heading", { name: "if 7 more" }).waitFor();
-  const daemonFile = path.join(cluster, "servers", "s004", "run", "daemon.json");
-  process.kill(JSON.parse(fs.readFileSync(daemonFile, "utf8")).process_id);
+  stopServer("s004");
   await page.getByRole("heading", { name: "if 6 more" }).waitFor();
   await page
     .getByRole("listitem")
     .filter({ hasText: /Server 4.*Offline/ })
     .waitFor();
   await saveScreenshot("servers");
+});
+
+test("with too few servers, Servers and a restore say that changes are local", async () => {
+  stopServer("s005");
+  await page.getByText("New changes are only on this computer").waitFor();
+  await page.locator(".shares .warning").first().waitFor();
+  await saveScreenshot("too-few-servers");
+  await openTab("Files");
+  for (const name of [FOLDER, "Skole", "Romprogram.xlsx"]) {
+    await clickLink(name);
+  }
+  await page.getByRole("row", { name: "14 bytes" }).getByRole("button").click();
+  await page.getByText("The change is only on this computer").waitFor();
+  await page.getByText("The newest change is only on this computer").waitFor();
+  assert.equal(await page.getByText("Current", { exact: true }).count(), 0);
+  await saveScreenshot("local-restore");
+  runFlette("cluster", "up", cluster);
+  await page.getByRole("row", { name: "14 bytes Current" }).waitFor();
+  await page.getByRole("button", { name: "Close" }).last().click();
 });
 
 test("an edit in a read-only folder needs attention and is not shown as syncing", async () => {

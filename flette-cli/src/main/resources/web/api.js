@@ -8,10 +8,28 @@
  * @property {number} blocked_count
  * @property {number} file_count
  * @property {string[]} problems
- * @property {{path: string, reason: string}[]} blocked
+ * @property {{path: string, reason: string, kind: string}[]} blocked
  * @property {number} warning_count
  * @property {{path: string, reason: string}[]} warnings
  * @property {{path: string, device: string}[]} open_elsewhere
+ */
+
+/**
+ * @typedef {object} Transfer
+ * @property {string} path
+ * @property {"UPLOAD" | "DOWNLOAD"} direction
+ * @property {number} done_bytes
+ * @property {number} total_bytes
+ * @property {number} bytes_per_second
+ */
+
+/**
+ * @typedef {object} MassDelete
+ * @property {string} folder
+ * @property {string} directory
+ * @property {string} device
+ * @property {number} delete_count
+ * @property {number} restore_time_millis
  */
 
 /**
@@ -20,6 +38,8 @@
  * @property {number} server_count
  * @property {boolean} is_paused
  * @property {Record<string, FolderStatus>} folders
+ * @property {Record<string, Transfer[]>} transfers
+ * @property {MassDelete[]} mass_deletes
  */
 
 /**
@@ -32,7 +52,10 @@
  * @typedef {{element: HTMLElement, update: (status: Status) => Promise<void>}} View
  */
 
-/** Unlike a cookie, session storage is private to the port and is never sent implicitly. */
+/**
+ * Unlike a cookie, local storage is private to the port and is never sent implicitly. All tabs share
+ * it, and the token in it is valid only until the daemon exits.
+ */
 const TOKEN_KEY = "token";
 const HTTP_FORBIDDEN = 403;
 
@@ -47,13 +70,23 @@ export class SessionError extends Error {}
  * @param {AbortSignal} [signal]
  * @returns {Promise<any>}
  */
-export async function sendRequest(method, route, parameters = {}, signal) {
+export function sendRequest(method, route, parameters = {}, signal) {
+  const sendOnce = () =>
+    fetchJson(method, `/api/v1/${route}?${new URLSearchParams(parameters)}`, signal);
+  // A change of settings disconnects the running requests, and delays the next until it is applied.
+  return sendOnce().catch((error) =>
+    method === "GET" && error instanceof SessionError ? sendOnce() : Promise.reject(error),
+  );
+}
+
+/** @param {string} method @param {string} url @param {AbortSignal} [signal] */
+async function fetchJson(method, url, signal) {
   let response, body;
   try {
-    response = await fetch(`/api/v1/${route}?${new URLSearchParams(parameters)}`, {
+    response = await fetch(url, {
       method,
       signal,
-      headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY) ?? ""}` },
+      headers: { Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY) ?? ""}` },
     });
     body = await response.json();
   } catch (cause) {
@@ -74,6 +107,6 @@ export async function redeemLoginCode() {
   const code = new URLSearchParams(location.hash.slice(1)).get("code");
   if (code !== null) {
     history.replaceState(null, "", "/");
-    sessionStorage.setItem(TOKEN_KEY, (await sendRequest("POST", "login", { code })).token);
+    localStorage.setItem(TOKEN_KEY, (await sendRequest("POST", "login", { code })).token);
   }
 }

@@ -3,7 +3,7 @@
 import { sendRequest } from "./api.js";
 import { createBadge, createButton, createElement, createFileLink, createHint } from "./dom.js";
 import { createNotice, createPageLinks, renderChanges, setChildren } from "./dom.js";
-import { formatBytes, formatPath, formatTime, formatUrl, getName } from "./format.js";
+import { formatBytes, formatError, formatPath, formatTime, formatUrl, getName } from "./format.js";
 
 /** @import { Page, View } from "./api.js" */
 
@@ -32,18 +32,53 @@ export function createConflictsView(selectedFolder, after, deviceName) {
   const isUnresolved = ({ versions }) =>
     !versions.every(({ version }) => resolvedVersions.has(version));
 
+  /** @param {Conflict} conflict @returns {HTMLElement} */
+  function createCard(conflict) {
+    const { folder: name, path, versions } = conflict;
+    const card = createConflictCard(conflict, deviceName, async (version) => {
+      try {
+        await sendRequest("POST", "folder/keep", {
+          folder: name,
+          path,
+          version,
+          versions: versions.map((shown) => shown.version).join(","),
+        });
+      } catch (error) {
+        /** @type {Conflict} */
+        const current = await sendRequest("GET", "folder/conflict", { folder: name, path });
+        const isChanged = JSON.stringify(current) !== JSON.stringify(conflict);
+        const isResolved =
+          isChanged &&
+          !(await sendRequest("GET", "folder/versions", { folder: name, path })).is_conflict;
+        const updated = createCard(isResolved ? { ...current, versions: [] } : current);
+        updated.append(
+          isResolved
+            ? createNotice("ok", "This conflict is already resolved.")
+            : createNotice(
+                "warning",
+                isChanged ? "The versions have changed; choose again." : formatError(error),
+              ),
+        );
+        card.replaceWith(updated);
+        unresolved = unresolved.flatMap((other) =>
+          other !== conflict ? [other] : isResolved ? [] : [current],
+        );
+        return false;
+      }
+      versions.forEach((shown) => resolvedVersions.add(shown.version));
+      unresolved = unresolved.filter(isUnresolved);
+      return true;
+    });
+    return card;
+  }
+
   /** @param {Page<Conflict>} page */
   function showPage(page) {
     unresolved = page.items.filter(isUnresolved);
     setChildren(
       list,
       unresolved.length === 0 && createNotice("ok", "No conflicts."),
-      ...unresolved.map((conflict) =>
-        createConflictCard(conflict, deviceName, () => {
-          conflict.versions.forEach(({ version }) => resolvedVersions.add(version));
-          unresolved = unresolved.filter(isUnresolved);
-        }),
-      ),
+      ...unresolved.map(createCard),
       createPageLinks("conflicts", { folder, after }, page.next_cursor),
     );
   }
@@ -102,17 +137,20 @@ export function createConflictsView(selectedFolder, after, deviceName) {
   };
 }
 
-/** @param {Conflict} conflict @param {string} deviceName @param {() => void} onResolved */
-function createConflictCard({ folder, path, versions }, deviceName, onResolved) {
-  const parameters = { folder, path, versions: versions.map(({ version }) => version).join(",") };
+/**
+ * @param {Conflict} conflict
+ * @param {string} deviceName
+ * @param {(version: string) => Promise<boolean>} tryKeepVersion
+ */
+function createConflictCard({ folder, path, versions }, deviceName, tryKeepVersion) {
   const title = createElement("h2", {}, createFileLink(folder, path, formatPath(folder, path)));
   const choices = createElement("div", { className: "versions" });
   for (const version of versions.toSorted((left, right) => right.time_millis - left.time_millis)) {
     const button = createButton(`Keep the version from ${version.device}`, async () => {
-      await sendRequest("POST", "folder/keep", { ...parameters, version: version.version });
-      onResolved();
-      choices.querySelectorAll("button").forEach((other) => (other.disabled = true));
-      button.replaceWith(createNotice("ok", "Kept"));
+      if (await tryKeepVersion(version.version)) {
+        choices.querySelectorAll("button").forEach((other) => (other.disabled = true));
+        button.replaceWith(createNotice("ok", "Kept"));
+      }
     });
     choices.append(
       createElement(

@@ -1,6 +1,6 @@
 // Builds elements. A string always becomes a text node, so no name is parsed as markup.
 
-import { escapeControls, formatError, formatUrl } from "./format.js";
+import { escapeControls, formatError, formatUrl, getName } from "./format.js";
 
 /** @typedef {Node | string | false} Child */
 
@@ -46,7 +46,7 @@ export function renderChanges(element, state, createChildren) {
   const focusKey = element.contains(document.activeElement) && getFocusKey(document.activeElement);
   setChildren(element, ...createChildren());
   if (focusKey) {
-    [...element.querySelectorAll("a"), ...element.querySelectorAll("button")]
+    [.../** @type {NodeListOf<HTMLElement>} */ (element.querySelectorAll("a, button, input"))]
       .find((control) => getFocusKey(control) === focusKey)
       ?.focus();
   }
@@ -97,6 +97,35 @@ export function createFileLink(folder, path, text = path) {
     "a",
     { className: "name", href: formatUrl("history", { folder, path }) },
     text,
+  );
+}
+
+/** @param {string} folder @param {string} path @param {string} text */
+export function createDirectoryLink(folder, path, text) {
+  return createElement(
+    "a",
+    { className: "name directory", href: formatUrl("files", { folder, path }) },
+    text,
+  );
+}
+
+/** @param {string} folder @param {string} path */
+export function createBreadcrumbs(folder, path) {
+  const names = path === "" ? [] : path.split("/");
+  const links = [folder, ...names]
+    .slice(0, -1)
+    .map((name, depth) => createDirectoryLink(folder, names.slice(0, depth).join("/"), name));
+  return createElement(
+    "div",
+    {},
+    folder !== "" &&
+      createElement(
+        "nav",
+        { className: "breadcrumbs", ariaLabel: "Location" },
+        createDirectoryLink("", "", "Files"),
+        ...links,
+      ),
+    createElement("h1", { className: "name" }, getName(path) || folder || "Files"),
   );
 }
 

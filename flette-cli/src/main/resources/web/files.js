@@ -1,10 +1,11 @@
-// Directory listings, and the history of a file or a directory.
+// Directory listings and the search by name.
 
 import { sendRequest } from "./api.js";
-import { createBadge, createButton, createElement, createFileLink, createHint } from "./dom.js";
-import { createNotice, createPageLinks, createTable, renderChanges, setChildren } from "./dom.js";
-import { formatBytes, formatCount, formatError, formatTime, formatUrl, getName } from "./format.js";
-import { runRestore } from "./restore.js";
+import { createBadge, createBreadcrumbs, createDirectoryLink, createElement } from "./dom.js";
+import { createFileLink, createHint, createNotice, createPageLinks, createTable } from "./dom.js";
+import { renderChanges, setChildren, showMessage } from "./dom.js";
+import { formatBytes, formatError, formatPath, formatTime, formatUrl, getName } from "./format.js";
+import { createDirectoryTools } from "./history.js";
 
 /** @import { Page, View } from "./api.js" */
 /** @import { Child } from "./dom.js" */
@@ -18,22 +19,8 @@ import { runRestore } from "./restore.js";
  * @property {number} time_millis
  * @property {boolean} is_conflict
  * @property {boolean} is_on_device
+ * @property {"SYNCED" | "IGNORED" | "UNSELECTED"} verdict
  */
-
-/**
- * @typedef {object} HistoryEntry
- * @property {string} version
- * @property {string} path
- * @property {string} current_path
- * @property {string} [source_path]
- * @property {string} device
- * @property {number} time_millis
- * @property {"file" | "directory" | "symlink" | "move" | "delete"} kind
- * @property {number} size
- * @property {boolean} is_live
- */
-
-const HISTORY_LIMIT = 200;
 
 /**
  * @param {string} folder empty for the list of folders
@@ -43,12 +30,44 @@ const HISTORY_LIMIT = 200;
  * @returns {View}
  */
 export function createFilesView(folder, path, after, signal) {
-  const listing = createElement("section", { className: "card" });
+  const listing = createElement("section", { className: "card" }, createHint("Loading…"));
+  /** @type {Map<string, number>} */
+  const sizesByPath = new Map();
+  const loadingFolders = new Set();
+  let renderListing = () => {};
+
+  /** The first query of a large tree is slow, so the listing does not wait. @param {string} name */
+  async function loadSizes(name) {
+    if (loadingFolders.has(name)) {
+      return;
+    }
+    loadingFolders.add(name);
+    // The status poll reports the causes of a failure.
+    /** @type {Record<string, number>} */
+    const sizes = await sendRequest(
+      "GET",
+      "folder/sizes",
+      { folder: name, path, after },
+      signal,
+    ).catch(() => ({}));
+    Object.entries(sizes).forEach(([child, size]) =>
+      sizesByPath.set(formatPath(name, child), size),
+    );
+    loadingFolders.delete(name);
+    renderListing();
+  }
+
+  /** @param {string} name @param {string} directory */
+  function formatSize(name, directory) {
+    const size = sizesByPath.get(formatPath(name, directory));
+    return size === undefined ? "…" : formatBytes(size);
+  }
+
   return {
     element: createElement(
       "div",
       {},
-      createBreadcrumbs(folder, path),
+      createTitleRow(folder, path, ""),
       folder !== "" && createDirectoryTools(folder, path, signal),
       listing,
     ),
@@ -58,197 +77,176 @@ export function createFilesView(folder, path, after, signal) {
           name,
           count: file_count.toLocaleString(),
         }));
-        renderChanges(listing, rows, () => [
-          createTable(
-            ["Folder", "Files"],
-            rows.map(({ name, count }) => [createDirectoryLink(name, "", name), count]),
-          ),
-        ]);
-        return;
-      }
-      /** @type {Page<PathInfo>} */
-      const page = await sendRequest("GET", "folder/directory", { folder, path, after });
-      renderChanges(listing, page, () => [
-        page.items.length === 0
-          ? createHint("No files.")
-          : createTable(
-              ["Name", "Saved by", "When", "Size"],
-              page.items.map((item) => createPathRow(folder, item)),
+        renderListing = () =>
+          renderChanges(listing, [rows, ...sizesByPath], () => [
+            createTable(
+              ["Folder", "Files", "Size"],
+              rows.map(({ name, count }) => [
+                createDirectoryLink(name, "", name),
+                count,
+                formatSize(name, ""),
+              ]),
             ),
-        createPageLinks("files", { folder, path, after }, page.next_cursor),
+          ]);
+        rows.forEach(({ name }) => void loadSizes(name));
+      } else {
+        /** @type {Page<PathInfo>} */
+        const page = await sendRequest("GET", "folder/directory", { folder, path, after });
+        renderListing = () =>
+          renderChanges(listing, [page, ...sizesByPath], () => [
+            page.items.length === 0
+              ? createHint("No files.")
+              : createTable(
+                  ["Name", "Changed by", "When", "Size", "Sync here"],
+                  page.items.map((item) =>
+                    createPathRow(folder, item, formatSize(folder, item.path)),
+                  ),
+                ),
+            createPageLinks("files", { folder, path, after }, page.next_cursor),
+          ]);
+        void loadSizes(folder);
+      }
+      renderListing();
+    },
+  };
+}
+
+/**
+ * @param {string} folder empty for all folders
+ * @param {string} path
+ * @param {string} query
+ * @param {AbortSignal} signal
+ * @returns {View}
+ */
+export function createSearchView(folder, path, query, signal) {
+  const results = createElement("div");
+
+  /** @param {string} title @param {string} route @param {string} authorHeading @param {string[]} folders */
+  function createResultCard(title, route, authorHeading, folders) {
+    const content = createElement("div", {}, createHint("Searching…"));
+    const searches = folders.map(async (name) => {
+      /** @type {{items: PathInfo[], has_more: boolean, problems: string[]}} */
+      const matches = await sendRequest("GET", route, { folder: name, path, query }, signal).catch(
+        (error) => ({ items: [], problems: [formatError(error)] }),
+      );
+      return {
+        ...matches,
+        rows: matches.items.map((item) => createNameCells(name, item, formatPath(name, item.path))),
+      };
+    });
+    void Promise.all(searches).then((matches) => {
+      const rows = matches.flatMap((match) => match.rows);
+      setChildren(
+        content,
+        ...matches
+          .flatMap(({ problems }) => problems)
+          .map((problem) => createNotice("warning", `The list may be incomplete: ${problem}`)),
+        rows.length === 0
+          ? createHint("No matches.")
+          : createTable(["Name", authorHeading, "When"], rows),
+        matches.some(({ has_more }) => has_more) &&
+          createHint("There are more matches. Add a word, or search in a directory."),
+      );
+    });
+    return createElement(
+      "section",
+      { className: "card matches", ariaLabel: title },
+      createElement("h2", {}, title),
+      content,
+    );
+  }
+
+  return {
+    element: createElement("div", {}, createTitleRow(folder, path, query), results),
+    async update(status) {
+      const folders = folder === "" ? Object.keys(status.folders) : [folder];
+      renderChanges(results, folders, () => [
+        createResultCard("Existing files", "folder/search", "Changed by", folders),
+        createResultCard("Deleted files", "folder/search-deleted", "Deleted by", folders),
       ]);
     },
   };
 }
 
-/** @param {string} folder @param {string} path @param {AbortSignal} signal @returns {View} */
-export function createHistoryView(folder, path, signal) {
-  const history = createElement("section", { className: "card" });
-  void loadHistory(history, folder, path, signal);
-  return {
-    element: createElement(
-      "div",
-      {},
-      createBreadcrumbs(folder, path),
-      createHint(
-        "Restoring makes a version the current one on every computer. The replaced version stays in this list.",
-      ),
-      history,
-    ),
-    // A history query reads from the servers, so it is not polled.
-    update: async () => {},
-  };
-}
-
-/** @param {string} folder @param {string} path @param {string} text */
-function createDirectoryLink(folder, path, text) {
-  return createElement(
-    "a",
-    { className: "name directory", href: formatUrl("files", { folder, path }) },
-    text,
+/** @param {string} folder @param {string} path @param {string} query */
+function createTitleRow(folder, path, query) {
+  const label = `Search in ${getName(path) || folder || "all folders"}`;
+  const input = createElement("input", {
+    type: "search",
+    value: query,
+    placeholder: label,
+    ariaLabel: label,
+  });
+  const form = createElement(
+    "form",
+    { role: "search" },
+    input,
+    " ",
+    createElement("button", {}, "Search"),
   );
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    const url =
+      input.value.trim() === ""
+        ? formatUrl("files", { folder, path })
+        : formatUrl("search", { folder, path, query: input.value });
+    if (url === location.hash) {
+      location.reload();
+    } else {
+      location.hash = url;
+    }
+  });
+  return createElement("div", { className: "row" }, createBreadcrumbs(folder, path), form);
 }
 
-/** @param {string} folder @param {string} path */
-function createBreadcrumbs(folder, path) {
-  const names = path === "" ? [] : path.split("/");
-  const links = [folder, ...names]
-    .slice(0, -1)
-    .map((name, depth) => createDirectoryLink(folder, names.slice(0, depth).join("/"), name));
-  return createElement(
-    "div",
-    {},
-    folder !== "" &&
-      createElement(
-        "nav",
-        { className: "breadcrumbs", ariaLabel: "Location" },
-        createDirectoryLink("", "", "Files"),
-        ...links,
-      ),
-    createElement("h1", { className: "name" }, getName(path) || folder || "Files"),
-  );
+/** @param {string} folder @param {PathInfo} item @param {string} directorySize @returns {Child[]} */
+function createPathRow(folder, item, directorySize) {
+  return [
+    ...createNameCells(folder, item, getName(item.path)),
+    item.is_directory ? directorySize : formatBytes(item.size),
+    item.is_directory && item.verdict !== "IGNORED" && createSyncCheckbox(folder, item),
+  ];
 }
 
-/** @param {string} folder @param {PathInfo} item @returns {Child[]} */
-function createPathRow(folder, item) {
+/**
+ * @param {string} folder
+ * @param {Pick<PathInfo, "path" | "device" | "time_millis"> & Partial<PathInfo>} item
+ * @param {string} text
+ * @returns {Child[]}
+ */
+function createNameCells(folder, item, text) {
   const name = createElement(
     "span",
     {},
-    (item.is_directory ? createDirectoryLink : createFileLink)(
-      folder,
-      item.path,
-      getName(item.path),
-    ),
-    item.is_conflict && createBadge("warning", "Conflict"),
-    !item.is_on_device && createBadge("neutral", "Not on this computer"),
+    (item.is_directory ? createDirectoryLink : createFileLink)(folder, item.path, text),
+    item.is_conflict === true && createBadge("warning", "Conflict"),
+    item.is_on_device === false && createBadge("neutral", "Not on this computer"),
   );
-  return item.is_directory
-    ? [name, "", "", ""]
-    : [name, item.device, formatTime(item.time_millis), formatBytes(item.size)];
+  return [name, item.device, !item.is_directory && formatTime(item.time_millis)];
 }
 
-/** @param {string} folder @param {string} path @param {AbortSignal} signal */
-function createDirectoryTools(folder, path, signal) {
-  const history = createElement("div");
-  const changes = createElement(
-    "details",
-    {},
-    createElement("summary", {}, "Recent changes and deleted files"),
-    history,
-  );
-  changes.addEventListener(
-    "toggle",
-    () => changes.open && loadHistory(history, folder, path, signal),
-  );
-  const time = createElement("input", { type: "datetime-local", step: "1", required: true });
-  const isOverwriting = createElement("input", { type: "checkbox" });
-  const restoreButton = createButton("Restore directory", async () => {
-    if (time.reportValidity()) {
-      await runRestore(folder, path, {
-        time_millis: String(new Date(time.value).getTime()),
-        missing_only: String(!isOverwriting.checked),
-      });
+/** @param {string} folder @param {PathInfo} item */
+function createSyncCheckbox(folder, { path, verdict }) {
+  const checkbox = createElement("input", {
+    type: "checkbox",
+    id: `sync-${encodeURIComponent(path)}`,
+    checked: verdict === "SYNCED",
+    ariaLabel: `Sync ${getName(path)}`,
+  });
+  checkbox.addEventListener("change", async () => {
+    const isSynced = checkbox.checked;
+    try {
+      await sendRequest("POST", "folder/selection", { folder, path, synced: String(isSynced) });
+      showMessage(
+        "ok",
+        isSynced
+          ? `${formatPath(folder, path)} will be downloaded.`
+          : `${formatPath(folder, path)} leaves this computer once its changes are saved. It stays on the servers.`,
+      );
+    } catch (error) {
+      checkbox.checked = !isSynced;
+      showMessage("error", formatError(error));
     }
   });
-  return createElement(
-    "section",
-    { className: "card tools" },
-    changes,
-    createElement(
-      "details",
-      {},
-      createElement("summary", {}, "Restore to an earlier time"),
-      createHint("Brings back what was deleted since then, on every computer. New files stay."),
-      createElement(
-        "div",
-        { className: "row" },
-        createElement("label", {}, "Time ", time),
-        createElement("label", {}, isOverwriting, " Also revert changed files"),
-        restoreButton,
-      ),
-    ),
-  );
-}
-
-/**
- * @param {HTMLElement} element receives the changes at and below `path`, or the failure
- * @param {string} folder
- * @param {string} path
- * @param {AbortSignal} signal
- */
-async function loadHistory(element, folder, path, signal) {
-  setChildren(element, createHint("Reading the history from the servers…"));
-  const reload = () => loadHistory(element, folder, path, signal);
-  try {
-    const parameters = { folder, path, limit: String(HISTORY_LIMIT) };
-    /** @type {{versions: HistoryEntry[], omitted_count: number, problems: string[]}} */
-    const history = await sendRequest("GET", "history", parameters, signal);
-    setChildren(
-      element,
-      ...history.problems.map((problem) =>
-        createNotice("warning", `The list may be incomplete: ${problem}`),
-      ),
-      history.versions.length === 0
-        ? createHint("No saved versions.")
-        : createTable(
-            ["File", "Saved by", "When", "Size", "Version"],
-            history.versions.map((entry) => createHistoryRow(folder, path, entry, reload)),
-          ),
-      history.omitted_count > 0 &&
-        createHint(`and ${formatCount(history.omitted_count, "older change")}`),
-    );
-  } catch (error) {
-    setChildren(element, createNotice("error", formatError(error), createButton("Retry", reload)));
-  }
-}
-
-/**
- * @param {string} folder
- * @param {string} listedPath
- * @param {HistoryEntry} entry
- * @param {() => Promise<void>} onRestored
- * @returns {Child[]}
- */
-function createHistoryRow(folder, listedPath, entry, onRestored) {
-  const { current_path: path, version, kind } = entry;
-  const relativePath = path.startsWith(`${listedPath}/`) ? path.slice(listedPath.length + 1) : path;
-  const name = path === listedPath ? getName(path) : relativePath;
-  /** @type {Child} */
-  let state = false;
-  if (kind === "delete") {
-    state = createBadge("neutral", "Deleted");
-  } else if (kind === "move") {
-    state = createBadge("neutral", `Moved from ${entry.source_path}`);
-  } else if (entry.is_live) {
-    state = createBadge("ok", "Current");
-  } else if (kind !== "directory") {
-    state = createButton("Restore", () => runRestore(folder, path, { version }).then(onRestored));
-  }
-  return [
-    (kind === "directory" ? createDirectoryLink : createFileLink)(folder, path, name),
-    entry.device,
-    formatTime(entry.time_millis),
-    kind === "file" && formatBytes(entry.size),
-    state,
-  ];
+  return checkbox;
 }

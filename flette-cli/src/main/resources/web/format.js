@@ -19,6 +19,20 @@ export function formatBytes(bytes) {
     : `${(bytes / 1000 ** exponent).toLocaleString(undefined, { maximumFractionDigits: 1 })} ${BYTE_UNITS[exponent - 1]}`;
 }
 
+/** @param {number} seconds */
+export function formatDuration(seconds) {
+  const minutes = Math.round(seconds / 60);
+  if (seconds < 60) {
+    return `${Math.ceil(seconds)} s`;
+  }
+  return minutes < 60 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+}
+
+/** Capitalizes a message of the daemon. @param {string} message */
+export function formatSentence(message) {
+  return message.charAt(0).toUpperCase() + message.slice(1);
+}
+
 /** Another device's clock can produce a value that `Date` rejects. @param {number} timeMillis */
 export function formatTime(timeMillis) {
   const time = new Date(timeMillis);

@@ -4,8 +4,9 @@ import { SessionError, redeemLoginCode, sendRequest } from "./api.js";
 import { createConflictsView } from "./conflicts.js";
 import { createBadge, createButton, createElement, createHint, createNotice } from "./dom.js";
 import { renderChanges, setChildren, showMessage } from "./dom.js";
-import { createFilesView, createHistoryView } from "./files.js";
+import { createFilesView, createSearchView } from "./files.js";
 import { formatError, formatUrl } from "./format.js";
+import { createHistoryView } from "./history.js";
 import { createOverview } from "./overview.js";
 import { createServersView } from "./servers.js";
 
@@ -40,6 +41,8 @@ function createView(query, signal) {
       return ["conflicts", createConflictsView(folder, after, deviceName)];
     case "files":
       return ["files", createFilesView(folder, path, after, signal)];
+    case "search":
+      return ["files", createSearchView(folder, path, query.get("query") ?? "", signal)];
     case "history":
       return ["files", createHistoryView(folder, path, signal)];
     case "servers":

@@ -3,21 +3,19 @@
 import { SessionError, sendRequest } from "./api.js";
 import { createBadge, createButton, createElement, createFileLink, createHint } from "./dom.js";
 import { createNotice, createTable, renderChanges } from "./dom.js";
-import { formatCount, formatPath, formatTime, formatUrl } from "./format.js";
-import { runRestore } from "./restore.js";
+import {
+  formatBytes,
+  formatCount,
+  formatDuration,
+  formatSentence,
+  formatTime,
+  formatUrl,
+} from "./format.js";
+import { createMassDeleteNotices } from "./mass-deletes.js";
 import { SHARE_COUNT } from "./servers.js";
 
-/** @import { FolderStatus, Status, View } from "./api.js" */
+/** @import { FolderStatus, Status, Transfer, View } from "./api.js" */
 /** @import { Child } from "./dom.js" */
-
-/**
- * @typedef {object} MassDelete
- * @property {string} folder
- * @property {string} directory
- * @property {string} device
- * @property {number} delete_count
- * @property {number} restore_time_millis
- */
 
 /**
  * @typedef {object} Activity
@@ -40,8 +38,8 @@ const QUEUE_REASONS = {
 /** @returns {View} */
 export function createOverview() {
   const summary = createElement("div", { className: "summary" });
-  const notices = createElement("div");
-  const element = createElement("div", {}, summary, notices);
+  const notices = createMassDeleteNotices();
+  const element = createElement("div", {}, summary, notices.element);
   /** @type {Map<string, View>} */
   const cardsByFolder = new Map();
   return {
@@ -60,9 +58,7 @@ export function createOverview() {
         }
       }
       await Promise.all([...cardsByFolder.values()].map((card) => card.update(status)));
-      /** @type {MassDelete[]} */
-      const massDeletes = (await sendRequest("GET", "mass-deletes")).mass_deletes;
-      renderChanges(notices, massDeletes, () => massDeletes.map(createMassDeleteNotice));
+      await notices.update(status);
     },
   };
 }
@@ -113,21 +109,17 @@ function createStateBadge(status, folder) {
     : createBadge("ok", "Up to date");
 }
 
-/** @param {MassDelete} massDelete */
-function createMassDeleteNotice({ folder, directory, device, delete_count, restore_time_millis }) {
-  const source = { time_millis: String(restore_time_millis), missing_only: "true" };
-  return createNotice(
-    "warning",
-    createElement(
-      "div",
-      {},
-      createElement("strong", {}, `${device} deleted ${formatCount(delete_count, "item")} in `),
-      createElement("strong", { className: "name" }, formatPath(folder, directory)),
-      createHint(`${formatTime(restore_time_millis)}. Undo brings them back on every computer.`),
-    ),
-    createButton("Undo delete", () => runRestore(folder, directory, source), {
-      className: "primary",
-    }),
+/** @param {Transfer} transfer */
+function createTransferState({ direction, done_bytes, total_bytes, bytes_per_second: rate }) {
+  const action = direction === "UPLOAD" ? "Uploading" : "Downloading";
+  return createElement(
+    "div",
+    {},
+    `${action} ${formatBytes(done_bytes)} of ${formatBytes(total_bytes)} · `,
+    rate === 0
+      ? "waiting"
+      : `${formatBytes(rate)}/s · ${formatDuration((total_bytes - done_bytes) / rate)} left`,
+    createElement("progress", { max: total_bytes, value: done_bytes, ariaLabel: action }),
   );
 }
 
@@ -148,12 +140,15 @@ function readActivity(folder) {
 /** @param {string} name @returns {View} */
 function createFolderCard(name) {
   const state = createElement("div");
+  const transfers = createListing("Large transfers", ["File", "Progress"], true);
   const blocked = createListing("Not syncing", ["File", "Reason"], true);
-  const warnings = createListing("Warnings", ["File", "Reason"], false);
+  const warnings = createListing("Warnings", ["File", "Reason"], true);
   const opened = createListing("Open on other computers", ["File", "Open on"], true);
   const queued = createListing("Waiting to be saved", ["File", "State"], false);
   const saved = createListing("Recently saved from this computer", ["File", "When"], false);
-  const listings = [blocked, warnings, opened, queued, saved].map((listing) => listing.element);
+  const listings = [transfers, blocked, warnings, opened, queued, saved].map(
+    (listing) => listing.element,
+  );
   /** The largest backlog since the folder was last idle, which stands for 100%. */
   let peakCount = 0;
   return {
@@ -169,12 +164,18 @@ function createFolderCard(name) {
         createFolderState(name, folder, badge, peakCount),
       );
       const activity = await readActivity(name);
+      transfers.setRows(
+        (status.transfers[name] ?? []).map((transfer) => [transfer.path, transfer]),
+      );
       blocked.setRows(
-        folder.blocked.map(({ path, reason }) => [path, reason]),
+        folder.blocked.map(({ path, reason, kind }) => [
+          path,
+          kind === "WITHHELD" ? "Withheld" : formatSentence(reason),
+        ]),
         folder.blocked_count,
       );
       warnings.setRows(
-        folder.warnings.map(({ path, reason }) => [path, reason]),
+        folder.warnings.map(({ path, reason }) => [path, formatSentence(reason)]),
         folder.warning_count,
       );
       opened.setRows(folder.open_elsewhere.map(({ path, device }) => [path, device]));
@@ -201,14 +202,17 @@ function createFolderCard(name) {
     const element = createElement("details", { open, hidden: true }, summary, content);
     return {
       element,
-      /** @param {[string, string][]} rows */
+      /** @param {[string, string | Transfer][]} rows */
       setRows(rows, totalCount = rows.length) {
         element.hidden = totalCount === 0;
         renderChanges(summary, totalCount, () => [`${title} (${totalCount.toLocaleString()})`]);
         renderChanges(content, [rows, totalCount], () => [
           createTable(
             headings,
-            rows.map(([path, text]) => [createFileLink(name, path), text]),
+            rows.map(([path, value]) => [
+              createFileLink(name, path),
+              typeof value === "string" ? value : createTransferState(value),
+            ]),
           ),
           totalCount > rows.length &&
             createHint(`and ${(totalCount - rows.length).toLocaleString()} more`),
@@ -248,7 +252,20 @@ function createFolderState(name, folder, badge, peakCount) {
       }),
     ...folder.problems
       .filter((problem) => !CONNECTIVITY_PROBLEM.test(problem))
-      .map((problem) => createNotice("warning", problem)),
+      .map((problem) => createNotice("warning", formatSentence(problem))),
+    folder.blocked.some(({ kind }) => kind === "WITHHELD") &&
+      createNotice(
+        "warning",
+        createElement(
+          "div",
+          {},
+          "Withheld files are only on this computer. They are older than the folder's history, so a colleague may have deleted or replaced them.",
+          createHint("Delete the ones that nobody needs, then publish the rest."),
+        ),
+        createButton("Publish withheld files", () =>
+          sendRequest("POST", "withheld/publish", { folder: name }),
+        ),
+      ),
     folder.conflict_count > 0 &&
       createNotice(
         "warning",

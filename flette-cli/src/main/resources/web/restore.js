@@ -3,6 +3,7 @@
 import { sendRequest } from "./api.js";
 import { createElement, createHint, showMessage } from "./dom.js";
 import { formatCount, formatPath } from "./format.js";
+import { findSaveProblem } from "./servers.js";
 
 /**
  * @typedef {object} RestoreStatus
@@ -24,12 +25,12 @@ const MAX_LISTED_SKIP_COUNT = 5;
  * @param {string} path
  * @param {Record<string, string>} source the parameters that select a version or a time
  */
-export async function runRestore(folder, path, source) {
+export async function runRestore(folder, path, source, route = "restore") {
   const progress = createElement("progress", { ariaLabel: "Restore progress" });
   const message = showMessage("busy", `Restoring ${formatPath(folder, path)}`, progress);
   try {
     /** @type {RestoreStatus} */
-    let status = await sendRequest("POST", "restore", { folder, path, ...source });
+    let status = await sendRequest("POST", route, { folder, path, ...source });
     while (!status.is_done) {
       if (status.total_count > 0) {
         progress.max = status.total_count;
@@ -38,15 +39,22 @@ export async function runRestore(folder, path, source) {
       // The daemon delays its answer while the restore runs, which paces this loop.
       status = await sendRequest("GET", "restore", { folder, id: status.id });
     }
-    showOutcome(formatPath(folder, path), status);
+    showOutcome(
+      formatPath(folder, path),
+      status,
+      findSaveProblem(await sendRequest("GET", "status")),
+    );
   } finally {
     message.remove();
   }
 }
 
-/** @param {string} target @param {RestoreStatus} status */
-function showOutcome(target, status) {
+/** @param {string} target @param {RestoreStatus} status @param {string | undefined} saveProblem */
+function showOutcome(target, status, saveProblem) {
   const details = [
+    ...(saveProblem === undefined || status.restored_count === 0
+      ? []
+      : [`The change is only on this computer for now. ${saveProblem}`]),
     ...(status.error === undefined ? [] : [`The restore stopped: ${status.error}`]),
     ...status.warnings,
     ...(status.skipped_count === 0

@@ -4,7 +4,7 @@ import { sendRequest } from "./api.js";
 import { createBadge, createElement, createHint, createNotice, renderChanges } from "./dom.js";
 import { formatBytes, formatError } from "./format.js";
 
-/** @import { View } from "./api.js" */
+/** @import { Status, View } from "./api.js" */
 
 /**
  * @typedef {object} Server
@@ -32,9 +32,20 @@ const STATES = /** @type {const} */ ({
   UNREACHABLE: ["error", "Offline"],
 });
 
+/** Returns why changes cannot reach the servers, or undefined if they can. @param {Status} status */
+export function findSaveProblem(status) {
+  if (status.is_paused) {
+    return "Syncing is paused.";
+  }
+  return status.reachable_server_count < SHARE_COUNT
+    ? `${status.reachable_server_count} of ${status.server_count} servers are reachable, and saving needs ${SHARE_COUNT}.`
+    : undefined;
+}
+
 /** @returns {View} */
 export function createServersView() {
   const content = createElement("div", {}, createHint("Asking the servers…"));
+  const saveNotice = createElement("div");
   let refreshMillis = 0;
   let lastConnectivity = "";
   let isLoading = false;
@@ -57,8 +68,13 @@ export function createServersView() {
   }
 
   return {
-    element: createElement("div", {}, createElement("h1", {}, "Servers"), content),
+    element: createElement("div", {}, createElement("h1", {}, "Servers"), saveNotice, content),
     async update(status) {
+      const problem = findSaveProblem(status);
+      renderChanges(saveNotice, [problem], () => [
+        problem !== undefined &&
+          createNotice("warning", `${problem} New changes are only on this computer for now.`),
+      ]);
       const connectivity = `${status.is_paused} ${status.reachable_server_count}`;
       if (!isLoading && (connectivity !== lastConnectivity || performance.now() > refreshMillis)) {
         lastConnectivity = connectivity;
@@ -84,7 +100,9 @@ function createRedundancyCard(shareCount, servers) {
       `${busyCount} servers are catching up or repairing. The redundancy is known when they finish.`,
     );
   }
-  const tone = spareCount >= REQUIRED_SHARE_COUNT ? "ok" : spareCount > 0 ? "warning" : "error";
+  const canSave = servers.length - offlineCount >= SHARE_COUNT;
+  const tone =
+    canSave && spareCount >= REQUIRED_SHARE_COUNT ? "ok" : spareCount > 0 ? "warning" : "error";
   const cells = Array.from({ length: SHARE_COUNT }, (_, index) =>
     createElement(
       "span",
@@ -100,7 +118,7 @@ function createRedundancyCard(shareCount, servers) {
       {},
       spareCount < 0
         ? "Some files may be unavailable until more servers are reachable"
-        : `Every file stays readable if ${spareCount} more of the servers fail`,
+        : `Every saved file stays readable if ${spareCount} more of the servers fail`,
     ),
     createElement("div", { className: "shares", ariaHidden: "true" }, ...cells),
     createHint(

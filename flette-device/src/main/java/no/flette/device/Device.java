@@ -146,7 +146,9 @@ public final class Device implements DeviceApi, Closeable {
         grid.getReachableServerCount(),
         membership.getMembership().listServers().size(),
         isPaused(),
-        folders.getStatuses());
+        folders.getStatuses(),
+        folders.listTransfers(),
+        listMassDeletes());
   }
 
   @Override

@@ -7,16 +7,27 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.device.filter.PathWarning;
 import no.flette.device.history.HistoryApi;
+import no.flette.device.transfer.TransferProgress;
 import no.flette.device.work.BlockedPath;
 
 /** The operations of a running device. Call on its event loop; futures complete there. */
 public interface DeviceApi {
-  /** The state of a device. Folders are keyed by name. */
+  /** The state of a device. Folders and their running large transfers are keyed by name. */
   record Status(
       int reachableServerCount,
       int serverCount,
       boolean isPaused,
-      Map<String, FolderStatus> folders) {}
+      Map<String, FolderStatus> folders,
+      Map<String, List<TransferProgress>> transfers,
+      List<HistoryApi.MassDelete> massDeletes) {
+    public Status(
+        int reachableServerCount,
+        int serverCount,
+        boolean isPaused,
+        Map<String, FolderStatus> folders) {
+      this(reachableServerCount, serverCount, isPaused, folders, Map.of(), List.of());
+    }
+  }
 
   /**
    * The state of one folder.

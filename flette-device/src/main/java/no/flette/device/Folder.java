@@ -19,6 +19,7 @@ import no.flette.device.history.MassDeletes;
 import no.flette.device.index.Counter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.transfer.FolderTransfers;
+import no.flette.device.transfer.TransferProgress;
 import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
@@ -128,8 +129,12 @@ final class Folder implements Closeable {
     return massDeletes.listNotices();
   }
 
+  List<TransferProgress> listTransfers() {
+    return sync == null ? List.of() : sync.listTransfers();
+  }
+
   FolderView getView() {
-    return new FolderView(access.name(), index, sync);
+    return new FolderView(access.name(), index, massDeletes.getDeleteLog(), sync);
   }
 
   CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {

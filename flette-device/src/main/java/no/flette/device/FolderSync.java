@@ -7,10 +7,12 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.device.engine.DisplacedFileRecovery;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.engine.Restorations;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.publish.Activity;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.scan.ChangeMonitor;
+import no.flette.device.transfer.TransferProgress;
 import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
@@ -83,6 +85,18 @@ final class FolderSync implements Closeable {
 
   Activity getActivity() {
     return engine.getStatus().getActivity();
+  }
+
+  boolean isQueued(String path) {
+    return engine.getStatus().isQueued(path);
+  }
+
+  PathFilter getFilter() {
+    return context.filter();
+  }
+
+  List<TransferProgress> listTransfers() {
+    return context.transfers().listProgress();
   }
 
   FolderWaits getWaits() {

@@ -10,9 +10,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.device.filter.Selection;
+import no.flette.device.history.DeleteLog;
 import no.flette.device.history.MassDeletes;
 import no.flette.device.index.DamagedStores;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.transfer.TransferProgress;
 import no.flette.device.work.WriteAccess;
 import no.flette.grid.trust.FolderAccess;
 import no.flette.grid.trust.Identity;
@@ -157,20 +159,29 @@ final class FolderTable {
     });
   }
 
+  Map<String, List<TransferProgress>> listTransfers() {
+    Map<String, List<TransferProgress>> transfers = new TreeMap<>();
+    openFolders.forEach((name, folder) -> transfers.put(name, folder.listTransfers()));
+    return transfers;
+  }
+
   private void openFolder(FolderAccess access, PendingFolder pending) throws IOException {
     FolderIndex index =
         new FolderIndex(
             shared.environment().scheduler(),
             DamagedStores.openIndexStore(stores, Device.getStoreName(access.id())),
             shared.budgets().cachedEntries());
+    DeleteLog deleteLog =
+        new DeleteLog(
+            shared.environment(),
+            index,
+            () -> shared.grid().openSearch(access.id()),
+            () ->
+                membership
+                    .getMembership()
+                    .getRetention(access.id(), shared.environment().clock().getWallMillis()));
     MassDeletes massDeletes =
-        new MassDeletes(
-            access,
-            membership
-                .getMembership()
-                .getRetention(access.id(), shared.environment().clock().getWallMillis()),
-            shared.environment().clock(),
-            settings);
+        new MassDeletes(access, shared.environment(), index, deleteLog, settings);
     Folder folder =
         new Folder(
             shared,

@@ -1,29 +1,41 @@
 package no.flette.device;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import no.flette.core.CopyNames;
 import no.flette.core.Item;
+import no.flette.core.NameKey;
+import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.DeviceApi.Conflict;
 import no.flette.device.DeviceApi.ConflictVersion;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.history.DeleteLog;
+import no.flette.device.index.Catalog;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.publish.Activity;
+import no.flette.platform.Futures;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Read-only queries on one folder, whose cost does not depend on the folder's size. Use it only
- * within the event loop task that obtained it.
- */
+/** Queries on one folder with results of bounded size. Confined to the event loop. */
 public final class FolderView {
   public static final int PAGE_ROW_COUNT = 100;
 
   /**
-   * A part of a listing in path order.
+   * A part of a listing.
    *
    * @param nextCursor the {@code afterPath} of the next page; null on the last page
    */
@@ -34,6 +46,7 @@ public final class FolderView {
    *
    * @param device the author of its version; empty for a directory
    * @param isOnDevice whether the working copy has a file or directory at the path
+   * @param verdict whether this device syncs the path
    */
   public record PathInfo(
       String path,
@@ -42,13 +55,25 @@ public final class FolderView {
       String device,
       long timeMillis,
       boolean isConflict,
-      boolean isOnDevice) {}
+      boolean isOnDevice,
+      PathFilter.Verdict verdict) {}
+
+  /** A path that no longer exists, with its last delete. */
+  public record DeletedInfo(String path, String device, long timeMillis) {}
+
+  /** The first matches of a search, and the reasons why others may be missing. */
+  public record Matches<T>(List<T> items, boolean hasMore, List<String> problems) {}
+
+  /** The live versions of a path, and whether the device has a change that is not acknowledged. */
+  public record FileVersions(List<String> versions, boolean isConflict, boolean isQueued) {}
 
   private final String folderName;
   private final FolderIndex index;
+  private final DeleteLog deleteLog;
   private final @Nullable FolderSync sync;
 
-  FolderView(String folderName, FolderIndex index, @Nullable FolderSync sync) {
+  FolderView(String folderName, FolderIndex index, DeleteLog deleteLog, @Nullable FolderSync sync) {
+    this.deleteLog = deleteLog;
     this.folderName = folderName;
     this.index = index;
     this.sync = sync;
@@ -66,16 +91,106 @@ public final class FolderView {
         findNextCursor(paths, path -> path));
   }
 
-  /** Returns the children of {@code directory} that follow {@code afterPath}. */
-  public Page<PathInfo> listDirectory(String directory, String afterPath) {
-    List<Entry> entries = index.listChildren(directory, afterPath, PAGE_ROW_COUNT + 1);
-    return new Page<>(
-        entries.stream()
-            .limit(PAGE_ROW_COUNT)
-            .filter(Entry::isLive)
-            .map(this::describePath)
-            .toList(),
-        findNextCursor(entries, Entry::path));
+  /** Returns the children of {@code directory} in the order of {@link NameKey}. */
+  public CompletableFuture<Page<PathInfo>> listDirectory(String directory, String cursor) {
+    NameKey afterKey = parseName(cursor.isEmpty() ? "/" : cursor);
+    NavigableSet<NameKey> keys = new TreeSet<>();
+    return index
+        .getCatalog()
+        .visitNames(
+            directory,
+            false,
+            (_, names) -> {
+              for (String name : names.split(Catalog.SEPARATOR, -1)) {
+                NameKey key = parseName(name);
+                if (key.compareTo(afterKey) > 0
+                    && keys.add(key)
+                    && keys.size() > PAGE_ROW_COUNT + 1) {
+                  keys.pollLast();
+                }
+              }
+              return true;
+            })
+        .thenApply(_ ->
+            new Page<>(
+                describePaths(keys.stream().map(key -> PathKeys.joinPath(directory, key.name()))),
+                findNextCursor(
+                    List.copyOf(keys), key -> key.name() + (key.isDirectory() ? "/" : ""))));
+  }
+
+  /** Returns the total file size of {@code directory} and of each subdirectory in a page of it. */
+  public CompletableFuture<Map<String, Long>> computeSizes(String directory, String cursor) {
+    Map<String, Long> sizes = new TreeMap<>();
+    Function<String, CompletableFuture<Void>> addSize =
+        path -> index.getCatalog().computeSize(path).thenAccept(size -> sizes.put(path, size));
+    return addSize
+        .apply(directory)
+        .thenCompose(_ -> listDirectory(directory, cursor))
+        .thenCompose(page ->
+            Futures.awaitAll(
+                page.items().stream()
+                    .filter(PathInfo::isDirectory)
+                    .map(PathInfo::path)
+                    .map(addSize)
+                    .toList()))
+        .thenApply(_ -> sizes);
+  }
+
+  /** Finds the live paths below {@code directory} whose names have all words of {@code text}. */
+  public CompletableFuture<Matches<PathInfo>> searchLivePaths(String directory, String text) {
+    NameQuery query = NameQuery.parseQuery(text);
+    Set<String> paths = new LinkedHashSet<>();
+    return index
+        .getCatalog()
+        .visitNames(
+            directory,
+            true,
+            (parent, names) -> {
+              if (query.matchesText(names)) {
+                Stream.of(names.split(Catalog.SEPARATOR, -1))
+                    .filter(query::matchesText)
+                    .forEach(name -> paths.add(PathKeys.joinPath(parent, parseName(name).name())));
+              }
+              return paths.size() <= PAGE_ROW_COUNT;
+            })
+        .thenApply(_ ->
+            new Matches<>(describePaths(paths.stream()), paths.size() > PAGE_ROW_COUNT, List.of()));
+  }
+
+  /** Like {@link #searchLivePaths}, for the deletes in the retention period, newest first. */
+  public CompletableFuture<Matches<DeletedInfo>> searchDeletedPaths(String directory, String text) {
+    NameQuery query = NameQuery.parseQuery(text);
+    Map<String, DeletedInfo> matches = new LinkedHashMap<>();
+    return deleteLog
+        .readSkippedSegments()
+        .thenCompose(problems ->
+            index
+                .getDeleteTable()
+                .visitDeletes(
+                    deleteLog.getOldestMillis(),
+                    delete -> {
+                      String path = delete.path();
+                      if (PathKeys.isWithin(path, directory)
+                          && query.matchesText(PathKeys.getName(path))
+                          && !index.getEntry(path).isLive()) {
+                        matches.putIfAbsent(
+                            path, new DeletedInfo(path, delete.device(), delete.timeMillis()));
+                      }
+                      return matches.size() <= PAGE_ROW_COUNT;
+                    })
+                .thenApply(_ ->
+                    new Matches<>(
+                        matches.values().stream().limit(PAGE_ROW_COUNT).toList(),
+                        matches.size() > PAGE_ROW_COUNT,
+                        problems)));
+  }
+
+  public FileVersions getVersions(String path) {
+    Entry entry = index.getEntry(path);
+    return new FileVersions(
+        entry.getLive().stream().map(version -> version.dot().toString()).toList(),
+        entry.isConflict(),
+        sync != null && sync.isQueued(path));
   }
 
   /** Returns the live versions of {@code path}, and the file that shows each. */
@@ -102,10 +217,30 @@ public final class FolderView {
     return new Conflict(folderName, path, versions);
   }
 
+  /** Parses a name of the catalog, or a cursor. */
+  private static NameKey parseName(String name) {
+    boolean isDirectory = name.endsWith("/");
+    return NameKey.ofName(isDirectory ? name.substring(0, name.length() - 1) : name, isDirectory);
+  }
+
+  private List<PathInfo> describePaths(Stream<String> paths) {
+    return paths
+        .limit(PAGE_ROW_COUNT)
+        .map(index::getEntry)
+        .filter(Entry::isLive)
+        .map(this::describePath)
+        .sorted(
+            Comparator.comparing(
+                info -> NameKey.ofName(PathKeys.getName(info.path()), info.isDirectory())))
+        .toList();
+  }
+
   private PathInfo describePath(Entry entry) {
+    PathFilter.Verdict verdict =
+        sync == null ? PathFilter.Verdict.IGNORED : sync.getFilter().classifyEntry(entry);
     boolean isOnDevice = entry.getMain() != null;
     if (entry.childCount() > 0 || !entry.hasLiveFile()) {
-      return new PathInfo(entry.path(), true, 0, "", 0, entry.isConflict(), isOnDevice);
+      return new PathInfo(entry.path(), true, 0, "", 0, entry.isConflict(), isOnDevice, verdict);
     }
     Version version =
         entry.getLive().stream()
@@ -119,7 +254,8 @@ public final class FolderView {
         version.author(),
         version.timeMillis(),
         entry.isConflict(),
-        isOnDevice);
+        isOnDevice,
+        verdict);
   }
 
   private boolean isShownAt(String path, Version version) {

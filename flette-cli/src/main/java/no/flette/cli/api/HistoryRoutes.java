@@ -7,8 +7,10 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.cli.api.ApiMessages.MassDeleteList;
 import no.flette.device.DeviceApi;
@@ -33,10 +35,20 @@ final class HistoryRoutes {
   static Map<String, LocalApiServer.Handler> createRoutes(DeviceApi device, LoopBridge loop) {
     HistoryRoutes routes = new HistoryRoutes(device, loop);
     return Map.of(
-        "GET history", routes::readHistory,
-        "POST restore", routes::startRestore,
-        "GET restore", routes::getRestoreStatus,
-        "GET mass-deletes", _ -> new MassDeleteList(loop.runOperation(device::listMassDeletes)));
+        "GET history",
+        routes::readHistory,
+        "POST restore",
+        routes::startRestore,
+        "GET restore",
+        routes::getRestoreStatus,
+        "GET mass-deletes/preview",
+        routes::previewUndo,
+        "POST mass-deletes/undo",
+        routes::startUndo,
+        "POST mass-deletes/dismiss",
+        routes::dismissMassDelete,
+        "GET mass-deletes",
+        _ -> new MassDeleteList(loop.runOperation(device::listMassDeletes)));
   }
 
   /** After a heartbeat the status is 200, so a late failure shows only in the body. */
@@ -45,7 +57,7 @@ final class HistoryRoutes {
     String path = request.getParameter("path");
     int limit = Math.clamp(request.getNumber("limit"), 0, Integer.MAX_VALUE);
     CompletableFuture<HistoryApi.History> future =
-        loop.startOperation(() -> device.getHistory(folder).readHistory(path, limit));
+        loop.startOperation(() -> getOnlineHistory(folder).readHistory(path, limit));
     return request.awaitResult(future, ChronoUnit.FOREVER.getDuration()).orElseThrow();
   }
 
@@ -66,7 +78,7 @@ final class HistoryRoutes {
     Optional<String> outputPath = request.findParameter("output");
     HistoryApi.Output output = outputPath.isPresent() ? openOutput(outputPath.get()) : null;
     return loop.runOperation(
-        () -> device.getHistory(folder).startRestore(path, source, output).getStatus());
+        () -> getOnlineHistory(folder).startRestore(path, source, output).getStatus());
   }
 
   private RestoreStatus getRestoreStatus(ApiRequest request) throws IOException {
@@ -77,6 +89,37 @@ final class HistoryRoutes {
     return LoopBridge.awaitFuture(completion, STATUS_TIMEOUT)
         ? completion.resultNow()
         : loop.runOperation(restore::getStatus);
+  }
+
+  private HistoryApi.UndoPreview previewUndo(ApiRequest request) throws IOException {
+    String folder = request.getParameter("folder");
+    long timeMillis = request.getNumber("time_millis");
+    return loop.runAsyncOperation(() -> device.getHistory(folder).previewUndo(timeMillis));
+  }
+
+  private RestoreStatus startUndo(ApiRequest request) throws IOException {
+    String folder = request.getParameter("folder");
+    long timeMillis = request.getNumber("time_millis");
+    Set<String> omittedNames =
+        Set.copyOf(List.of(request.findParameter("omit").orElse("").split("/", -1)));
+    return loop.runOperation(
+        () -> getOnlineHistory(folder).startUndo(timeMillis, omittedNames).getStatus());
+  }
+
+  private ApiMessages.Empty dismissMassDelete(ApiRequest request) throws IOException {
+    String folder = request.getParameter("folder");
+    long timeMillis = request.getNumber("time_millis");
+    return loop.runOperation(() -> {
+      device.getHistory(folder).dismissMassDelete(timeMillis);
+      return new ApiMessages.Empty();
+    });
+  }
+
+  private HistoryApi getOnlineHistory(String folder) throws IOException {
+    if (device.getStatus().isPaused()) {
+      throw new IOException("syncing is paused; resume it to read the history or to restore");
+    }
+    return device.getHistory(folder);
   }
 
   private static HistoryApi.Output openOutput(String text) throws IOException {

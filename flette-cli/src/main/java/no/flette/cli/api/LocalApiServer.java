@@ -1,10 +1,10 @@
 package no.flette.cli.api;
 
-import java.io.InterruptedIOException;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -36,15 +36,15 @@ public final class LocalApiServer implements Closeable {
   private final Credentials credentials = new Credentials(Credentials.CODE_LIFETIME);
   private final Map<String, Handler> handlersByRoute;
   private final NodeRoutes nodeRoutes = new NodeRoutes();
-private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS);
+  private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS);
 
   private LocalApiServer(HttpServer server, Map<String, Handler> handlersByRoute) {
     this.server = server;
     this.handlersByRoute = new HashMap<>();
-nodeRoutes.setHandlers(handlersByRoute);
-for (String route : handlersByRoute.keySet()) {
-this.handlersByRoute.put(route, request -> nodeRoutes.handleRequest(route, request));
-}
+    nodeRoutes.setHandlers(handlersByRoute);
+    for (String route : handlersByRoute.keySet()) {
+      this.handlersByRoute.put(route, request -> nodeRoutes.handleRequest(route, request));
+    }
     this.handlersByRoute.put("POST login-link", _ -> createLoginLink());
     this.handlersByRoute.put(
         LOGIN_ROUTE, request -> new Session(credentials.redeemCode(request.getParameter("code"))));
@@ -66,12 +66,16 @@ this.handlersByRoute.put(route, request -> nodeRoutes.handleRequest(route, reque
   }
 
   /** Disconnects the running requests and delays new ones. The port and the token stay valid. */
-public void suspendRoutes() {nodeRoutes.removeHandlers();}
+  public void suspendRoutes() {
+    nodeRoutes.removeHandlers();
+  }
 
-/** Continues with the handlers of a restarted node, which has the same routes. */
-public void resumeRoutes(Map<String, Handler> handlers) {nodeRoutes.setHandlers(handlers);}
+  /** Continues with the handlers of a restarted node, which has the same routes. */
+  public void resumeRoutes(Map<String, Handler> handlers) {
+    nodeRoutes.setHandlers(handlers);
+  }
 
-public ApiEndpoint getEndpoint() {
+  public ApiEndpoint getEndpoint() {
     return new ApiEndpoint(server.getAddress().getPort(), credentials.getToken());
   }
 
@@ -131,9 +135,9 @@ public ApiEndpoint getEndpoint() {
     try {
       request.sendResponse(HttpURLConnection.HTTP_OK, handler.handleRequest(request));
     } catch (InterruptedIOException _) {
-// Closes the channel at its next write, so that a response that has begun is not completed.
-Thread.currentThread().interrupt();
-} catch (IOException error) {
+      // Closes the channel at its next write, so that a response that has begun is not completed.
+      Thread.currentThread().interrupt();
+    } catch (IOException error) {
       request.sendResponse(
           HttpURLConnection.HTTP_BAD_REQUEST, new Failure(Errors.describeError(error)));
     } catch (RuntimeException error) {

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -34,8 +33,8 @@ public final class LoopBridge {
   public <T extends @Nullable Object> T runAsyncOperation(Operation<CompletableFuture<T>> operation)
       throws IOException {
     CompletableFuture<T> result = startOperation(operation);
-var _ = awaitFuture(result, Duration.ofMillis(Long.MAX_VALUE));
-return result.resultNow();
+    var _ = awaitFuture(result, Duration.ofMillis(Long.MAX_VALUE));
+    return result.resultNow();
   }
 
   /**

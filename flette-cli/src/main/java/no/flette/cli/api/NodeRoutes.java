@@ -1,12 +1,12 @@
 package no.flette.cli.api;
 
-import java.io.InterruptedIOException;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.HashSet;
+import org.jspecify.annotations.Nullable;
 
 /** The routes of the node that a daemon runs now. Requests wait while the node restarts. */
 final class NodeRoutes {

@@ -1,9 +1,11 @@
 package no.flette.cli.api;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import no.flette.cli.api.ApiMessages.Empty;
@@ -13,10 +15,14 @@ import no.flette.device.FolderView;
 import no.flette.grid.inspect.GridInspector;
 import no.flette.grid.inspect.GridStatus;
 
-/** The routes that the web page needs beyond those of the commands. Each has a bounded cost. */
+/** The routes that the web page needs beyond those of the commands. */
 public final class PageRoutes {
   /** The device that serves the page. */
   public record DeviceName(String name) {}
+
+  private interface DirectoryQuery {
+    CompletableFuture<?> runQuery(FolderView view, String directory, String argument);
+  }
 
   private final DeviceApi device;
   private final GridInspector inspector;
@@ -31,19 +37,30 @@ public final class PageRoutes {
   public static Map<String, LocalApiServer.Handler> createRoutes(
       DeviceApi device, String deviceName, GridInspector inspector, LoopBridge loop) {
     PageRoutes routes = new PageRoutes(device, inspector, loop);
-    return Map.of(
-        "GET device",
-        _ -> new DeviceName(deviceName),
-        "GET grid",
-        _ -> loop.runAsyncOperation(routes::readGridStatus),
-        "GET folder/activity",
-        request -> routes.queryView(request, FolderView::getActivity),
-        "GET folder/conflicts",
-        routes::listConflicts,
-        "GET folder/directory",
-        routes::listDirectory,
-        "POST folder/keep",
-        routes::keepVersion);
+    Map<String, LocalApiServer.Handler> handlers = new HashMap<>();
+    handlers.put("GET device", _ -> new DeviceName(deviceName));
+    handlers.put("GET grid", _ -> loop.runAsyncOperation(routes::readGridStatus));
+    handlers.putAll(
+        Map.of(
+            "GET folder/activity",
+            request -> routes.queryView(request, FolderView::getActivity),
+            "GET folder/conflicts",
+            routes::listConflicts,
+            "GET folder/directory",
+            request -> routes.queryDirectory(request, "after", FolderView::listDirectory),
+            "GET folder/sizes",
+            request -> routes.queryDirectory(request, "after", FolderView::computeSizes),
+            "GET folder/search",
+            request -> routes.queryDirectory(request, "query", FolderView::searchLivePaths),
+            "GET folder/search-deleted",
+            request -> routes.queryDirectory(request, "query", FolderView::searchDeletedPaths),
+            "GET folder/versions",
+            request -> routes.queryPath(request, FolderView::getVersions),
+            "GET folder/conflict",
+            request -> routes.queryPath(request, FolderView::describeConflict),
+            "POST folder/keep",
+            routes::keepVersion));
+    return handlers;
   }
 
   private CompletableFuture<GridStatus> readGridStatus() throws IOException {
@@ -58,10 +75,19 @@ public final class PageRoutes {
     return queryView(request, view -> view.listConflicts(afterPath));
   }
 
-  private Object listDirectory(ApiRequest request) throws IOException {
+  private Object queryPath(ApiRequest request, BiFunction<FolderView, String, Object> query)
+      throws IOException {
     String path = request.getParameter("path");
-    String afterPath = request.getParameter("after");
-    return queryView(request, view -> view.listDirectory(path, afterPath));
+    return queryView(request, view -> query.apply(view, path));
+  }
+
+  private Object queryDirectory(ApiRequest request, String argumentName, DirectoryQuery query)
+      throws IOException {
+    String folder = request.getParameter("folder");
+    String path = request.getParameter("path");
+    String argument = request.getParameter(argumentName);
+    return loop.<Object>runAsyncOperation(
+        () -> query.runQuery(device.getView(folder), path, argument).thenApply(result -> result));
   }
 
   private Object queryView(ApiRequest request, Function<FolderView, Object> query)

@@ -98,7 +98,7 @@ final class GridText {
             problem.inconsistentServers().numbers());
   }
 
-  private static String formatBytes(long bytes) {
+  static String formatBytes(long bytes) {
     return bytes < 1L << 30
         ? String.format(Locale.ROOT, "%.1f MiB", bytes / (double) (1 << 20))
         : String.format(Locale.ROOT, "%.1f GiB", bytes / (double) (1 << 30));

@@ -1,11 +1,15 @@
 package no.flette.cli.command;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import no.flette.device.DeviceApi.FolderStatus;
 import no.flette.device.DeviceApi.Status;
 import no.flette.device.filter.PathWarning;
+import no.flette.device.history.HistoryApi;
+import no.flette.device.transfer.TransferProgress;
 import no.flette.device.work.BlockedPath;
+import no.flette.grid.pool.Direction;
 
 /** Renders a device's status as lines of text. */
 final class StatusText {
@@ -31,6 +35,10 @@ final class StatusText {
                       folder.downloadCount(),
                       folder.conflictCount(),
                       folder.blockedCount()));
+          status
+              .transfers()
+              .getOrDefault(name, List.of())
+              .forEach(transfer -> lines.add("  " + formatTransfer(name, transfer)));
           formatProblems(name, folder).forEach(line -> lines.add("  " + line));
           formatWarnings(name, folder).forEach(line -> lines.add("  " + line));
           folder
@@ -39,7 +47,32 @@ final class StatusText {
                   lines.add(
                       "  %s/%s is open on %s".formatted(name, document.path(), document.device())));
         });
+    status.massDeletes().forEach(notice -> lines.add(formatMassDelete(notice)));
     return lines;
+  }
+
+  private static String formatTransfer(String folderName, TransferProgress transfer) {
+    long rate = transfer.bytesPerSecond();
+    long seconds = Math.ceilDiv(transfer.totalBytes() - transfer.doneBytes(), Math.max(1, rate));
+    return "%s %s/%s: %s of %s, %s/s, %s"
+        .formatted(
+            transfer.direction() == Direction.UPLOAD ? "uploading" : "downloading",
+            folderName,
+            transfer.path(),
+            GridText.formatBytes(transfer.doneBytes()),
+            GridText.formatBytes(transfer.totalBytes()),
+            GridText.formatBytes(rate),
+            rate == 0 ? "waiting" : "%d min %d s left".formatted(seconds / 60, seconds % 60));
+  }
+
+  private static String formatMassDelete(HistoryApi.MassDelete notice) {
+    return "%s deleted %d files in %s/%s; to undo that, restore it with --missing-only --at %s"
+        .formatted(
+            notice.device(),
+            notice.deleteCount(),
+            notice.folder(),
+            notice.directory(),
+            Instant.ofEpochMilli(notice.restoreTimeMillis()));
   }
 
   private static List<String> formatWarnings(String name, FolderStatus folder) {

@@ -40,7 +40,7 @@ public final class Daemon implements Closeable {
   private final Home home;
   private final HomeLock lock;
   private final DaemonApi api = new DaemonApi();
-private NodeRun run;
+  private NodeRun run;
   private long nextRecoveryNanos = System.nanoTime();
   private String summary = "";
 
@@ -97,7 +97,7 @@ private NodeRun run;
   @Override
   public void close() throws IOException {
     api.close();
-run.close();
+    run.close();
     LastFailure.clearFailure(home);
     lock.close();
   }

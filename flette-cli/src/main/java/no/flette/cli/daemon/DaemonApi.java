@@ -1,10 +1,10 @@
 package no.flette.cli.daemon;
 
 import java.io.Closeable;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import java.io.IOException;
+import java.util.Map;
 import no.flette.cli.api.LocalApiServer;
+import org.jspecify.annotations.Nullable;
 
 /** The local API of a process. It outlives restarts of the node, so the page stays logged in. */
 final class DaemonApi implements Closeable {

@@ -112,9 +112,10 @@ public record DeviceNode(
             new GridInspector(
                 context.environment(), context.network(), context.identity(), context.membership()),
             context.loop()));
-    routes.put(
-        "POST reload",
-        new SettingsReloader(home, settings, device, context.loop(), this::requestRestart));
+    SettingsReloader reloader =
+        new SettingsReloader(home, settings, device, context.loop(), this::requestRestart);
+    routes.put("POST reload", reloader);
+    routes.put("POST folder/selection", reloader::selectDirectory);
     for (String route : List.of("POST pause", "POST resume")) {
       routes.computeIfPresent(
           route,

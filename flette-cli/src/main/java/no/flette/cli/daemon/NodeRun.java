@@ -117,7 +117,8 @@ final class NodeRun implements Closeable {
     }
   }
 
-  private @Nullable ApiEndpoint startApi(DaemonApi daemonApi, Node.Running running) throws IOException {
+  private @Nullable ApiEndpoint startApi(DaemonApi daemonApi, Node.Running running)
+      throws IOException {
     Monitor monitor = running.monitor();
     if (monitor == null) {
       return null;
@@ -126,7 +127,7 @@ final class NodeRun implements Closeable {
     routes.putAll(monitor.createRoutes());
     // The local API starts first, because it sets a property that the JDK reads only once.
     LocalApiServer api = daemonApi.serveRoutes(routes);
-resources.addFirst(api::suspendRoutes);
+    resources.addFirst(api::suspendRoutes);
     resources.addFirst(monitor.startListener());
     return api.getEndpoint();
   }

@@ -11,6 +11,7 @@ import no.flette.cli.api.LocalApiServer;
 import no.flette.cli.api.LoopBridge;
 import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.Home;
+import no.flette.cli.setup.SelectionEditor;
 import no.flette.device.Device;
 import no.flette.device.DeviceConfig;
 import no.flette.platform.fs.FileSystem;
@@ -35,6 +36,13 @@ final class SettingsReloader implements LocalApiServer.Handler {
     this.device = device;
     this.loop = loop;
     this.requestRestart = requestRestart;
+  }
+
+  /** Turns the syncing of one directory on or off. */
+  synchronized ApiMessages.ReloadResult selectDirectory(ApiRequest request) throws IOException {
+    SelectionEditor.openFolder(home, request.getParameter("folder"))
+        .writeDirectory(request.getParameter("path"), request.getFlag("synced"));
+    return handleRequest(request);
   }
 
   @Override

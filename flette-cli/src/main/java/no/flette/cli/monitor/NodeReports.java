@@ -1,6 +1,7 @@
 package no.flette.cli.monitor;
 
 import java.util.Map;
+import java.util.TreeMap;
 import no.flette.device.DeviceApi.FolderStatus;
 import no.flette.device.DeviceApi.Status;
 import no.flette.grid.placement.Placement;
@@ -43,6 +44,16 @@ public final class NodeReports {
         "Problems and warnings of the whole folder.",
         folders,
         folder -> folder.problems().size());
+    Map<String, Long> deletedCounts = new TreeMap<>();
+    folders.keySet().forEach(name -> deletedCounts.put(name, 0L));
+    status
+        .massDeletes()
+        .forEach(notice -> deletedCounts.merge(notice.folder(), notice.deleteCount(), Long::sum));
+    report.addFolderMetric(
+        "flette_folder_mass_deleted_files",
+        "Files in mass deletes that are neither undone nor dismissed.",
+        deletedCounts,
+        Long::longValue);
     if (status.isPaused()) {
       report.addProblem("syncing is paused");
     } else if (status.reachableServerCount() < Placement.HOLDER_COUNT) {

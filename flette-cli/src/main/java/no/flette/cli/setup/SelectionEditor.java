@@ -38,7 +38,26 @@ public record SelectionEditor(Home home, String folderName, Path root, Selection
     return changeSelection(_ -> Selection.ALL);
   }
 
+  /** Only writes the configuration, because the caller is the daemon. */
+  public void writeDirectory(String directory, boolean isSynced) throws IOException {
+    var _ =
+        writeSelection(current -> {
+          if (!DeviceSettings.parsePaths(directory).equals(List.of(directory))) {
+            throw new IllegalArgumentException(
+                "a selection cannot name '%s'; remove its bars, backslashes, and outer quotes or spaces"
+                    .formatted(directory));
+          }
+          return current.withDirectory(directory, isSynced);
+        });
+  }
+
   private Selection changeSelection(UnaryOperator<Selection> change) throws IOException {
+    Selection changed = writeSelection(change);
+    new DeviceClient(home).reloadSettings();
+    return changed;
+  }
+
+  private Selection writeSelection(UnaryOperator<Selection> change) throws IOException {
     Selection changed;
     try {
       changed = change.apply(selection);
@@ -47,7 +66,6 @@ public record SelectionEditor(Home home, String folderName, Path root, Selection
     }
     DeviceSettings.writeFolder(
         home, folderName, root, changed.getIncludedPaths(), changed.getExcludedPaths());
-    new DeviceClient(home).reloadSettings();
     return changed;
   }
 

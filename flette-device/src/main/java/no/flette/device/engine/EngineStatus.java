@@ -35,6 +35,13 @@ public final class EngineStatus {
         : count;
   }
 
+  /** Returns whether {@code path} has a local change that is not acknowledged. */
+  public boolean isQueued(String path) {
+    PathTask task = table.findTask(path);
+    return state.outbox().containsPath(path)
+        || (task != null && task.share.isIn(TaskCounts.Group.QUEUED));
+  }
+
   public int getBlockedCount() {
     return table.getBlockedTasks().size();
   }

@@ -106,6 +106,32 @@ public final class Selection {
     return "include " + includedPaths + ", exclude " + excludedPaths;
   }
 
+  /**
+   * Returns this selection with all or none of {@code directory}.
+   *
+   * @throws IllegalArgumentException if it is to be synced, and an ancestor is excluded
+   */
+  public Selection withDirectory(String directory, boolean isSynced) {
+    String folded = foldPath(directory);
+    Selection others =
+        new Selection(
+            includedPaths,
+            excludedPaths.stream()
+                .filter(path -> !PathKeys.isWithin(foldPath(path), folded))
+                .toList());
+    if (!isSynced) {
+      return others.withPaths(List.of(), List.of(directory));
+    }
+    if (others.excludesPath(directory)) {
+      throw new IllegalArgumentException(
+          "a parent of '%s' is not synced; turn that on first".formatted(directory));
+    }
+    return foldedIncludes.isEmpty()
+            || foldedIncludes.stream().anyMatch(included -> PathKeys.isWithin(folded, included))
+        ? others
+        : others.withPaths(List.of(directory), List.of());
+  }
+
   boolean containsPath(String path, boolean isDirectory) {
     return isAll()
         || (!excludesPath(path)

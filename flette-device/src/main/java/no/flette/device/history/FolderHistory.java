@@ -6,16 +6,20 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import no.flette.core.Dot;
+import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.PathState;
@@ -102,6 +106,40 @@ public final class FolderHistory implements HistoryApi {
   @Override
   public Restore startRestore(String argument, Source source, @Nullable Output output)
       throws IOException {
+    Optional<DeleteGroup> notice =
+        source instanceof Time time && time.isMissingOnly()
+            ? massDeletes.findNotice(time.timeMillis())
+            : Optional.empty();
+    return startRun(
+        argument, source, output, notice.map(group -> group.selectDeletes(Set.of())).orElse(null));
+  }
+
+  @Override
+  public CompletableFuture<UndoPreview> previewUndo(long restoreTimeMillis) throws IOException {
+    return massDeletes.previewUndo(massDeletes.getNotice(restoreTimeMillis));
+  }
+
+  @Override
+  public Restore startUndo(long restoreTimeMillis, Set<String> omittedNames) throws IOException {
+    DeleteGroup group = massDeletes.getNotice(restoreTimeMillis);
+    return startRun(
+        group.directory(),
+        new Time(restoreTimeMillis, true, false),
+        null,
+        group.selectDeletes(omittedNames));
+  }
+
+  @Override
+  public void dismissMassDelete(long restoreTimeMillis) {
+    massDeletes.closeNotice("", restoreTimeMillis);
+  }
+
+  private Restore startRun(
+      String argument,
+      Source source,
+      @Nullable Output output,
+      PointInTime.@Nullable DeleteBurst undoneBurst)
+      throws IOException {
     String path = resolvePath(argument);
     Optional<String> writeProblem = findWriteProblem.get();
     if (output == null && writeProblem.isPresent()) {
@@ -127,7 +165,7 @@ public final class FolderHistory implements HistoryApi {
             .thenCompose(scope ->
                 dot != null
                     ? restoreVersion(run, scope, dot)
-                    : restoreTime(run, scope, (Time) source, output == null, "")));
+                    : restoreTime(run, scope, (Time) source, undoneBurst, output == null, "")));
     if (output == null && source instanceof Time time) {
       context
           .getScheduler()
@@ -135,7 +173,7 @@ public final class FolderHistory implements HistoryApi {
               run.awaitCompletion(),
               status -> {
                 if (status.error() == null && status.skippedCount() == 0) {
-                  massDeletes.removeRestored(path, time.timeMillis());
+                  massDeletes.closeNotice(path, time.timeMillis());
                 }
               });
     }
@@ -246,7 +284,7 @@ public final class FolderHistory implements HistoryApi {
                 new IOException(
                     version == null || version.isAttribute()
                         ? "version %s is a %s; choose an earlier version"
-                            .formatted(dot, describeChange(change).kind())
+                            .formatted(dot, describeChange(change, null).kind())
                         : "version %s belongs to '%s'".formatted(dot, change.getPath())));
           }
           if (version.item() instanceof Item.Directory) {
@@ -257,10 +295,13 @@ public final class FolderHistory implements HistoryApi {
   }
 
   private CompletableFuture<Void> restoreTime(
-      RestoreRun run, FileScope scope, Time time, boolean isInPlace, String firstPath) {
+      RestoreRun run,
+      FileScope scope,
+      Time time,
+      PointInTime.@Nullable DeleteBurst undoneBurst,
+      boolean isInPlace,
+      String firstPath) {
     String path = scope.getRoot();
-    PointInTime.DeleteBurst undoneBurst =
-        time.isMissingOnly() ? massDeletes.findBurst(time.timeMillis()) : null;
     return PointInTime.readPage(
             search, scope, time.timeMillis(), undoneBurst, firstPath, MAX_PAGE_PATH_COUNT)
         .thenCompose(page -> {
@@ -277,7 +318,7 @@ public final class FolderHistory implements HistoryApi {
                       : page.versionsByPath())
               .thenCompose(_ -> {
                 if (nextPath != null) {
-                  return restoreTime(run, scope, time, isInPlace, nextPath);
+                  return restoreTime(run, scope, time, undoneBurst, isInPlace, nextPath);
                 }
                 return run.getStatus().totalCount() > 0
                     ? completedFuture(null)
@@ -294,16 +335,28 @@ public final class FolderHistory implements HistoryApi {
   }
 
   private History describeHistory(String path, RecentChanges.Result changes) {
+    record FileContent(String homePath, Hash hash) {}
+    Map<FileContent, String> firstAuthors = new HashMap<>();
+    List<HistoryEntry> entries = new ArrayList<>();
+    for (PathChange change : changes.changes().reversed()) {
+      entries.add(
+          describeChange(
+              change,
+              change.item() instanceof Item.File file
+                  ? firstAuthors.putIfAbsent(
+                      new FileContent(change.homePath(), file.content().hash()), change.author())
+                  : null));
+    }
     return new History(
         folderName,
         path,
-        changes.changes().stream().map(this::describeChange).toList(),
+        List.copyOf(entries.reversed()),
         changes.omittedCount(),
         !changes.problems().isEmpty(),
         changes.problems());
   }
 
-  private HistoryEntry describeChange(PathChange change) {
+  private HistoryEntry describeChange(PathChange change, @Nullable String originalDevice) {
     Item.File file = change.item() instanceof Item.File item ? item : null;
     return new HistoryEntry(
         change.dot().toString(),
@@ -311,6 +364,7 @@ public final class FolderHistory implements HistoryApi {
         change.item() instanceof Item.Location move ? move.sourcePath() : null,
         movedFiles.findCurrentPath(change.getFileId(), change.getPath(), ""),
         change.author(),
+        originalDevice,
         change.timeMillis(),
         switch (change.item()) {
           case Item.File _ -> "file";

@@ -2,6 +2,7 @@ package no.flette.device.history;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public interface HistoryApi {
    * @param path the path of the file on {@code device}, after this change
    * @param sourcePath the path before a move
    * @param currentPath where the file is now, or would be if it were not deleted
+   * @param originalDevice who first saved this content, if {@code device} kept or restored it
    * @param timeMillis when {@code device} published it
    * @param kind {@code file}, {@code directory}, {@code symlink}, {@code move} or {@code delete}
    * @param modifiedMillis a file's modification time
@@ -44,6 +46,7 @@ public interface HistoryApi {
       @Nullable String sourcePath,
       String currentPath,
       String device,
+      @Nullable String originalDevice,
       long timeMillis,
       String kind,
       long size,
@@ -100,10 +103,26 @@ public interface HistoryApi {
   /**
    * Many deletes by one device in quick succession, all at or below {@code directory}.
    *
+   * @param deleteCount the number of deleted files
    * @param restoreTimeMillis the last time before the first delete
    */
   record MassDelete(
       String folder, String directory, String device, long deleteCount, long restoreTimeMillis) {}
+
+  /** A child of a mass delete's directory, with the number of its files that are still deleted. */
+  record DeletedTree(String name, boolean isDirectory, long fileCount) {}
+
+  /** What an undo would restore. The trees have the first of the {@code fileCount} files. */
+  record UndoPreview(long fileCount, List<DeletedTree> trees) {}
+
+  /** Previews the undo of the mass delete with {@code restoreTimeMillis}. */
+  CompletableFuture<UndoPreview> previewUndo(long restoreTimeMillis) throws IOException;
+
+  /** Restores what a mass delete removed, except the trees with {@code omittedNames}. */
+  Restore startUndo(long restoreTimeMillis, Set<String> omittedNames) throws IOException;
+
+  /** Ends the notice of a mass delete on this device. */
+  void dismissMassDelete(long restoreTimeMillis);
 
   /** Reads at most {@code limit} changes from the grid. The caller may cancel the future. */
   CompletableFuture<History> readHistory(String path, int limit) throws IOException;

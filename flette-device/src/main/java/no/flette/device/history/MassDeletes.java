@@ -4,148 +4,290 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import no.flette.core.CommittedSegment;
-import no.flette.core.LogRecord;
+import no.flette.core.NameKey;
 import no.flette.core.PathKeys;
+import no.flette.device.history.HistoryApi.DeletedTree;
 import no.flette.device.history.HistoryApi.MassDelete;
+import no.flette.device.history.HistoryApi.UndoPreview;
+import no.flette.device.index.DeletedPath;
+import no.flette.device.index.FolderIndex;
 import no.flette.device.proto.DeleteBurstProto;
 import no.flette.device.proto.DeleteBurstsProto;
-import no.flette.grid.history.PointInTime.DeleteBurst;
 import no.flette.grid.trust.FolderAccess;
-import no.flette.platform.Clock;
+import no.flette.platform.Environment;
+import no.flette.platform.Scheduler;
 import no.flette.platform.store.KeyValueStore;
-import org.jspecify.annotations.Nullable;
 
-/** Notices bursts of deletes in the segments that a folder merges, and keeps the recent ones. */
+/**
+ * Groups the deletes that a folder merges, in any order, and keeps a notice for each large group.
+ * Every device ends a notice by itself when it sees the files return.
+ */
 public final class MassDeletes {
-  private static final int MIN_DELETE_COUNT = 100;
+  private static final int MIN_FILE_COUNT = 100;
   private static final int MAX_NOTICE_COUNT = 20;
-  private static final Duration MAX_BURST_GAP = Duration.ofSeconds(30);
+  private static final int MAX_SMALL_GROUP_COUNT = 256;
+  private static final int MAX_PREVIEW_TREE_COUNT = 1000;
   private static final Duration MAX_NOTICE_AGE = Duration.ofDays(7);
+  private static final Duration REVIEW_DELAY = Duration.ofMillis(250);
+  private static final Duration RETRY_DELAY = Duration.ofMinutes(1);
 
   private final String folderName;
-  private final Clock clock;
+  private final Environment environment;
+  private final FolderIndex index;
+  private final DeleteLog deleteLog;
   private final KeyValueStore store;
   private final byte[] key;
-  private final long maxAgeMillis;
 
-  /** Newest first. */
-  private final List<DeleteBurstProto> notices = new ArrayList<>();
+  /** Newest first. Closed ones stay, so that a replay of the log does not reopen them. */
+  private final List<DeleteGroup> notices = new ArrayList<>();
 
-  /** The latest burst of each device, which may still be too small for a notice. */
-  private final Map<String, DeleteBurstProto> burstsByDevice = new HashMap<>();
+  /** The groups that may still grow into a notice, least recently changed first. */
+  private final Deque<DeleteGroup> smallGroups = new ArrayDeque<>();
 
-  public MassDeletes(FolderAccess access, Duration retention, Clock clock, KeyValueStore store)
+  private boolean isReviewScheduled;
+
+  public MassDeletes(
+      FolderAccess access,
+      Environment environment,
+      FolderIndex index,
+      DeleteLog deleteLog,
+      KeyValueStore store)
       throws IOException {
     this.folderName = access.name();
-    this.clock = clock;
+    this.environment = environment;
+    this.index = index;
+    this.deleteLog = deleteLog;
     this.store = store;
     this.key = ("v1/mass-deletes/" + access.id()).getBytes(UTF_8);
-    this.maxAgeMillis = Math.min(retention.toMillis(), MAX_NOTICE_AGE.toMillis());
     byte[] stored = store.getValue(key);
     if (stored != null) {
-      notices.addAll(DeleteBurstsProto.parseFrom(stored).getBurstsList());
-      notices.forEach(burst -> burstsByDevice.putIfAbsent(burst.getDevice(), burst));
+      for (DeleteBurstProto proto : DeleteBurstsProto.parseFrom(stored).getBurstsList()) {
+        notices.add(DeleteGroup.fromProto(proto));
+      }
     }
+    deleteLog.setObserver(this::addDeletes);
+    reviewAfterCheckpoints();
   }
 
-  /** Returns the notices that have not expired, newest first. */
+  public DeleteLog getDeleteLog() {
+    return deleteLog;
+  }
+
+  /** Returns the notices that have not ended, newest first. */
   public List<MassDelete> listNotices() {
-    return notices.stream()
-        .filter(burst -> !isExpired(burst))
-        .map(burst ->
+    return streamOpenNotices()
+        .map(group ->
             new MassDelete(
                 folderName,
-                burst.getDirectory(),
-                burst.getDevice(),
-                burst.getDeleteCount(),
-                burst.getFirstMillis() - 1))
+                group.directory(),
+                group.device(),
+                group.fileCount(),
+                group.getRestoreMillis()))
         .toList();
   }
 
-  /** Counts a segment's deletes beyond its new versions: a change of extension has one of each. */
+  /** Receives each segment before it is merged. */
   public void observeSegment(CommittedSegment committed) {
-    List<LogRecord> records = committed.segment().records();
-    List<LogRecord> deletes = records.stream().filter(LogRecord::isDelete).toList();
-    int deleteCount =
-        2 * deletes.size() - (int) records.stream().filter(LogRecord::usesContext).count();
-    if (deleteCount <= 0) {
-      return;
+    deleteLog.addSegment(committed);
+    if (streamOpenNotices()
+        .anyMatch(group ->
+            committed.segment().records().stream()
+                .anyMatch(record ->
+                    record.lineage().creationDot() == null
+                        && PathKeys.isWithin(record.getWrittenPath(), group.directory())))) {
+      scheduleReview();
     }
-    LongSummaryStatistics times =
-        deletes.stream().mapToLong(LogRecord::timeMillis).summaryStatistics();
-    long timeMillis = times.getMin();
-    DeleteBurstProto previous = burstsByDevice.get(committed.author());
-    if (previous == null
-        || timeMillis - previous.getLastMillis() > MAX_BURST_GAP.toMillis()
-        || previous.getFirstMillis() - timeMillis > MAX_BURST_GAP.toMillis()) {
-      previous =
-          DeleteBurstProto.newBuilder()
-              .setDevice(committed.author())
-              .setDirectory(deletes.getFirst().getWrittenPath())
-              .setFirstMillis(timeMillis)
-              .setLastMillis(timeMillis)
-              .build();
+  }
+
+  Optional<DeleteGroup> findNotice(long restoreMillis) {
+    return streamOpenNotices()
+        .filter(group -> group.getRestoreMillis() == restoreMillis)
+        .findFirst();
+  }
+
+  DeleteGroup getNotice(long restoreMillis) throws IOException {
+    return findNotice(restoreMillis)
+        .orElseThrow(() -> new IOException("the notice of this delete has ended or changed"));
+  }
+
+  CompletableFuture<UndoPreview> previewUndo(DeleteGroup group) {
+    Map<String, DeletedTree> trees = new HashMap<>();
+    long[] fileCount = {0};
+    return visitMissingFiles(
+            group,
+            path -> {
+              fileCount[0]++;
+              String name = group.getChildName(path);
+              if (trees.size() < MAX_PREVIEW_TREE_COUNT || trees.containsKey(name)) {
+                trees.merge(
+                    name,
+                    new DeletedTree(name, !PathKeys.getParent(path).equals(group.directory()), 1),
+                    (tree, _) -> new DeletedTree(name, tree.isDirectory(), tree.fileCount() + 1));
+              }
+              return true;
+            })
+        .thenApply(_ ->
+            new UndoPreview(
+                fileCount[0],
+                trees.values().stream()
+                    .sorted(
+                        Comparator.comparing(
+                            tree -> NameKey.ofName(tree.name(), tree.isDirectory())))
+                    .toList()));
+  }
+
+  /** Ends the notice with {@code restoreMillis}, if all of its deletes are within {@code path}. */
+  void closeNotice(String path, long restoreMillis) {
+    findNotice(restoreMillis)
+        .filter(group -> PathKeys.isWithin(group.directory(), path))
+        .ifPresent(this::closeGroup);
+  }
+
+  private void closeGroup(DeleteGroup group) {
+    if (Collections.replaceAll(notices, group, group.markClosed())) {
+      storeNotices();
     }
-    String directory = previous.getDirectory();
-    for (LogRecord delete : deletes) {
-      while (!PathKeys.isWithin(delete.getWrittenPath(), directory)) {
-        directory = PathKeys.getParent(directory);
+  }
+
+  private void addDeletes(List<DeletedPath> deletes) {
+    List<DeleteGroup> groups =
+        streamGroups().filter(group -> group.device().equals(deletes.getFirst().device())).toList();
+    List<DeletedPath> added =
+        deletes.stream()
+            .filter(delete ->
+                groups.stream()
+                    .noneMatch(group ->
+                        group.containsDelete(delete.device(), delete.dot(), delete.timeMillis())))
+            .sorted(Comparator.comparingLong(DeletedPath::timeMillis))
+            .toList();
+    int startIndex = 0;
+    for (int endIndex = 1; endIndex <= added.size(); endIndex++) {
+      if (endIndex == added.size()
+          || added.get(endIndex).timeMillis() - added.get(endIndex - 1).timeMillis()
+              > DeleteGroup.MAX_GAP_MILLIS) {
+        addGroup(DeleteGroup.ofDeletes(added.subList(startIndex, endIndex)));
+        startIndex = endIndex;
       }
     }
-    DeleteBurstProto burst =
-        previous.toBuilder()
-            .setDirectory(directory)
-            .setDeleteCount(previous.getDeleteCount() + deleteCount)
-            .setFirstMillis(Math.min(previous.getFirstMillis(), timeMillis))
-            .setLastMillis(Math.max(previous.getLastMillis(), times.getMax()))
-            .build();
-    burstsByDevice.put(committed.author(), burst);
-    if (burst.getDeleteCount() >= MIN_DELETE_COUNT && !isExpired(burst)) {
-      notices.remove(previous);
-      notices.add(burst);
+  }
+
+  private void addGroup(DeleteGroup group) {
+    Optional<DeleteGroup> neighbour = streamGroups().filter(group::canMerge).findFirst();
+    if (neighbour.isPresent()) {
+      notices.remove(neighbour.get());
+      smallGroups.remove(neighbour.get());
+      addGroup(group.mergeGroup(neighbour.get()));
+    } else if (group.fileCount() < MIN_FILE_COUNT) {
+      smallGroups.addLast(group);
+      if (smallGroups.size() > MAX_SMALL_GROUP_COUNT) {
+        smallGroups.removeFirst();
+      }
+    } else if (!isExpired(group)) {
+      notices.add(group);
       storeNotices();
+      scheduleReview();
     }
   }
 
-  /** Returns the burst of the notice whose restore time is {@code timeMillis}, if there is one. */
-  @Nullable DeleteBurst findBurst(long timeMillis) {
-    return notices.stream()
-        .filter(burst -> timeMillis == burst.getFirstMillis() - 1)
-        .map(burst -> new DeleteBurst(burst.getDevice(), burst.getLastMillis()))
-        .findFirst()
-        .orElse(null);
+  private void reviewAfterCheckpoints() {
+    scheduleReview();
+    environment
+        .scheduler()
+        .observeFuture(index.awaitCheckpointMerge(), _ -> reviewAfterCheckpoints());
   }
 
-  /** Removes the notices that a complete restore of {@code path} to their own time has undone. */
-  void removeRestored(String path, long timeMillis) {
-    List<DeleteBurstProto> restored =
-        notices.stream()
-            .filter(burst -> PathKeys.isWithin(burst.getDirectory(), path))
-            .filter(burst -> timeMillis == burst.getFirstMillis() - 1)
-            .toList();
-    if (notices.removeAll(restored)) {
-      burstsByDevice.values().removeAll(restored);
-      storeNotices();
+  private void scheduleReview() {
+    if (!isReviewScheduled && streamOpenNotices().findAny().isPresent()) {
+      isReviewScheduled = true;
+      environment
+          .scheduler()
+          .scheduleTask(
+              REVIEW_DELAY,
+              () -> {
+                isReviewScheduled = false;
+                streamOpenNotices().toList().forEach(this::reviewNotice);
+              });
     }
   }
 
-  private boolean isExpired(DeleteBurstProto burst) {
-    return clock.getWallMillis() - burst.getFirstMillis() > maxAgeMillis;
+  /** Ends a notice once most of its files are back, and the rest would cause no notice. */
+  private void reviewNotice(DeleteGroup group) {
+    Scheduler scheduler = environment.scheduler();
+    if (isIncomplete(group)) {
+      scheduler.observeFuture(
+          deleteLog.readSkippedSegments(),
+          problems ->
+              scheduler.scheduleTask(
+                  problems.isEmpty() ? Duration.ZERO : RETRY_DELAY, this::scheduleReview));
+    } else if (index.getKnowledge().containsAll(group.dots())) {
+      long[] remainingCount = {Math.min(MIN_FILE_COUNT, group.fileCount() / 2)};
+      scheduler.observeFuture(
+          visitMissingFiles(group, _ -> --remainingCount[0] > 0),
+          _ -> {
+            if (remainingCount[0] > 0) {
+              closeGroup(group);
+            }
+          });
+    }
+  }
+
+  private boolean isIncomplete(DeleteGroup group) {
+    return group.adjoinsDots(index.getDeleteTable().getUnreadDots());
+  }
+
+  private CompletableFuture<Void> visitMissingFiles(DeleteGroup group, Predicate<String> visitor) {
+    return index
+        .getDeleteTable()
+        .visitDeletes(
+            group.firstMillis(),
+            delete ->
+                !delete.isFile()
+                    || !group.containsDelete(delete.device(), delete.dot(), delete.timeMillis())
+                    || index.getEntry(delete.path()).isLive()
+                    || visitor.test(delete.path()));
+  }
+
+  private Stream<DeleteGroup> streamGroups() {
+    return Stream.concat(notices.stream(), smallGroups.stream());
+  }
+
+  private Stream<DeleteGroup> streamOpenNotices() {
+    return notices.stream().filter(group -> !group.isClosed() && !isExpired(group));
+  }
+
+  private boolean isExpired(DeleteGroup group) {
+    return group.firstMillis()
+        < Math.max(
+            deleteLog.getOldestMillis(),
+            environment.clock().getWallMillis() - MAX_NOTICE_AGE.toMillis());
   }
 
   /** Does not wait for the disk: a lost notice loses no data. */
   private void storeNotices() {
     notices.removeIf(this::isExpired);
-    notices.sort(Comparator.comparingLong(DeleteBurstProto::getFirstMillis).reversed());
+    notices.sort(
+        Comparator.comparing(DeleteGroup::isClosed)
+            .thenComparing(DeleteGroup::firstMillis, Comparator.reverseOrder()));
     notices.subList(Math.min(notices.size(), MAX_NOTICE_COUNT), notices.size()).clear();
-    store.putValue(key, DeleteBurstsProto.newBuilder().addAllBursts(notices).build().toByteArray());
+    store.putValue(
+        key,
+        DeleteBurstsProto.newBuilder()
+            .addAllBursts(notices.stream().map(DeleteGroup::toProto).toList())
+            .build()
+            .toByteArray());
     store.commitWrites();
   }
 }

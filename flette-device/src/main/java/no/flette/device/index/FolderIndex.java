@@ -43,6 +43,8 @@ public final class FolderIndex implements FolderState, Closeable {
   private final IndexMetadata metadata;
   private final KnowledgeTable knowledgeTable;
   private final Journal journal;
+  private final Catalog catalog;
+  private final DeleteTable deleteTable;
   private final PendingSets pendingSets;
   private final StagedCheckpoint stagedCheckpoint;
   private final UnmatchedCopies unmatchedCopies;
@@ -67,6 +69,8 @@ public final class FolderIndex implements FolderState, Closeable {
     this.knowledgeTable = new KnowledgeTable(store, transactions);
     this.stagedCheckpoint = new StagedCheckpoint(store, transactions);
     this.digests = new DirectoryDigests(store);
+    this.catalog = new Catalog(scheduler, store, entries, transactions);
+    this.deleteTable = new DeleteTable(scheduler, store, transactions);
   }
 
   /** Reports each later segment, local or remote, before it is merged. */
@@ -113,6 +117,14 @@ public final class FolderIndex implements FolderState, Closeable {
 
   public KnowledgeTable getKnowledgeTable() {
     return knowledgeTable;
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  public DeleteTable getDeleteTable() {
+    return deleteTable;
   }
 
   public Journal getJournal() {
@@ -241,6 +253,7 @@ public final class FolderIndex implements FolderState, Closeable {
   public void finishCheckpointMerge() {
     DotSet arrived =
         Objects.requireNonNull(stagedCheckpoint.getVector()).computeDifference(getKnowledge());
+    deleteTable.setUnreadDots(deleteTable.getUnreadDots().computeUnion(arrived));
     stagedCheckpoint.endMerge();
     advanceKnowledge(getKnowledge().computeUnion(arrived), arrived, _ -> {});
     CompletableFuture<Void> finished = checkpointMerged;
@@ -317,6 +330,7 @@ public final class FolderIndex implements FolderState, Closeable {
         .forEach(table -> table.clearRows(store));
     stagedCheckpoint.endMerge();
     unmatchedCopies.clearCopies();
+    catalog.invalidateQueries();
     knowledgeTable.clearCache();
     metadata.resetValues();
   }
@@ -365,6 +379,7 @@ public final class FolderIndex implements FolderState, Closeable {
   private void putEntry(Entry before, Entry after, Consumer<String> onAncestorChange) {
     String path = after.path();
 
+    catalog.invalidateEntry(before, after);
     entries.putEntry(after);
     transactions.markDirty();
     metadata.updateCounts(before, after);

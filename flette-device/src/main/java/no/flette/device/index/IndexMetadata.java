@@ -31,7 +31,7 @@ public final class IndexMetadata {
     byte[] metadataBytes = store.getValue(Table.METADATA.getStartKey());
     if (metadataBytes != null) {
       MetadataProto metadata = MetadataProto.parseFrom(metadataBytes);
-      IndexMigration.migrateIndex(metadata.getFormatVersion());
+      IndexMigration.migrateIndex(metadata.getFormatVersion(), store, transactions);
       rootMarkers = metadata.getRootMarkersList();
       if (metadata.hasRootIdentity()) {
         var identity = metadata.getRootIdentity();

@@ -50,8 +50,10 @@ public final class PointInTime implements LogSearch.Visitor {
       @Nullable String nextPath,
       List<String> problems) {}
 
-  /** Deletes by {@code device} that follow the selected time, up to {@code lastMillis}. */
-  public record DeleteBurst(String device, long lastMillis) {}
+  /** Deletes that follow the selected time. */
+  public interface DeleteBurst {
+    boolean containsDelete(PathChange delete);
+  }
 
   private final RetainedHistory history;
   private final long baseTimeMillis;
@@ -135,7 +137,7 @@ public final class PointInTime implements LogSearch.Visitor {
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
       LogRecord record = records.get(index);
-      if (!isMerged(committed.author(), record) || !isRead(record.path())) {
+      if (!isMerged(committed, index) || !isRead(record.path())) {
         continue;
       }
       List<PathChange> candidates = candidatesByPath.get(record.path());
@@ -152,12 +154,13 @@ public final class PointInTime implements LogSearch.Visitor {
     }
   }
 
-  private boolean isMerged(String author, LogRecord record) {
+  private boolean isMerged(CommittedSegment committed, int index) {
+    LogRecord record = committed.segment().records().get(index);
     return record.timeMillis() <= timeMillis
         || (undoneBurst != null
-            && !(record.item() == null
-                && author.equals(undoneBurst.device())
-                && record.timeMillis() <= undoneBurst.lastMillis()));
+            && !record.isCollection()
+            && !(record.isDelete()
+                && undoneBurst.containsDelete(PathChange.ofRecord(committed, index))));
   }
 
   private boolean isRead(String homePath) {

@@ -243,14 +243,13 @@ class RestoreScenarioTest extends BaseHistoryScenarioTest {
     MassDelete notice = beta.getProgram().listMassDeletes().getFirst();
     assertThat(notice.directory()).isEqualTo("site");
     assertThat(notice.device()).isEqualTo("d000");
-    assertThat(notice.deleteCount()).isEqualTo(154);
+    assertThat(notice.deleteCount()).isEqualTo(150);
     restorePath(beta, "", new HistoryApi.Time(notice.restoreTimeMillis(), true, false));
 
     expected.put("notes", "later");
     assertEverywhere(expected);
     assertThat(beta.getProgram().listMassDeletes()).isEmpty();
-    assertThat(gamma.getProgram().listMassDeletes()).containsExactly(notice);
-    gamma.getNode().shiftWallClock(Duration.ofDays(8));
+    runFor(1);
     assertThat(gamma.getProgram().listMassDeletes()).isEmpty();
   }
 

@@ -1,0 +1,192 @@
+// The history of a file or a directory.
+
+import { sendRequest } from "./api.js";
+import { createBadge, createBreadcrumbs, createButton, createDirectoryLink } from "./dom.js";
+import { createElement, createFileLink, createHint, createNotice, createTable } from "./dom.js";
+import { setChildren } from "./dom.js";
+import { formatBytes, formatCount, formatError, formatSentence } from "./format.js";
+import { formatTime, getName } from "./format.js";
+import { runRestore } from "./restore.js";
+
+/** @import { View } from "./api.js" */
+/** @import { Child } from "./dom.js" */
+
+/** @typedef {{versions: string[], is_conflict: boolean, is_queued: boolean}} FileVersions */
+
+/**
+ * @typedef {object} HistoryEntry
+ * @property {string} version
+ * @property {string} path
+ * @property {string} current_path
+ * @property {string} [source_path]
+ * @property {string} device
+ * @property {string} [original_device]
+ * @property {number} time_millis
+ * @property {"file" | "directory" | "symlink" | "move" | "delete"} kind
+ * @property {number} size
+ * @property {boolean} is_live
+ */
+
+const HISTORY_LIMIT = 200;
+
+/** @param {string} folder @param {string} path @param {AbortSignal} signal @returns {View} */
+export function createHistoryView(folder, path, signal) {
+  const history = createElement("section", { className: "card" });
+  let loadedState = "";
+  let loading = new AbortController();
+  return {
+    element: createElement(
+      "div",
+      {},
+      createBreadcrumbs(folder, path),
+      createHint(
+        "Restoring makes a version the current one on every computer. The replaced version stays in this list.",
+      ),
+      history,
+    ),
+    // A history query reads from the servers, so it is repeated only when the file changes.
+    async update(status) {
+      const state = JSON.stringify([status.is_paused, await readVersions(folder, path)]);
+      if (state !== loadedState) {
+        loadedState = state;
+        loading.abort();
+        loading = new AbortController();
+        void loadHistory(history, folder, path, AbortSignal.any([signal, loading.signal]));
+      }
+    },
+  };
+}
+
+/** @param {string} folder @param {string} path @param {AbortSignal} signal */
+export function createDirectoryTools(folder, path, signal) {
+  const history = createElement("div");
+  const changes = createElement(
+    "details",
+    {},
+    createElement("summary", {}, "Recent changes and deleted files"),
+    history,
+  );
+  changes.addEventListener(
+    "toggle",
+    () => changes.open && loadHistory(history, folder, path, signal),
+  );
+  const time = createElement("input", { type: "datetime-local", step: "1", required: true });
+  const isOverwriting = createElement("input", { type: "checkbox" });
+  const restoreButton = createButton("Restore directory", async () => {
+    if (time.reportValidity()) {
+      await runRestore(folder, path, {
+        time_millis: String(new Date(time.value).getTime()),
+        missing_only: String(!isOverwriting.checked),
+      });
+    }
+  });
+  return createElement(
+    "section",
+    { className: "card tools" },
+    changes,
+    createElement(
+      "details",
+      {},
+      createElement("summary", {}, "Restore to an earlier time"),
+      createHint("Brings back what was deleted since then, on every computer. New files stay."),
+      createElement(
+        "div",
+        { className: "row" },
+        createElement("label", {}, "Time ", time),
+        createElement("label", {}, isOverwriting, " Also revert changed files"),
+        restoreButton,
+      ),
+    ),
+  );
+}
+
+/** @param {string} folder @param {string} path @returns {Promise<FileVersions>} */
+function readVersions(folder, path) {
+  return sendRequest("GET", "folder/versions", { folder, path });
+}
+
+/**
+ * @param {HTMLElement} element receives the changes at and below `path`, or the failure
+ * @param {string} folder
+ * @param {string} path
+ * @param {AbortSignal} signal
+ */
+async function loadHistory(element, folder, path, signal) {
+  if (element.querySelector("table") === null) {
+    setChildren(element, createHint("Reading the history from the servers…"));
+  }
+  const reload = () => loadHistory(element, folder, path, signal);
+  try {
+    const parameters = { folder, path, limit: String(HISTORY_LIMIT) };
+    /** @type {{versions: HistoryEntry[], omitted_count: number, problems: string[]}} */
+    const history = await sendRequest("GET", "history", parameters, signal);
+    const current = await readVersions(folder, path);
+    signal.throwIfAborted();
+    setChildren(
+      element,
+      current.is_queued &&
+        createNotice(
+          "warning",
+          "The newest change is only on this computer. It is listed when it is saved.",
+        ),
+      ...history.problems.map((problem) =>
+        createNotice("warning", `The list may be incomplete: ${problem}`),
+      ),
+      history.versions.length === 0
+        ? createHint("No saved versions.")
+        : createTable(
+            ["File", "Saved by", "When", "Size", "Version"],
+            history.versions.map((entry) => createHistoryRow(folder, path, entry, current, reload)),
+          ),
+      history.omitted_count > 0 &&
+        createHint(`and ${formatCount(history.omitted_count, "older change")}`),
+    );
+  } catch (error) {
+    if (!signal.aborted) {
+      setChildren(
+        element,
+        createNotice("error", formatSentence(formatError(error)), createButton("Retry", reload)),
+      );
+    }
+  }
+}
+
+/**
+ * @param {string} folder
+ * @param {string} listedPath
+ * @param {HistoryEntry} entry
+ * @param {FileVersions} current the state of `listedPath`
+ * @param {() => Promise<void>} onRestored
+ * @returns {Child[]}
+ */
+function createHistoryRow(folder, listedPath, entry, current, onRestored) {
+  const { current_path: path, version, kind } = entry;
+  const relativePath = path.startsWith(`${listedPath}/`) ? path.slice(listedPath.length + 1) : path;
+  const name = path === listedPath ? getName(path) : relativePath;
+  /** @type {Child} */
+  let state = false;
+  if (kind === "delete") {
+    state = createBadge("neutral", "Deleted");
+  } else if (kind === "move") {
+    state = createBadge("neutral", `Moved from ${entry.source_path}`);
+  } else if (entry.is_live && !current.is_queued) {
+    // Only `listedPath` is polled, so another path's badge would become stale.
+    state =
+      path === listedPath &&
+      (current.is_conflict ? createBadge("warning", "In conflict") : createBadge("ok", "Current"));
+  } else if (kind !== "directory") {
+    state = createButton("Restore", () => runRestore(folder, path, { version }).then(onRestored));
+  }
+  return [
+    (kind === "directory" ? createDirectoryLink : createFileLink)(folder, path, name),
+    createElement(
+      "div",
+      {},
+      entry.original_device ?? entry.device,
+      entry.original_device !== undefined && createHint(`kept or restored by ${entry.device}`),
+    ),
+    formatTime(entry.time_millis),
+    kind === "file" && formatBytes(entry.size),
+    state,
+  ];
+}

@@ -1,0 +1,98 @@
+// The notices of mass deletes, and the confirmation of an undo.
+
+import { sendRequest } from "./api.js";
+import { createButton, createElement, createHint, createNotice, createTable } from "./dom.js";
+import { renderChanges } from "./dom.js";
+import { formatCount, formatPath, formatTime } from "./format.js";
+import { runRestore } from "./restore.js";
+
+/** @import { MassDelete, View } from "./api.js" */
+
+/** @returns {View} */
+export function createMassDeleteNotices() {
+  const element = createElement("div");
+  return {
+    element,
+    update: async ({ mass_deletes }) =>
+      renderChanges(element, mass_deletes, () => mass_deletes.map(createMassDeleteNotice)),
+  };
+}
+
+/** @param {MassDelete} massDelete */
+function createMassDeleteNotice({ folder, directory, device, delete_count, restore_time_millis }) {
+  const parameters = { folder, time_millis: String(restore_time_millis) };
+  return createNotice(
+    "warning",
+    createElement(
+      "div",
+      {},
+      createElement("strong", {}, `${device} deleted ${formatCount(delete_count, "file")} in `),
+      createElement("strong", { className: "name" }, formatPath(folder, directory)),
+      createHint(`${formatTime(restore_time_millis)}. Undo brings them back on every computer.`),
+    ),
+    createButton("Dismiss", () => sendRequest("POST", "mass-deletes/dismiss", parameters)),
+    createButton("Undo delete…", () => showUndoDialog(directory, parameters), {
+      className: "primary",
+    }),
+  );
+}
+
+/** @param {string} directory @param {{folder: string, time_millis: string}} parameters */
+async function showUndoDialog(directory, parameters) {
+  /** @type {{file_count: number, trees: {name: string, is_directory: boolean, file_count: number}[]}} */
+  const preview = await sendRequest("GET", "mass-deletes/preview", parameters);
+  const choices = preview.trees.map((tree) => ({
+    ...tree,
+    checkbox: createElement("input", { type: "checkbox", checked: true }),
+  }));
+  const listOmitted = () => choices.filter(({ checkbox }) => !checkbox.checked);
+  /** @param {{file_count: number}[]} trees */
+  const countOtherFiles = (trees) =>
+    trees.reduce((count, tree) => count - tree.file_count, preview.file_count);
+  const formatLabel = () => `Restore ${formatCount(countOtherFiles(listOmitted()), "file")}`;
+  const restoreButton = createButton(
+    formatLabel(),
+    () => {
+      dialog.close();
+      const omit = listOmitted()
+        .map(({ name }) => name)
+        .join("/");
+      return runRestore(parameters.folder, directory, { ...parameters, omit }, "mass-deletes/undo");
+    },
+    { className: "primary" },
+  );
+  const rows = choices.map(({ checkbox, name, is_directory, file_count }) => [
+    createElement(
+      "label",
+      {},
+      checkbox,
+      " ",
+      createElement("span", { className: is_directory ? "name directory" : "name" }, name),
+    ),
+    is_directory && formatCount(file_count, "file"),
+  ]);
+  /** @type {HTMLDialogElement} */
+  const dialog = createElement(
+    "dialog",
+    { className: "card", ariaLabel: "Undo delete" },
+    createElement(
+      "h2",
+      { className: "name" },
+      `Undo the delete in ${formatPath(parameters.folder, directory)}`,
+    ),
+    createHint("Untick what should stay deleted."),
+    createElement("div", { className: "listing" }, createTable(["Name", "Contents"], rows)),
+    countOtherFiles(choices) > 0 &&
+      createHint(`and ${formatCount(countOtherFiles(choices), "more file")}`),
+    createElement(
+      "div",
+      { className: "row" },
+      createButton("Cancel", async () => dialog.close()),
+      restoreButton,
+    ),
+  );
+  dialog.addEventListener("change", () => (restoreButton.textContent = formatLabel()));
+  dialog.addEventListener("close", () => dialog.remove());
+  document.body.append(dialog);
+  dialog.showModal();
+}

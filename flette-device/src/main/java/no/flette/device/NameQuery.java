@@ -1,0 +1,20 @@
+package no.flette.device;
+
+import java.util.List;
+import java.util.Locale;
+import no.flette.core.PathKeys;
+
+/** The words that a name must all contain, in any letter case and Unicode form. */
+record NameQuery(List<String> words) {
+  static NameQuery parseQuery(String text) {
+    return new NameQuery(List.of(foldCase(PathKeys.normalizePath(text)).split("[\\h\\v]+", -1)));
+  }
+
+  boolean matchesText(String text) {
+    return words.stream().allMatch(foldCase(text)::contains);
+  }
+
+  private static String foldCase(String text) {
+    return text.toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,85 @@
+package no.flette.device.history;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import no.flette.core.CommittedSegment;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.FolderState;
+import no.flette.core.Hash;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.core.PathKeys;
+import no.flette.core.Segment;
+import no.flette.core.Version;
+import no.flette.device.index.DeletedPath;
+
+/** Tells what the delete records of a segment remove. Pure. */
+final class SegmentDeletes {
+  private SegmentDeletes() {}
+
+  /**
+   * Returns the deletes that are no half of a rename, as a change of extension has one. Where
+   * {@code folder} does not have the deleted version, the segment's other paths decide.
+   */
+  static List<DeletedPath> listDeletes(CommittedSegment committed, FolderState folder) {
+    Segment segment = committed.segment();
+    if (segment.records().stream().noneMatch(LogRecord::isDelete)) {
+      return List.of();
+    }
+    Set<String> parents = new HashSet<>();
+    Set<String> newStems = new HashSet<>();
+    List<Hash> newHashes = new ArrayList<>();
+    for (LogRecord record : segment.records()) {
+      parents.add(PathKeys.getParent(record.getWrittenPath()));
+      if (record.item() instanceof Item.File file) {
+        newStems.add(removeExtension(record.getWrittenPath()));
+        newHashes.add(file.content().hash());
+      }
+    }
+    DotSet knowledge = folder.getKnowledge();
+    boolean isMerged = knowledge.containsDot(segment.firstDot());
+    List<DeletedPath> deletes = new ArrayList<>();
+    for (int index = 0; index < segment.records().size(); index++) {
+      LogRecord record = segment.records().get(index);
+      if (!record.isDelete()) {
+        continue;
+      }
+      String path = record.getWrittenPath();
+      List<Version> live =
+          isMerged
+              ? List.of()
+              : folder.getHomeState(record.path()).live().stream()
+                  .filter(version -> !version.isAttribute())
+                  .toList();
+      boolean isRename;
+      boolean isFile;
+      if (live.isEmpty()) {
+        Dot creationDot = record.lineage().creationDot();
+        boolean isRepeated = !isMerged && creationDot != null && knowledge.containsDot(creationDot);
+        isRename = newStems.contains(removeExtension(path));
+        isFile = !isRepeated && !parents.contains(path);
+      } else {
+        Item item = live.getFirst().item();
+        isRename = item instanceof Item.File file && newHashes.remove(file.content().hash());
+        isFile =
+            !(item instanceof Item.Directory)
+                && live.stream()
+                    .noneMatch(version -> record.survivors().containsDot(version.dot()));
+      }
+      if (!isRename) {
+        deletes.add(
+            new DeletedPath(
+                path, segment.getDot(index), committed.author(), record.timeMillis(), isFile));
+      }
+    }
+    return deletes;
+  }
+
+  private static String removeExtension(String path) {
+    int dotIndex = path.lastIndexOf('.');
+    return dotIndex > path.lastIndexOf('/') + 1 ? path.substring(0, dotIndex) : path;
+  }
+}

@@ -1,0 +1,286 @@
+package no.flette.device.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import no.flette.core.PathKeys;
+import no.flette.platform.Scheduler;
+import no.flette.platform.store.KeyValueStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A persistent cache of each directory's live names and size. Queries fill it, and a change only
+ * deletes rows, so a save reads nothing. See journal/web-page.md.
+ *
+ * <p>A directory's name rows are current if its summary row exists. Its total row exists only if
+ * the summary and total rows of its whole subtree do.
+ */
+public final class Catalog {
+  /** Separates the names of a name row. A directory's name ends with a slash. */
+  public static final String SEPARATOR = "\0";
+
+  private static final String NAMES = "n";
+  private static final String SUMMARY = "s";
+  private static final String TOTAL = "t";
+  private static final int ROW_NAME_COUNT = 256;
+  private static final int SLICE_ROW_COUNT = 32;
+  private static final int SLICE_STEP_COUNT = 4;
+
+  /** The size of a directory's own files, and the names of its non-empty subdirectories. */
+  private record Summary(long fileBytes, List<String> subdirectories) {}
+
+  private final Scheduler scheduler;
+  private final KeyValueStore store;
+  private final EntryTable entries;
+  private final Transactions transactions;
+  private final Map<String, SummaryBuilder> buildersByDirectory = new HashMap<>();
+  private boolean isUsed;
+  private long changeCount;
+
+  /** The directory whose rows were deleted last, unless a row was written since. */
+  private @Nullable String invalidDirectory;
+
+  Catalog(Scheduler scheduler, KeyValueStore store, EntryTable entries, Transactions transactions) {
+    this.scheduler = scheduler;
+    this.store = store;
+    this.entries = entries;
+    this.transactions = transactions;
+    this.isUsed =
+        !store.scanRows(Table.CATALOG.getStartKey(), Table.CATALOG.getEndKey(), 1).isEmpty();
+  }
+
+  /** Returns the total size of the live files below {@code directory}. */
+  public CompletableFuture<Long> computeSize(String directory) {
+    Deque<Subtree> stack = new ArrayDeque<>();
+    Subtree root = new Subtree(directory);
+    stack.push(root);
+    return TaskLoop.repeatStep(
+            scheduler,
+            () -> {
+              for (int count = 0; count < SLICE_STEP_COUNT && !stack.isEmpty(); count++) {
+                stack.element().runStep(stack);
+              }
+              return !stack.isEmpty();
+            })
+        .thenApply(_ -> root.totalBytes);
+  }
+
+  /**
+   * Passes each name row of {@code directory}, or of its subtree, with the row's directory to
+   * {@code visitor}, until it returns false. Concurrent changes can cause repeated or stale names.
+   */
+  public CompletableFuture<Void> visitNames(
+      String directory, boolean isRecursive, BiPredicate<String, String> visitor) {
+    CompletableFuture<?> isCurrent =
+        isRecursive
+            ? computeSize(directory)
+            : TaskLoop.repeatStep(scheduler, () -> loadSummary(directory) == null);
+    byte[] toKey =
+        isRecursive && directory.isEmpty()
+            ? getKey(SUMMARY, "")
+            : getKey(NAMES, directory + (char) (isRecursive ? '/' + 1 : 1));
+    return isCurrent.thenCompose(_ ->
+        TaskLoop.visitRows(
+            scheduler,
+            store,
+            getKey(NAMES, directory),
+            toKey,
+            SLICE_ROW_COUNT,
+            row -> {
+              String key = Table.readText(row.key(), 1 + NAMES.length());
+              String parent = key.substring(0, key.indexOf(SEPARATOR));
+              return !PathKeys.isWithin(parent, directory)
+                  || visitor.test(parent, Table.readText(row.value(), 0));
+            }));
+  }
+
+  void invalidateEntry(Entry before, Entry after) {
+    if (!isUsed
+        || (before.isLive() == after.isLive()
+            && before.hasLiveFile() == after.hasLiveFile()
+            && (before.childCount() == 0) == (after.childCount() == 0)
+            && getFileBytes(before) == getFileBytes(after))) {
+      return;
+    }
+    changeCount++;
+    if (before.childCount() > 0 && after.childCount() == 0) {
+      deleteNameRows(after.path(), "", null);
+    }
+    String directory = PathKeys.getParent(after.path());
+    SummaryBuilder builder = buildersByDirectory.get(directory);
+    if (builder != null) {
+      builder.isOutdated = true;
+    }
+    if (!directory.equals(invalidDirectory)) {
+      invalidDirectory = directory;
+      store.deleteKey(getKey(SUMMARY, directory));
+      for (String path = after.path(); !path.isEmpty(); path = PathKeys.getParent(path)) {
+        store.deleteKey(getKey(TOTAL, PathKeys.getParent(path)));
+      }
+    }
+  }
+
+  /** Keeps running queries from storing what they read before a reset of the index. */
+  void invalidateQueries() {
+    changeCount++;
+    buildersByDirectory.clear();
+  }
+
+  /** Returns the stored summary, or does one step of building it. Null means more steps remain. */
+  private @Nullable Summary loadSummary(String directory) {
+    byte[] value = store.getValue(getKey(SUMMARY, directory));
+    if (value == null) {
+      isUsed = true;
+      return buildersByDirectory.computeIfAbsent(directory, SummaryBuilder::new).readPage();
+    }
+    RowReader row = new RowReader(value);
+    return RowCodec.parseRow(() -> {
+      long fileBytes = row.readNumber();
+      List<String> subdirectories = new ArrayList<>();
+      for (int count = row.readCount(); count > 0; count--) {
+        subdirectories.add(row.readText());
+      }
+      return new Summary(fileBytes, subdirectories);
+    });
+  }
+
+  /**
+   * Deletes the rows after {@code afterName} up to {@code lastName}, or to the end if it is null.
+   */
+  private void deleteNameRows(String directory, String afterName, @Nullable String lastName) {
+    byte[] toKey =
+        lastName == null
+            ? getKey(NAMES, directory + (char) 1)
+            : getNameKey(directory, lastName + SEPARATOR);
+    store
+        .scanRows(getNameKey(directory, afterName + SEPARATOR), toKey, Integer.MAX_VALUE)
+        .forEach(row -> store.deleteKey(row.key()));
+  }
+
+  /** An empty directory gets no rows, because no change would delete them. */
+  private void putRow(String directory, byte[] key, byte[] value) {
+    if (directory.isEmpty() || entries.getEntry(directory).childCount() > 0) {
+      invalidDirectory = null;
+      store.putValue(key, value);
+      transactions.markDirty();
+    }
+  }
+
+  /** The key has the row's last name, so a reader misses no name while rows are being replaced. */
+  private static byte[] getNameKey(String directory, String lastName) {
+    return getKey(NAMES, directory + SEPARATOR + lastName);
+  }
+
+  private static byte[] getKey(String kind, String text) {
+    return Table.CATALOG.getKey(kind + text);
+  }
+
+  private static long getFileBytes(Entry entry) {
+    return entry.getLive().stream()
+        .mapToLong(version -> version.item().getFileSize())
+        .max()
+        .orElse(0);
+  }
+
+  /** Rewrites the name rows of one directory. Concurrent queries share it. */
+  private final class SummaryBuilder {
+    private final String directory;
+    private final List<String> subdirectories = new ArrayList<>();
+    private String afterName = "";
+    private long fileBytes;
+    private boolean isOutdated;
+
+    SummaryBuilder(String directory) {
+      this.directory = directory;
+    }
+
+    @Nullable Summary readPage() {
+      List<Entry> page = entries.listChildren(directory, afterName, ROW_NAME_COUNT);
+      List<String> names = new ArrayList<>();
+      String name = afterName;
+      for (Entry entry : page) {
+        name = PathKeys.getName(entry.path());
+        fileBytes += getFileBytes(entry);
+        if (entry.childCount() > 0) {
+          subdirectories.add(name);
+        }
+        if (entry.isLive()) {
+          names.add(entry.childCount() == 0 && entry.hasLiveFile() ? name : name + '/');
+        }
+      }
+      boolean isLast = page.size() < ROW_NAME_COUNT;
+      deleteNameRows(directory, afterName, isLast ? null : name);
+      if (!names.isEmpty()) {
+        putRow(
+            directory, getNameKey(directory, name), String.join(SEPARATOR, names).getBytes(UTF_8));
+      }
+      afterName = name;
+      return isLast ? finishSummary() : null;
+    }
+
+    private Summary finishSummary() {
+      buildersByDirectory.remove(directory);
+      if (isOutdated) {
+        // A query that began after the change must not store its total either.
+        changeCount++;
+      } else {
+        RowWriter row = new RowWriter();
+        row.writeNumber(fileBytes);
+        row.writeNumber(subdirectories.size());
+        subdirectories.forEach(row::writeText);
+        putRow(directory, getKey(SUMMARY, directory), row.toBytes());
+      }
+      return new Summary(fileBytes, subdirectories);
+    }
+  }
+
+  /** One directory in the depth-first computation of a total. */
+  private final class Subtree {
+    private final String directory;
+    private final long startChangeCount = changeCount;
+    private final boolean isStored;
+    private @Nullable Summary summary;
+    private int nextIndex;
+    private long totalBytes;
+
+    Subtree(String directory) {
+      byte[] value = store.getValue(getKey(TOTAL, directory));
+      this.directory = directory;
+      this.isStored = value != null;
+      this.totalBytes = value == null ? 0 : ByteBuffer.wrap(value).getLong();
+    }
+
+    void runStep(Deque<Subtree> stack) {
+      if (!isStored) {
+        summary = summary == null ? loadSummary(directory) : summary;
+        if (summary == null) {
+          return;
+        }
+        if (nextIndex < summary.subdirectories().size()) {
+          stack.push(
+              new Subtree(PathKeys.joinPath(directory, summary.subdirectories().get(nextIndex++))));
+          return;
+        }
+        totalBytes += summary.fileBytes();
+        if (changeCount == startChangeCount) {
+          putRow(
+              directory,
+              getKey(TOTAL, directory),
+              ByteBuffer.allocate(Long.BYTES).putLong(totalBytes).array());
+        }
+      }
+      stack.pop();
+      if (!stack.isEmpty()) {
+        stack.element().totalBytes += totalBytes;
+      }
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package no.flette.device.index;
+
+import no.flette.core.Dot;
+
+/**
+ * One delete record.
+ *
+ * @param isFile whether it removed a file, and not a directory, one side of a conflict or nothing
+ */
+public record DeletedPath(String path, Dot dot, String device, long timeMillis, boolean isFile) {}
