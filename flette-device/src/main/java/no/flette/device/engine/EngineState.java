@@ -1,6 +1,7 @@
 package no.flette.device.engine;
 
 import no.flette.core.DotSet;
+import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
@@ -67,8 +68,9 @@ record EngineState(
 
   /** Schedules the scan that a state needs after a read has indexed it, if it needs one. */
   void scanIndexedState(PathTask task, @Nullable LocalFile previous, Snapshot snapshot) {
-    if (snapshot.isDirectory()
-        && (previous == null || !previous.isDirectory() || previous.isRemoved())) {
+    if ((snapshot.isDirectory()
+            && (previous == null || !previous.isDirectory() || previous.isRemoved()))
+        || !context.index().isLocalDirectory(PathKeys.getParent(task.path))) {
       scans.scanPath(task.path, task.lane, task.getChange().generation);
     } else if (snapshot.isRacy()) {
       scans.scanAfterTick(task.path, task.lane, snapshot);

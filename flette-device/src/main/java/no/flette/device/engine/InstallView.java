@@ -107,7 +107,10 @@ final class InstallView implements InstallFacts {
 
   @Override
   public boolean isRequired() {
-    return table.hasDependents(task.path) || task.install.hasSkippedChildren || isCopyOperation();
+    return table.hasDependents(task.path)
+        || task.install.hasSkippedChildren
+        || isCopyOperation()
+        || (entry.local() == null && index.getDirectoryDigest(task.path) != 0);
   }
 
   @Override

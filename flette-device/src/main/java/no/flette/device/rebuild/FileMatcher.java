@@ -84,7 +84,9 @@ public final class FileMatcher {
           new Step.Match(
               new LocalFile(
                   copy, DotSet.of(version.dot()), version, file.snapshot(), file.diskName(), false),
-              version.dot().equals(shownVersions.findDot(path, file.snapshot()))));
+              // A directory is indexed from a listing, which can be stale.
+              !file.isDirectory()
+                  && version.dot().equals(shownVersions.findDot(path, file.snapshot()))));
     }
   }
 
@@ -96,7 +98,7 @@ public final class FileMatcher {
             && entry.getLive().stream().noneMatch(version -> version.dot().equals(dot))
         ? new Step.Match(
             new LocalFile(null, DotSet.of(dot), null, file.snapshot(), file.diskName(), false),
-            true)
+            !file.isDirectory())
         : null;
   }
 }

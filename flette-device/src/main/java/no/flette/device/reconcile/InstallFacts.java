@@ -65,7 +65,7 @@ public interface InstallFacts {
   /** Returns the owner of this copy, if a local change holds the owner's file. */
   Optional<String> findChangingOwner();
 
-  /** Returns whether other paths wait for this one. */
+  /** Returns whether other paths wait for this one, or have rows below it. */
   boolean isRequired();
 
   @Nullable Outcome findFailure();

@@ -107,6 +107,10 @@ public final class ChangeDetector {
     String parent = PathKeys.getParent(path);
     if (!index.isLocalDirectory(parent)) {
       scans.scanPath(parent, lane, generation);
+      if (stat == null) {
+        // A file can be committed after its directory was removed.
+        compareAbsent(index.getEntry(path), lane, generation);
+      }
       return;
     }
     Entry entry = index.getEntry(path);
