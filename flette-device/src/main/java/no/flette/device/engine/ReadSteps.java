@@ -103,7 +103,8 @@ final class ReadSteps {
             change.renamedFrom == null || change.isReuseDisabled
                 ? null
                 : change.renamedFrom.snapshot(),
-            state.rebuild().scope().getPhase(task.path) == RebuildPhase.HASHING,
+            facts.getRebuildPhase() == RebuildPhase.HASHING
+                || facts.getLocalState() instanceof LocalState.Unmatched,
             change.ignoresWriters,
             change.getState() instanceof DiskState.OpenForWriting(FileStat stat)
                     && context.hasElapsed(change.getStateStartNanos(), QUIET_PERIOD)

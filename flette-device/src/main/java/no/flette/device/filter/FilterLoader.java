@@ -97,7 +97,11 @@ public final class FilterLoader {
     loadedEntry = index.getEntry(IGNORE_FILE_PATH);
     if (readDiskFile()) {
       LocalFile main = loadedEntry.getMain();
-      diskBase = main == null ? DotSet.EMPTY : main.base();
+      // During a swap, the disk may already have the next version.
+      boolean isSwapping =
+          index.getJournal().listIntents().stream()
+              .anyMatch(intent -> intent.path().equals(IGNORE_FILE_PATH));
+      diskBase = main == null || isSwapping ? DotSet.EMPTY : main.base();
     }
     boolean areIncludesMatched = matcher.listUnmatchedPaths(selection.getIncludedPaths()).isEmpty();
     PathFilter previous = filter;

@@ -98,8 +98,11 @@ final class PublishRules {
           ? new Step.Observe()
           : new Step.UpdateRow(LocalFile.ofUnpublished(present.toSnapshot(), facts.getDiskName()));
     }
-    if (facts.getLocalState() instanceof LocalState.Unmatched) {
-      return new Step.Wait(WaitCondition.HISTORY_SEARCH);
+    if (facts.getLocalState() instanceof LocalState.Unmatched(LocalFile unmatched)) {
+      // New bytes keep the old row, which may yet give their edit a base.
+      return unmatched.snapshot().hash().equals(present.hash())
+          ? new Step.UpdateRow(LocalFile.ofUnpublished(present.toSnapshot(), facts.getDiskName()))
+          : new Step.Wait(WaitCondition.HISTORY_SEARCH);
     }
     Step rules = file == null || file.hasUnknownBase() ? decideIgnoreRules(facts) : null;
     if (rules != null) {

@@ -72,6 +72,7 @@ public final class WriteAccess {
           generations.awaitWork(Generations.Kind.EXAMINATION),
           _ -> {
             if (lapse == lapseCount) {
+              firstGrantedGeneration = Generations.OLDEST;
               settings.deleteKey(lapseKey);
               commitSettings();
             }
