@@ -132,7 +132,7 @@ stalled bulk sync on the shared disk would explain both, but was not confirmed. 
 
 ## The documented plans, by commit
 
-Each cell is one run: its violations and its longest time to visibility. [guarantees.md](../docs/guarantees.md#results) has the options.
+Each cell is one run: its violations and its longest time to visibility. [promise-checker.md](../docs/promise-checker.md#plans) has the options.
 
 | Plan | 927f6ce | 8b0fb64 | 243a382 |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 package no.flette.testkit.checker;
 
-/** What a violation breaks. docs/guarantees.md has the definitions. */
+/** What a violation breaks. docs/promise-checker.md has the definitions. */
 enum Promise {
   P1("acknowledged versions"),
   P2("edits of a seen version"),
