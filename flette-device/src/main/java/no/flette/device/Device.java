@@ -83,7 +83,7 @@ public final class Device implements DeviceApi, Closeable {
     GridClient grid = new GridClient(environment, network, identity, membership);
     Folder.Shared shared =
         new Folder.Shared(
-            environment,
+            environment, config.locklessTypes(),
             deviceName,
             grid,
             new TransferSlots(scheduler, grid::getUploadBatchBytes),

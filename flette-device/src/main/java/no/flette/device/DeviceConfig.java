@@ -1,5 +1,7 @@
 package no.flette.device;
 
+import no.flette.device.filter.LocklessTypes;
+
 import java.util.Map;
 import no.flette.device.filter.Selection;
 
@@ -8,10 +10,12 @@ import no.flette.device.filter.Selection;
  *
  * @param selectionsByFolderName a folder without an entry is kept whole
  */
-public record DeviceConfig(Map<String, Selection> selectionsByFolderName) {
+public record DeviceConfig(Map<String, Selection> selectionsByFolderName, LocklessTypes locklessTypes) {
   public static final DeviceConfig DEFAULT = new DeviceConfig(Map.of());
 
-  Selection getSelection(String folderName) {
+  public DeviceConfig(Map<String, Selection> selectionsByFolderName) { this(selectionsByFolderName, LocklessTypes.DEFAULT); }
+
+Selection getSelection(String folderName) {
     return selectionsByFolderName.getOrDefault(folderName, Selection.ALL);
   }
 }

@@ -1,5 +1,7 @@
 package no.flette.device;
 
+import no.flette.device.filter.LocklessTypes;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -40,7 +42,7 @@ final class Folder implements Closeable {
 
   /** What all folders of a device share. */
   record Shared(
-      Environment environment,
+      Environment environment, LocklessTypes locklessTypes,
       String deviceName,
       GridClient grid,
       TransferSlots uploadSlots,
@@ -187,7 +189,7 @@ final class Folder implements Closeable {
             new FilterLoader(
                 environment.scheduler(), workingCopy.fileSystem(), index, content, selection),
             privateArea,
-            new LockNames(environment.clock()),
+            new LockNames(environment.clock()), shared.locklessTypes(),
             writeAccess,
             shared.grid().openLog(access.id()),
             content,

@@ -124,7 +124,8 @@ final class FolderSync implements Closeable {
 
   @Override
   public void close() throws IOException {
-    rebuild.syncBeforeClose();
+    engine.getLoadedDocuments().close();
+rebuild.syncBeforeClose();
     monitor.close();
   }
 

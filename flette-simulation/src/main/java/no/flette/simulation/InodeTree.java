@@ -1,5 +1,7 @@
 package no.flette.simulation;
 
+import no.flette.platform.fs.ReadMonitor;
+
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -24,6 +26,7 @@ final class InodeTree {
   final List<SimulatedWatcher> watchers = new ArrayList<>();
   private final Clock clock;
   Inode root;
+@Nullable SimulatedReadMonitor readMonitor;
 
   /** While not null, collects each inode that is changed or moved. */
   @Nullable List<Inode> changedInodes;
@@ -129,8 +132,9 @@ final class InodeTree {
     transaction.moveInode(inode, target);
     inode.changeNanos = getTimestampNanos();
     touchParent(inode);
-    notifyWatchers(inode, isNewFile ? Watcher.Kind.WRITING : Watcher.Kind.CHANGED);
-  }
+    notifyWatchers(inode, isNewFile ? Watcher.Kind.WRITING : Watcher.Kind.CHANGED); notifyReadMonitor(inode, ReadMonitor.Kind.WRITTEN); }
+
+void notifyReadMonitor(Inode inode, ReadMonitor.Kind kind) { if (readMonitor != null && inode.location != null) { readMonitor.reportEvent(inode.location, kind); } }
 
   void notifyWatchers(Inode inode, Watcher.Kind kind) {
     if (changedInodes != null) {

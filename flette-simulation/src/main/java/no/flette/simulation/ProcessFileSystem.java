@@ -1,5 +1,9 @@
 package no.flette.simulation;
 
+import no.flette.platform.fs.ReadMonitor;
+
+import java.util.function.Predicate;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -124,7 +128,9 @@ final class ProcessFileSystem implements FileSystem {
             }));
   }
 
-  @Override
+  @Override public ReadMonitor createReadMonitor(Scheduler scheduler, Predicate<String> pathFilter, Consumer<ReadMonitor.Event> listener) { return disk.createReadMonitor(scheduler, pathFilter, listener); }
+
+@Override
   public WriterState probeWriters(String path) throws IOException {
     runHook(Operation.STAT, path);
     return disk.probeWriters(path);

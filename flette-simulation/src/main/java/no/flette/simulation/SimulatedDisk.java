@@ -1,5 +1,9 @@
 package no.flette.simulation;
 
+import no.flette.platform.fs.ReadMonitor;
+
+import java.util.function.Predicate;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryNotEmptyException;
@@ -225,7 +229,10 @@ public final class SimulatedDisk implements FileSystem {
     return new SimulatedWatcher(tree, () -> watcherFaults, random, scheduler, listener);
   }
 
-  /** Creates or overwrites a file in place, without a sync. Creates missing parent directories. */
+  @Override public ReadMonitor createReadMonitor(Scheduler scheduler, Predicate<String> pathFilter, Consumer<ReadMonitor.Event> listener) { if (tree.profile != FileSystemProfile.LINUX) { return ReadMonitor.NONE; }
+var monitor = new SimulatedReadMonitor(tree, scheduler, pathFilter, listener); tree.readMonitor = monitor; return monitor; }
+
+/** Creates or overwrites a file in place, without a sync. Creates missing parent directories. */
   public void writeFile(String path, byte[] content) throws IOException {
     createDirectories(PathKeys.getParent(path));
     OpenMode mode = tree.findInode(path, false) == null ? OpenMode.CREATE_NEW : OpenMode.READ_WRITE;

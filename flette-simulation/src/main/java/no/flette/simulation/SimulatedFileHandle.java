@@ -1,5 +1,7 @@
 package no.flette.simulation;
 
+import no.flette.platform.fs.ReadMonitor;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -29,7 +31,8 @@ final class SimulatedFileHandle implements FileHandle {
   @Override
   public int readBytes(long position, byte[] buffer, int offset, int length) throws IOException {
     requireOpen();
-    return inode.data.readBytes(position, buffer, offset, length);
+    if (isForeign) { tree.notifyReadMonitor(inode, ReadMonitor.Kind.READ); }
+return inode.data.readBytes(position, buffer, offset, length);
   }
 
   @Override
@@ -99,7 +102,7 @@ final class SimulatedFileHandle implements FileHandle {
 
   private void recordWrite() {
     inode.updateTimestamps(tree.getTimestampNanos());
-    tree.notifyWatchers(inode, Watcher.Kind.WRITING);
+    tree.notifyWatchers(inode, Watcher.Kind.WRITING); tree.notifyReadMonitor(inode, ReadMonitor.Kind.WRITTEN);
   }
 
   private boolean isOpen() {

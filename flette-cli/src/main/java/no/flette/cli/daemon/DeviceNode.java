@@ -76,7 +76,7 @@ public record DeviceNode(
         .limitBandwidth(
             new BandwidthLimit(settings.uploadBytesPerSecond()),
             new BandwidthLimit(settings.downloadBytesPerSecond()));
-    DeviceConfig config = new DeviceConfig(settings.selectionsByFolderName());
+    DeviceConfig config = new DeviceConfig(settings.selectionsByFolderName(), settings.locklessTypes());
     Device device =
         Device.startDevice(
             context.environment(),

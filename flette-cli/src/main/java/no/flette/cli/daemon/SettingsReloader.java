@@ -59,7 +59,7 @@ final class SettingsReloader implements LocalApiServer.Handler {
         FileSystem root = FileSystems.openRoot(folder.getValue());
         loop.runOperation(() -> {
           device.addFolder(
-              folder.getKey(), root, new DeviceConfig(settings.selectionsByFolderName()));
+              folder.getKey(), root, new DeviceConfig(settings.selectionsByFolderName(), settings.locklessTypes()));
           return root;
         });
         applied = settings.retainFolders(folderNames);

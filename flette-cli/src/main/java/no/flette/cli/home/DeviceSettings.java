@@ -1,5 +1,7 @@
 package no.flette.cli.home;
 
+import no.flette.device.filter.LocklessTypes;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,14 +28,15 @@ import org.jspecify.annotations.Nullable;
 public record DeviceSettings(
     Map<String, Path> rootsByFolderName,
     Map<String, Selection> selectionsByFolderName,
-    long uploadBytesPerSecond,
+    LocklessTypes locklessTypes, long uploadBytesPerSecond,
     long downloadBytesPerSecond,
     @Nullable Address metricsAddress) {
-  private static final List<String> KEYS =
+  private static final String LOCKLESS_TYPES_KEY = "lockless_types";
+private static final List<String> KEYS =
       List.of(
           "folder.NAME",
           "include.NAME",
-          "exclude.NAME",
+          "exclude.NAME", LOCKLESS_TYPES_KEY,
           "upload_limit",
           "download_limit",
           Addresses.METRICS_KEY);
@@ -52,7 +55,7 @@ public record DeviceSettings(
     return new DeviceSettings(
         roots,
         readSelections(file, config, roots.keySet()),
-        readLimit(config, "upload_limit"),
+        config.hasKey(LOCKLESS_TYPES_KEY) ? config.getValue(LOCKLESS_TYPES_KEY, LocklessTypes::parseList) : LocklessTypes.DEFAULT, readLimit(config, "upload_limit"),
         readLimit(config, "download_limit"),
         Addresses.readMetricsAddress(config));
   }
@@ -118,7 +121,7 @@ public record DeviceSettings(
     roots.keySet().retainAll(folderNames);
     selections.keySet().retainAll(folderNames);
     return new DeviceSettings(
-        roots, selections, uploadBytesPerSecond, downloadBytesPerSecond, metricsAddress);
+        roots, selections, locklessTypes, uploadBytesPerSecond, downloadBytesPerSecond, metricsAddress);
   }
 
   private static String formatPaths(List<String> paths) {

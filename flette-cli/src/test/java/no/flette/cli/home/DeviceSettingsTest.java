@@ -57,6 +57,7 @@ class DeviceSettingsTest {
           version = 1;folder.a = x;folder.b = x/y | folder roots must not be equal or nested
           version = 1;folder.a = x/y;folder.b = x | folder roots must not be equal or nested
           version = 1;folder.a = ..               | overlaps the device's private directory
+          version = 1;lockless_types = a/*.psd    | expected extensions such as
           version = 1;exclude.a = x               | no key 'folder.a'
           version = 1;folder.a = x;include.a = .. | include.a: invalid path '..'
           version = 1;upload_limit = 10 MB/s      | expected a rate in kbit/s, Mbit/s or Gbit/s
@@ -119,7 +120,11 @@ class DeviceSettingsTest {
         .isEqualTo(Map.of("a # 2", moved.getDefaultFolderRoot("a # 2")));
   }
 
-  private DeviceSettings readSettings(String text) throws IOException {
+  @Test void readsLocklessTypesAsTyped() throws IOException {
+assertThat(readSettings("version = 1\nlockless_types = .psd | *.kra, xcf\n").locklessTypes().extensions()).containsExactly(".psd", ".kra", ".xcf");
+assertThat(readSettings("version = 1\nlockless_types = none\n").locklessTypes().extensions()).isEmpty(); }
+
+private DeviceSettings readSettings(String text) throws IOException {
     Files.writeString(home.getConfigFile(NodeKind.DEVICE), text);
     return DeviceSettings.readSettings(home);
   }

@@ -1,5 +1,7 @@
 package no.flette.cli.home;
 
+import no.flette.device.filter.LocklessTypes;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -29,7 +31,7 @@ class FolderPathTest {
     settings =
         new DeviceSettings(
             Map.of("a", root),
-            Map.of(),
+            Map.of(), LocklessTypes.DEFAULT,
             BandwidthLimit.UNLIMITED_RATE,
             BandwidthLimit.UNLIMITED_RATE,
             null);

@@ -1,5 +1,11 @@
 package no.flette.device.disk;
 
+import no.flette.platform.fs.ReadMonitor;
+
+import java.util.function.Predicate;
+
+import java.util.Set;
+
 import java.io.IOException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -171,7 +177,11 @@ public final class SharedFileSystem implements FileSystem {
     return delegate.readBirthNanos(path);
   }
 
-  private static boolean isUserPath(String path) {
+  @Override public ReadMonitor createReadMonitor(Scheduler scheduler, Predicate<String> pathFilter, Consumer<ReadMonitor.Event> listener) { return delegate.createReadMonitor(scheduler, pathFilter, listener); }
+
+@Override public Set<String> listMappedFiles() throws IOException { return delegate.listMappedFiles(); }
+
+private static boolean isUserPath(String path) {
     return !path.startsWith(PathKeys.METADATA_DIRECTORY + "/");
   }
 }

@@ -108,7 +108,8 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, RootMarker marker)
     return Optional.empty();
   }
 
-  static long getChangeNanos(FileStat stat) {
+  /** Returns the change time, or the modification time where the file system has none. */
+public static long getChangeNanos(FileStat stat) {
     return stat.changeNanos() != 0 ? stat.changeNanos() : stat.modifiedNanos();
   }
 }

@@ -32,7 +32,7 @@ record EngineState(
     DeleteBurst deleteBurst,
     RestoreBurst restoreBurst,
     BlockedTargets blockedTargets,
-    RetainedFiles retainedFiles,
+    RetainedFiles retainedFiles, LoadedDocuments loadedDocuments,
     Rebuild rebuild) {
   LocalState getLocalState(Entry entry) {
     LocalFile file = entry.local();

@@ -67,7 +67,9 @@ public final class FolderEngine {
     return new EngineStatus(state, runner.getSweep());
   }
 
-  public Commands getCommands() {
+  public LoadedDocuments getLoadedDocuments() { return state.loadedDocuments(); }
+
+public Commands getCommands() {
     return new Commands(state);
   }
 

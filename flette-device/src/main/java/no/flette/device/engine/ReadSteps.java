@@ -121,7 +121,8 @@ final class ReadSteps {
           .restoreBurst()
           .observeCapture(task.path, indexed.snapshot(), present.stat(), present.hash());
     }
-    task.getChange().setResult(checked, context.getMonotonicNanos());
+    if (checked instanceof DiskState.Present present) { state.loadedDocuments().observeCapture(task, present); }
+task.getChange().setResult(checked, context.getMonotonicNanos());
     state.renamePairs().observeState(task, checked);
   }
 

@@ -34,7 +34,8 @@ final class SwapRecorder {
       PathTask task, Intent intent, SwapExecutor.Result result, List<String> garbage) {
     Outcome outcome = result.outcome();
     if (outcome.kind() != Outcome.Kind.UNKNOWN) {
-      updateIndex(task, intent, result);
+      state.loadedDocuments().endSwap(intent, outcome.kind() == Outcome.Kind.APPLIED);
+updateIndex(task, intent, result);
       handleDisplaced(task, intent.previous(), result.displaced(), garbage);
       requestScans(task, intent, result);
       releaseStagedFile(task, intent, result, garbage);

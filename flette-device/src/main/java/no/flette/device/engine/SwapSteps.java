@@ -1,5 +1,9 @@
 package no.flette.device.engine;
 
+import no.flette.core.PathKeys;
+
+import java.util.stream.Stream;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,7 +53,7 @@ final class SwapSteps {
   private final FolderContext context;
   private final FolderIndex index;
   private final PathTable table;
-  private final SwapRecorder recorder;
+  private final SwapRecorder recorder; private final LoadedDocuments documents;
   private final BatchQueue<Swap> interactive;
   private final BatchQueue<Swap> bulk;
 
@@ -57,7 +61,7 @@ final class SwapSteps {
     this.context = state.context();
     this.index = context.index();
     this.table = state.table();
-    this.recorder = new SwapRecorder(state);
+    this.recorder = new SwapRecorder(state); this.documents = state.loadedDocuments();
     this.interactive = createQueue(Lane.INTERACTIVE, 64);
     this.bulk = createQueue(Lane.BULK, 1024);
   }
@@ -83,7 +87,8 @@ final class SwapSteps {
     if (!SwapExecutor.isRebase(intent)) {
       index.getJournal().putIntent(intent);
     }
-    table.startStep(task, PathTask.Status.SWAPPING);
+    documents.beginSwap(intent);
+table.startStep(task, PathTask.Status.SWAPPING);
     (task.lane == Lane.INTERACTIVE ? interactive : bulk).addValue(new Swap(task, intent));
   }
 
@@ -135,8 +140,8 @@ final class SwapSteps {
             lane,
             retryCount ->
                 () ->
-                    new SwapExecutor(context.workingCopy(), filter, context.lockNames())
-                        .executeIntents(intents, conflictCopies, attempt + retryCount > 0))
+                    { intents.forEach(intent -> documents.watchDirectory(PathKeys.getParent(intent.diskPath()), Stream.of(intent.path()))); return new SwapExecutor(context.workingCopy(), filter, context.lockNames())
+                        .executeIntents(intents, conflictCopies, attempt + retryCount > 0); })
         .thenCompose(results -> recordResults(lane, swaps, results, attempt));
   }
 

@@ -163,7 +163,13 @@ final class RowCodec {
         row.readNumber() != 0);
   }
 
-  private static @Nullable String toNullIfEmpty(String text) {
+  static byte[] encodeLoaded(LoadedDocument document) {
+RowWriter row = new RowWriter(); row.writeNumber(document.readMillis()); LocalFileRows.writeLocal(row, document.pinned(), List.of()); return row.toBytes(); }
+
+static LoadedDocument decodeLoaded(String path, byte[] bytes) throws IOException {
+RowReader row = new RowReader(bytes); return new LoadedDocument(path, row.readNumber(), LocalFileRows.readLocal(row, List.of())); }
+
+private static @Nullable String toNullIfEmpty(String text) {
     return text.isEmpty() ? null : text;
   }
 

@@ -1,5 +1,9 @@
 package no.flette.device.scan;
 
+import no.flette.platform.Futures;
+
+import java.util.List;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,7 +35,10 @@ public final class ChangeMonitor implements Closeable {
   private static final Duration OVERFLOW_LOG_INTERVAL = Duration.ofMinutes(1);
   private static final Duration COOKIE_TIMEOUT = Duration.ofSeconds(3);
 
-  /** Writes through a memory mapping or from another machine produce no event. */
+  /** With the 40 s for which a capture waits for a writer, this stays below 60 s. */
+private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
+
+/** Writes from another machine produce no event. */
   private static final Duration FULL_SCAN_INTERVAL = Duration.ofHours(4);
 
   private static final String COOKIE_DIRECTORY = PathKeys.METADATA_DIRECTORY;
@@ -40,7 +47,7 @@ public final class ChangeMonitor implements Closeable {
   private final FolderEngine engine;
   private final ScanQueue scans;
   private final Watcher watcher;
-  private final Scanner scanner;
+  private final Scanner scanner; private final HardLinkPoller hardLinks; private final MappingPoller mappings;
   private final Set<String> writtenDiskPaths = new LinkedHashSet<>();
   private final Map<String, CompletableFuture<Void>> cookies = new HashMap<>();
   private final boolean hasChangeTime;
@@ -60,7 +67,10 @@ public final class ChangeMonitor implements Closeable {
         context
             .getFileSystem()
             .createWatcher(context.getScheduler(), events -> events.forEach(this::handleEvent));
-    this.scanner = new Scanner(context, engine, scans, watcher);
+    this.hardLinks = new HardLinkPoller(context, scans); this.mappings = new MappingPoller(context, scans);
+this.scanner = new Scanner(context, engine, scans, watcher, hardLinks);
+context.getScheduler().observeFuture(scanner.awaitFirstScan(), _ -> hardLinks.markSearched());
+schedulePoll();
     scheduleFullScan();
   }
 
@@ -97,7 +107,7 @@ public final class ChangeMonitor implements Closeable {
             }),
         _ -> {},
         _ -> scanInstead.run());
-    return flushed;
+    return Futures.awaitAll(List.of(flushed, pollFiles()));
   }
 
   @Override
@@ -186,7 +196,11 @@ public final class ChangeMonitor implements Closeable {
     }
   }
 
-  private void scheduleFullScan() {
+  private CompletableFuture<Void> pollFiles() { return Futures.awaitAll(List.of(hardLinks.pollFiles(), mappings.pollFiles())); }
+
+private void schedulePoll() { Scheduler scheduler = context.getScheduler(); scheduler.scheduleTask(POLL_INTERVAL, () -> scheduler.observeFuture(pollFiles(), _ -> schedulePoll())); }
+
+private void scheduleFullScan() {
     context
         .getScheduler()
         .scheduleTask(

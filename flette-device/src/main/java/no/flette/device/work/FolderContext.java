@@ -1,5 +1,7 @@
 package no.flette.device.work;
 
+import no.flette.device.filter.LocklessTypes;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -34,7 +36,7 @@ public record FolderContext(
     WorkingCopy workingCopy,
     FilterLoader filterLoader,
     PrivateArea privateArea,
-    LockNames lockNames,
+    LockNames lockNames, LocklessTypes locklessTypes,
     WriteAccess writeAccess,
     FolderLog log,
     FolderContent content,

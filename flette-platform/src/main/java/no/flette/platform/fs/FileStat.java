@@ -8,6 +8,7 @@ import no.flette.core.Permissions;
  * @param changeNanos the status change time (ctime), which a rename also updates
  * @param inode stable across renames; 0 where the platform has none
  * @param isMountPoint whether the entry is on another file system than the root
+ * @param linkCount the number of names of a regular file; otherwise 1
  */
 public record FileStat(
     Type type,
@@ -15,8 +16,11 @@ public record FileStat(
     long modifiedNanos,
     long changeNanos,
     long inode,
-    Permissions permissions,
-    boolean isMountPoint) {
+    Permissions permissions, boolean isMountPoint, int linkCount) {
+public FileStat { linkCount = type == Type.FILE ? linkCount : 1; }
+
+public FileStat(Type type, long size, long modifiedNanos, long changeNanos, long inode, Permissions permissions, boolean isMountPoint) { this(type, size, modifiedNanos, changeNanos, inode, permissions, isMountPoint, 1); }
+
   public FileStat(
       Type type,
       long size,
@@ -35,7 +39,9 @@ public record FileStat(
         isMountPoint);
   }
 
-  /** The type of a directory entry. */
+  public FileStat withoutLinks() { return linkCount == 1 ? this : new FileStat(type, size, modifiedNanos, changeNanos, inode, permissions, isMountPoint); }
+
+/** The type of a directory entry. */
   public enum Type {
     FILE,
     DIRECTORY,

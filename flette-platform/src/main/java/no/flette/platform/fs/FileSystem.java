@@ -1,5 +1,9 @@
 package no.flette.platform.fs;
 
+import java.util.function.Predicate;
+
+import java.util.Set;
+
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -127,4 +131,10 @@ public interface FileSystem {
   /** Starts a watcher that delivers batches of events on the event loop. */
   Watcher createWatcher(Scheduler scheduler, Consumer<List<Watcher.Event>> listener)
       throws IOException;
+
+/** Creates the one monitor of this tree, for the paths that {@code pathFilter} accepts. */
+default ReadMonitor createReadMonitor(Scheduler scheduler, Predicate<String> pathFilter, Consumer<ReadMonitor.Event> listener) { return ReadMonitor.NONE; }
+
+/** Returns the files with a shared, writable memory mapping, as far as the system reports them. */
+default Set<String> listMappedFiles() throws IOException { return Set.of(); }
 }

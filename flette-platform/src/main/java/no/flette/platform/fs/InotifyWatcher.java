@@ -1,5 +1,15 @@
 package no.flette.platform.fs;
 
+import static no.flette.platform.fs.InotifyEvent.IN_EXCL_UNLINK;
+
+import static no.flette.platform.fs.InotifyEvent.IN_IGNORED;
+
+import static no.flette.platform.fs.InotifyEvent.IN_CREATE;
+
+import static no.flette.platform.fs.InotifyEvent.IN_MOVED_TO;
+
+import static no.flette.platform.fs.InotifyEvent.IN_MODIFY;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -14,18 +24,13 @@ import org.slf4j.LoggerFactory;
 
 /** Watches directories with inotify, on one thread that blocks until an event or a close. */
 final class InotifyWatcher implements Watcher {
-  private static final int IN_MODIFY = 0x2;
   private static final int IN_ATTRIB = 0x4;
   private static final int IN_CLOSE_WRITE = 0x8;
   private static final int IN_MOVED_FROM = 0x40;
-  private static final int IN_MOVED_TO = 0x80;
-  private static final int IN_CREATE = 0x100;
   private static final int IN_DELETE = 0x200;
   private static final int IN_MOVE_SELF = 0x800;
   private static final int IN_UNMOUNT = 0x2000;
   private static final int IN_Q_OVERFLOW = 0x4000;
-  private static final int IN_IGNORED = 0x8000;
-  private static final int IN_EXCL_UNLINK = 0x4000000;
   private static final int IN_ISDIR = 0x40000000;
   private static final int EVENT_MASK =
       IN_MODIFY
@@ -37,7 +42,6 @@ final class InotifyWatcher implements Watcher {
           | IN_DELETE
           | IN_MOVE_SELF
           | IN_EXCL_UNLINK;
-  private static final int EVENT_HEADER_BYTES = 16;
   private static final short POLLIN = 1;
   private static final Duration BURST_WINDOW = Duration.ofMillis(100);
   private static final int MAX_IMMEDIATE_READ_COUNT = 32;
@@ -65,13 +69,8 @@ final class InotifyWatcher implements Watcher {
 
   static Watcher startWatcher(LinuxRoot root, EventBatcher batcher) throws IOException {
     String path = root.resolvePath("");
-    long result = Syscall.INOTIFY_INIT1.invoke(Descriptor.O_CLOEXEC);
-    if (result == -Errno.EMFILE) {
-      throw new FileSystemException(
-          path, null, "watcher limit reached; raise fs.inotify.max_user_instances");
-    }
-    var inotify = new Descriptor((int) Errno.checkResult(result, path), path);
-    result = Syscall.EVENTFD2.invoke(0, Descriptor.O_CLOEXEC);
+Descriptor inotify = InotifyEvent.openQueue(path);
+long result = Syscall.EVENTFD2.invoke(0, Descriptor.O_CLOEXEC);
     if (result < 0) {
       inotify.close();
     }
@@ -147,20 +146,8 @@ final class InotifyWatcher implements Watcher {
   }
 
   private List<Event> readEvents() throws IOException {
-    Region data = NativeBuffers.getForThread().getData();
-    long byteCount =
-        inotify.checkResult(
-            Syscall.READ.invoke(inotify.number(), data.address(), data.bytes().capacity()));
-    List<Event> events = new ArrayList<>();
-    int offset = 0;
-    while (offset < byteCount) {
-      int watchNumber = data.bytes().getInt(offset);
-      int mask = data.bytes().getInt(offset + 4);
-      int nameLength = data.bytes().getInt(offset + 12);
-      byte[] name = data.getStringBytes(offset + EVENT_HEADER_BYTES, nameLength);
-      translateEvent(watchNumber, mask, new String(name, UTF_8), events);
-      offset += EVENT_HEADER_BYTES + nameLength;
-    }
+List<Event> events = new ArrayList<>();
+for (InotifyEvent event : InotifyEvent.readEvents(inotify)) { translateEvent(event.watchNumber(), event.mask(), event.name(), events); }
     return events;
   }
 

@@ -1,5 +1,12 @@
 package no.flette.platform.fs;
 
+import no.flette.platform.fs.LinuxFileHandle.Read;
+
+
+import java.util.function.Predicate;
+
+import java.util.Set;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -29,6 +36,7 @@ final class LinuxFileSystem implements FileSystem {
   private static final int SIGURG = 23;
 
   private final LinuxRoot root;
+private volatile @Nullable InotifyReadMonitor readMonitor;
 
   LinuxFileSystem(String canonicalRoot) {
     root = new LinuxRoot(canonicalRoot);
@@ -82,7 +90,7 @@ final class LinuxFileSystem implements FileSystem {
   @Override
   public FileHandle openFile(String path, OpenMode mode) throws IOException {
     if (mode == OpenMode.CREATE_NEW) {
-      return new LinuxFileHandle(root, root.openPath(path, Descriptor.CREATE_FLAGS));
+      return new LinuxFileHandle(root, root.openPath(path, Descriptor.CREATE_FLAGS), Read::readBytes);
     }
     int flags = mode == OpenMode.READ ? Descriptor.READ_FLAGS : Descriptor.READ_WRITE_FLAGS;
     Descriptor file = root.openPath(path, flags);
@@ -90,7 +98,7 @@ final class LinuxFileSystem implements FileSystem {
       if (file.getStat().getType() != FileStat.Type.FILE) {
         throw FileErrors.createNotRegularFile(file.path());
       }
-      return new LinuxFileHandle(root, file);
+      return new LinuxFileHandle(root, file, read -> runOwnRead(path, read));
     } catch (IOException e) {
       file.close();
       throw e;
@@ -227,7 +235,13 @@ final class LinuxFileSystem implements FileSystem {
     return InotifyWatcher.startWatcher(root, new EventBatcher(scheduler, listener));
   }
 
-  private boolean hasWindowsNames() {
+  @Override public ReadMonitor createReadMonitor(Scheduler scheduler, Predicate<String> pathFilter, Consumer<ReadMonitor.Event> listener) { var monitor = new InotifyReadMonitor(root, scheduler, pathFilter, listener); readMonitor = monitor; return monitor; }
+
+@Override public Set<String> listMappedFiles() throws IOException { return LinuxMappings.listFilesBelow(root.resolvePath("")); }
+
+private int runOwnRead(String path, Read read) throws IOException { InotifyReadMonitor monitor = readMonitor; return monitor == null ? read.readBytes() : monitor.runOwnRead(path, read); }
+
+private boolean hasWindowsNames() {
     try {
       return root.getMount().type().hasWindowsNames();
     } catch (IOException _) {

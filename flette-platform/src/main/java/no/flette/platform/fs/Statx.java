@@ -70,7 +70,7 @@ record Statx(
         changeNanos,
         inode,
         PosixModes.getPermissions(mode),
-        isMountPoint);
+        isMountPoint, linkCount);
   }
 
   private static long callStatx(int directory, String name, int flags) throws IOException {

@@ -40,7 +40,8 @@ final class WindowsStat {
 
   static FileStat readHandle(WindowsHandle handle) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      // BY_HANDLE_FILE_INFORMATION: the attributes are word 0, the size 8-9, the file ID 11-12.
+      // BY_HANDLE_FILE_INFORMATION: the attributes are word 0, the size 8-9, the link count 10,
+      // the file ID 11-12.
       MemorySegment information = arena.allocate(JAVA_INT, 13);
       Win32.checkSuccess(
           Win32.callFunction("GetFileInformationByHandle", handle.value(), information),
@@ -65,8 +66,7 @@ final class WindowsStat {
           Permissions.of(
               false,
               false,
-              type == FileStat.Type.FILE && (attributes & FILE_ATTRIBUTE_READONLY) != 0),
-          false);
+              type == FileStat.Type.FILE && (attributes & FILE_ATTRIBUTE_READONLY) != 0), false, information.getAtIndex(JAVA_INT, 10));
     }
   }
 

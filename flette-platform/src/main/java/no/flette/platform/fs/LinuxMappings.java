@@ -1,0 +1,73 @@
+package no.flette.platform.fs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Lists the shared, writable file mappings of the processes that this user may inspect. */
+final class LinuxMappings {
+  /** The indexes of minflt, majflt, starttime and vsize in /proc/PID/stat, after the command. */
+  private static final List<Integer> COUNTER_INDEXES = List.of(7, 9, 19, 20);
+
+  /** The first write through a mapping is a page fault, so equal counters mean no new paths. */
+  private record Mappings(List<String> counters, List<String> paths) {}
+
+  /** All trees share this cache. Each listing replaces it. */
+  private static volatile Map<Path, Mappings> mappingsByProcess = Map.of();
+
+  private LinuxMappings() {}
+
+  /** Returns the mapped files below the canonical path {@code rootPath}, relative to it. */
+  static Set<String> listFilesBelow(String rootPath) throws IOException {
+    Map<Path, Mappings> current = new HashMap<>();
+    try (DirectoryStream<Path> processes = Files.newDirectoryStream(Path.of("/proc"), "[0-9]*")) {
+      for (Path process : processes) {
+        try {
+          current.put(process, readMappings(process));
+        } catch (IOException _) {
+          // The process has ended, or belongs to another user.
+        }
+      }
+    }
+    mappingsByProcess = current;
+    String prefix = rootPath + "/";
+    return current.values().stream()
+        .flatMap(mappings -> mappings.paths().stream())
+        .filter(path -> path.startsWith(prefix))
+        .map(path -> path.substring(prefix.length()))
+        .collect(Collectors.toSet());
+  }
+
+  private static Mappings readMappings(Path process) throws IOException {
+    String stat = readText(process.resolve("stat"));
+    List<String> fields = List.of(stat.substring(stat.lastIndexOf(')') + 1).strip().split(" ", -1));
+    if (fields.size() <= COUNTER_INDEXES.getLast()) {
+      throw new IOException(process + "/stat has only " + fields.size() + " fields");
+    }
+    List<String> counters = COUNTER_INDEXES.stream().map(fields::get).toList();
+    Mappings cached = mappingsByProcess.get(process);
+    if (cached != null && cached.counters().equals(counters)) {
+      return cached;
+    }
+    return new Mappings(
+        counters,
+        readText(process.resolve("maps"))
+            .lines()
+            .filter(line -> line.startsWith(" rw-s ", line.indexOf(' ')) && line.contains("/"))
+            .map(line -> line.substring(line.indexOf('/')))
+            .toList());
+  }
+
+  /** Replaces invalid UTF-8, which the names of commands and of other trees' files may contain. */
+  private static String readText(Path file) throws IOException {
+    return new String(Files.readAllBytes(file), UTF_8);
+  }
+}

@@ -1,0 +1,131 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Map;
+import no.flette.device.DeviceConfig;
+import no.flette.device.filter.LocklessTypes;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Editors that load a document, close it without a lock file, and save it later. */
+class LocklessEditorScenarioTest extends BaseScenarioTest {
+  private static final String PATH = "P/facade.psd";
+
+  @ParameterizedTest
+  @ValueSource(strings = {PATH, "site.SKP", "model.blend"})
+  void saveOverAnUnreadVersionIsAConflict(String path) throws IOException {
+    installAfterLoad(path);
+    beta.writeText(path, "from beta");
+    assertConflictEverywhere(path, "second", "from beta");
+  }
+
+  @Test
+  void pinSurvivesInstallsARestartAndAPreviewOfTheSave() throws IOException {
+    installAfterLoad(PATH);
+    runFor(5);
+    beta.restartProcess();
+    writeAndSync(alpha, PATH, "third");
+    beta.writeText(PATH + ".tmp", "from beta");
+    beta.getDisk().renameReplacing(PATH + ".tmp", PATH);
+    loadDocument(PATH);
+    assertConflictEverywhere(PATH, "third", "from beta");
+  }
+
+  @Test
+  void saveWithABackupKeepsTheUnreadVersionAsAConflict() throws IOException {
+    installAfterLoad("a.blend");
+    beta.writeText("a.blend@", "from beta");
+    beta.getDisk().renamePath("a.blend", "a.blend1");
+    beta.getDisk().renamePath("a.blend@", "a.blend");
+    assertConflictEverywhere("a.blend", "second", "second", "from beta");
+  }
+
+  @Test
+  void offlineSavesAfterAnEarlierSaveAreOneConflict() throws IOException {
+    writeAndSync(alpha, PATH, "first");
+    loadDocument(PATH);
+    writeAndSync(beta, PATH, "from beta 1");
+    writeAndSync(alpha, PATH, "second");
+    setPaused(beta, true);
+    beta.writeText(PATH, "from beta 2");
+    runFor(5);
+    beta.restartProcess();
+    beta.writeText(PATH, "from beta 3");
+    setPaused(beta, false);
+    assertConflictEverywhere(PATH, "second", "from beta 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void saveAfterAReloadReplaces(boolean isRewrittenUnchanged) throws IOException {
+    installAfterLoad(PATH);
+    if (isRewrittenUnchanged) {
+      writeAndSync(beta, PATH, "second");
+    }
+    loadDocument(PATH);
+    assertSaveReplaces(PATH);
+  }
+
+  @Test
+  void saveWithoutALoadReplaces() throws IOException {
+    writeAndSync(beta, PATH, "first");
+    writeAndSync(alpha, PATH, "second");
+    assertSaveReplaces(PATH);
+  }
+
+  @Test
+  void saveAfterARebootReplaces() throws IOException {
+    installAfterLoad(PATH);
+    runFor(60);
+    beta.getNode().losePower();
+    beta.startProcess();
+    cluster.awaitSynced();
+    assertSaveReplaces(PATH);
+  }
+
+  @Test
+  void reloadAndSaveWhileTheDeviceIsStoppedReplace() throws IOException {
+    installAfterLoad(PATH);
+    runFor(5);
+    beta.getNode().crashNode();
+    loadDocument(PATH);
+    beta.writeText(PATH, "from beta");
+    beta.startProcess();
+    assertEverywhere(Map.of(PATH, "from beta"));
+  }
+
+  @Test
+  void configuredTypesReplaceTheDefaults() throws IOException {
+    beta.setConfig(new DeviceConfig(Map.of(), LocklessTypes.parseList(".kra")));
+    beta.restartProcess();
+    installAfterLoad(PATH);
+    assertSaveReplaces(PATH);
+    installAfterLoad("sketch.kra");
+    beta.writeText("sketch.kra", "sketch");
+    assertConflictEverywhere("sketch.kra", "from beta", "second", "sketch");
+  }
+
+  private void installAfterLoad(String path) throws IOException {
+    writeAndSync(alpha, path, "first");
+    loadDocument(path);
+    writeAndSync(alpha, path, "second");
+    assertThat(beta.readText(path)).isEqualTo("second");
+  }
+
+  /** Reads through a handle, because {@code readText} is not an access of any process. */
+  private void loadDocument(String path) throws IOException {
+    try (FileHandle file = beta.getDisk().openFile(path, OpenMode.READ)) {
+      file.readBytes(0, new byte[1], 0, 1);
+    }
+  }
+
+  private void assertSaveReplaces(String path) throws IOException {
+    beta.writeText(path, "from beta");
+    assertEverywhere(Map.of(path, "from beta"));
+  }
+}
