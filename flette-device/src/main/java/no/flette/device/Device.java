@@ -83,7 +83,8 @@ public final class Device implements DeviceApi, Closeable {
     GridClient grid = new GridClient(environment, network, identity, membership);
     Folder.Shared shared =
         new Folder.Shared(
-            environment, config.locklessTypes(),
+            environment,
+            config.locklessTypes(),
             deviceName,
             grid,
             new TransferSlots(scheduler, grid::getUploadBatchBytes),

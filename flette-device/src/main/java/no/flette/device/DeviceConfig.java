@@ -1,8 +1,7 @@
 package no.flette.device;
 
-import no.flette.device.filter.LocklessTypes;
-
 import java.util.Map;
+import no.flette.device.filter.LocklessTypes;
 import no.flette.device.filter.Selection;
 
 /**
@@ -10,12 +9,15 @@ import no.flette.device.filter.Selection;
  *
  * @param selectionsByFolderName a folder without an entry is kept whole
  */
-public record DeviceConfig(Map<String, Selection> selectionsByFolderName, LocklessTypes locklessTypes) {
+public record DeviceConfig(
+    Map<String, Selection> selectionsByFolderName, LocklessTypes locklessTypes) {
   public static final DeviceConfig DEFAULT = new DeviceConfig(Map.of());
 
-  public DeviceConfig(Map<String, Selection> selectionsByFolderName) { this(selectionsByFolderName, LocklessTypes.DEFAULT); }
+  public DeviceConfig(Map<String, Selection> selectionsByFolderName) {
+    this(selectionsByFolderName, LocklessTypes.DEFAULT);
+  }
 
-Selection getSelection(String folderName) {
+  Selection getSelection(String folderName) {
     return selectionsByFolderName.getOrDefault(folderName, Selection.ALL);
   }
 }

@@ -1,7 +1,5 @@
 package no.flette.device;
 
-import no.flette.device.filter.LocklessTypes;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,6 +12,7 @@ import no.flette.device.disk.LockNames;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.filter.FilterLoader;
+import no.flette.device.filter.LocklessTypes;
 import no.flette.device.filter.Selection;
 import no.flette.device.history.FolderHistory;
 import no.flette.device.history.HistoryApi;
@@ -42,7 +41,8 @@ final class Folder implements Closeable {
 
   /** What all folders of a device share. */
   record Shared(
-      Environment environment, LocklessTypes locklessTypes,
+      Environment environment,
+      LocklessTypes locklessTypes,
       String deviceName,
       GridClient grid,
       TransferSlots uploadSlots,
@@ -189,7 +189,8 @@ final class Folder implements Closeable {
             new FilterLoader(
                 environment.scheduler(), workingCopy.fileSystem(), index, content, selection),
             privateArea,
-            new LockNames(environment.clock()), shared.locklessTypes(),
+            new LockNames(environment.clock()),
+            shared.locklessTypes(),
             writeAccess,
             shared.grid().openLog(access.id()),
             content,

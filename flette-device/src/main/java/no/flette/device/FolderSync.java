@@ -125,7 +125,7 @@ final class FolderSync implements Closeable {
   @Override
   public void close() throws IOException {
     engine.getLoadedDocuments().close();
-rebuild.syncBeforeClose();
+    rebuild.syncBeforeClose();
     monitor.close();
   }
 

@@ -1,7 +1,5 @@
 package no.flette.simulation;
 
-import no.flette.platform.fs.ReadMonitor;
-
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -15,6 +13,7 @@ import no.flette.core.Permissions;
 import no.flette.platform.Clock;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.NoSpaceException;
+import no.flette.platform.fs.ReadMonitor;
 import no.flette.platform.fs.Watcher;
 import no.flette.simulation.Inode.Location;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +25,7 @@ final class InodeTree {
   final List<SimulatedWatcher> watchers = new ArrayList<>();
   private final Clock clock;
   Inode root;
-@Nullable SimulatedReadMonitor readMonitor;
+  @Nullable SimulatedReadMonitor readMonitor;
 
   /** While not null, collects each inode that is changed or moved. */
   @Nullable List<Inode> changedInodes;
@@ -132,9 +131,15 @@ final class InodeTree {
     transaction.moveInode(inode, target);
     inode.changeNanos = getTimestampNanos();
     touchParent(inode);
-    notifyWatchers(inode, isNewFile ? Watcher.Kind.WRITING : Watcher.Kind.CHANGED); notifyReadMonitor(inode, ReadMonitor.Kind.WRITTEN); }
+    notifyWatchers(inode, isNewFile ? Watcher.Kind.WRITING : Watcher.Kind.CHANGED);
+    notifyReadMonitor(inode, ReadMonitor.Kind.WRITTEN);
+  }
 
-void notifyReadMonitor(Inode inode, ReadMonitor.Kind kind) { if (readMonitor != null && inode.location != null) { readMonitor.reportEvent(inode.location, kind); } }
+  void notifyReadMonitor(Inode inode, ReadMonitor.Kind kind) {
+    if (readMonitor != null && inode.location != null) {
+      readMonitor.reportEvent(inode.location, kind);
+    }
+  }
 
   void notifyWatchers(Inode inode, Watcher.Kind kind) {
     if (changedInodes != null) {

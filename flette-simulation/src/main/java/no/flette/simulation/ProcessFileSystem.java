@@ -1,9 +1,5 @@
 package no.flette.simulation;
 
-import no.flette.platform.fs.ReadMonitor;
-
-import java.util.function.Predicate;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import no.flette.core.Permissions;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.DirectoryEntry;
@@ -20,6 +17,7 @@ import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.platform.fs.PartialSyncException;
+import no.flette.platform.fs.ReadMonitor;
 import no.flette.platform.fs.Watcher;
 import no.flette.platform.fs.WriterState;
 import no.flette.simulation.OperationHook.Operation;
@@ -128,9 +126,13 @@ final class ProcessFileSystem implements FileSystem {
             }));
   }
 
-  @Override public ReadMonitor createReadMonitor(Scheduler scheduler, Predicate<String> pathFilter, Consumer<ReadMonitor.Event> listener) { return disk.createReadMonitor(scheduler, pathFilter, listener); }
+  @Override
+  public ReadMonitor createReadMonitor(
+      Scheduler scheduler, Predicate<String> pathFilter, Consumer<ReadMonitor.Event> listener) {
+    return disk.createReadMonitor(scheduler, pathFilter, listener);
+  }
 
-@Override
+  @Override
   public WriterState probeWriters(String path) throws IOException {
     runHook(Operation.STAT, path);
     return disk.probeWriters(path);

@@ -1,9 +1,5 @@
 package no.flette.simulation;
 
-import no.flette.platform.fs.ReadMonitor;
-
-import java.util.function.Predicate;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryNotEmptyException;
@@ -20,6 +16,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.platform.Clock;
@@ -30,6 +27,7 @@ import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.platform.fs.FlushDeniedException;
+import no.flette.platform.fs.ReadMonitor;
 import no.flette.platform.fs.Watcher;
 import no.flette.platform.fs.WriterState;
 import no.flette.simulation.Inode.Location;
@@ -229,10 +227,18 @@ public final class SimulatedDisk implements FileSystem {
     return new SimulatedWatcher(tree, () -> watcherFaults, random, scheduler, listener);
   }
 
-  @Override public ReadMonitor createReadMonitor(Scheduler scheduler, Predicate<String> pathFilter, Consumer<ReadMonitor.Event> listener) { if (tree.profile != FileSystemProfile.LINUX) { return ReadMonitor.NONE; }
-var monitor = new SimulatedReadMonitor(tree, scheduler, pathFilter, listener); tree.readMonitor = monitor; return monitor; }
+  @Override
+  public ReadMonitor createReadMonitor(
+      Scheduler scheduler, Predicate<String> pathFilter, Consumer<ReadMonitor.Event> listener) {
+    if (tree.profile != FileSystemProfile.LINUX) {
+      return ReadMonitor.NONE;
+    }
+    var monitor = new SimulatedReadMonitor(tree, scheduler, pathFilter, listener);
+    tree.readMonitor = monitor;
+    return monitor;
+  }
 
-/** Creates or overwrites a file in place, without a sync. Creates missing parent directories. */
+  /** Creates or overwrites a file in place, without a sync. Creates missing parent directories. */
   public void writeFile(String path, byte[] content) throws IOException {
     createDirectories(PathKeys.getParent(path));
     OpenMode mode = tree.findInode(path, false) == null ? OpenMode.CREATE_NEW : OpenMode.READ_WRITE;

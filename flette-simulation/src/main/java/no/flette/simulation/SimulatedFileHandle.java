@@ -1,13 +1,12 @@
 package no.flette.simulation;
 
-import no.flette.platform.fs.ReadMonitor;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import no.flette.core.Permissions;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.ReadMonitor;
 import no.flette.platform.fs.Watcher;
 
 /** An open inode. It stays usable after the file is renamed or deleted. */
@@ -31,8 +30,10 @@ final class SimulatedFileHandle implements FileHandle {
   @Override
   public int readBytes(long position, byte[] buffer, int offset, int length) throws IOException {
     requireOpen();
-    if (isForeign) { tree.notifyReadMonitor(inode, ReadMonitor.Kind.READ); }
-return inode.data.readBytes(position, buffer, offset, length);
+    if (isForeign) {
+      tree.notifyReadMonitor(inode, ReadMonitor.Kind.READ);
+    }
+    return inode.data.readBytes(position, buffer, offset, length);
   }
 
   @Override
@@ -102,7 +103,8 @@ return inode.data.readBytes(position, buffer, offset, length);
 
   private void recordWrite() {
     inode.updateTimestamps(tree.getTimestampNanos());
-    tree.notifyWatchers(inode, Watcher.Kind.WRITING); tree.notifyReadMonitor(inode, ReadMonitor.Kind.WRITTEN);
+    tree.notifyWatchers(inode, Watcher.Kind.WRITING);
+    tree.notifyReadMonitor(inode, ReadMonitor.Kind.WRITTEN);
   }
 
   private boolean isOpen() {

@@ -1,5 +1,7 @@
 package no.flette.simulation;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -10,8 +12,6 @@ import no.flette.core.PathKeys;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.ReadMonitor;
-import java.io.IOException;
-import java.time.Duration;
 
 /** Reports the writes in registered directories, and the reads through other programs' handles. */
 final class SimulatedReadMonitor implements ReadMonitor {
@@ -24,7 +24,8 @@ final class SimulatedReadMonitor implements ReadMonitor {
   private final Map<Inode, String> pathsByDirectory = new HashMap<>();
   private final Deque<Event> pendingEvents = new ArrayDeque<>();
 
-  SimulatedReadMonitor(InodeTree tree, Scheduler scheduler, Predicate<String> pathFilter, Consumer<Event> listener) {
+  SimulatedReadMonitor(
+      InodeTree tree, Scheduler scheduler, Predicate<String> pathFilter, Consumer<Event> listener) {
     this.tree = tree;
     this.scheduler = scheduler;
     this.pathFilter = pathFilter;

@@ -76,7 +76,8 @@ public record DeviceNode(
         .limitBandwidth(
             new BandwidthLimit(settings.uploadBytesPerSecond()),
             new BandwidthLimit(settings.downloadBytesPerSecond()));
-    DeviceConfig config = new DeviceConfig(settings.selectionsByFolderName(), settings.locklessTypes());
+    DeviceConfig config =
+        new DeviceConfig(settings.selectionsByFolderName(), settings.locklessTypes());
     Device device =
         Device.startDevice(
             context.environment(),

@@ -59,7 +59,9 @@ final class SettingsReloader implements LocalApiServer.Handler {
         FileSystem root = FileSystems.openRoot(folder.getValue());
         loop.runOperation(() -> {
           device.addFolder(
-              folder.getKey(), root, new DeviceConfig(settings.selectionsByFolderName(), settings.locklessTypes()));
+              folder.getKey(),
+              root,
+              new DeviceConfig(settings.selectionsByFolderName(), settings.locklessTypes()));
           return root;
         });
         applied = settings.retainFolders(folderNames);

@@ -1,7 +1,5 @@
 package no.flette.cli.home;
 
-import no.flette.device.filter.LocklessTypes;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
+import no.flette.device.filter.LocklessTypes;
 import no.flette.device.filter.Selection;
 import no.flette.grid.trust.Names;
 import no.flette.platform.fs.FileSystems;
@@ -28,15 +27,17 @@ import org.jspecify.annotations.Nullable;
 public record DeviceSettings(
     Map<String, Path> rootsByFolderName,
     Map<String, Selection> selectionsByFolderName,
-    LocklessTypes locklessTypes, long uploadBytesPerSecond,
+    LocklessTypes locklessTypes,
+    long uploadBytesPerSecond,
     long downloadBytesPerSecond,
     @Nullable Address metricsAddress) {
   private static final String LOCKLESS_TYPES_KEY = "lockless_types";
-private static final List<String> KEYS =
+  private static final List<String> KEYS =
       List.of(
           "folder.NAME",
           "include.NAME",
-          "exclude.NAME", LOCKLESS_TYPES_KEY,
+          "exclude.NAME",
+          LOCKLESS_TYPES_KEY,
           "upload_limit",
           "download_limit",
           Addresses.METRICS_KEY);
@@ -55,7 +56,10 @@ private static final List<String> KEYS =
     return new DeviceSettings(
         roots,
         readSelections(file, config, roots.keySet()),
-        config.hasKey(LOCKLESS_TYPES_KEY) ? config.getValue(LOCKLESS_TYPES_KEY, LocklessTypes::parseList) : LocklessTypes.DEFAULT, readLimit(config, "upload_limit"),
+        config.hasKey(LOCKLESS_TYPES_KEY)
+            ? config.getValue(LOCKLESS_TYPES_KEY, LocklessTypes::parseList)
+            : LocklessTypes.DEFAULT,
+        readLimit(config, "upload_limit"),
         readLimit(config, "download_limit"),
         Addresses.readMetricsAddress(config));
   }
@@ -121,7 +125,12 @@ private static final List<String> KEYS =
     roots.keySet().retainAll(folderNames);
     selections.keySet().retainAll(folderNames);
     return new DeviceSettings(
-        roots, selections, locklessTypes, uploadBytesPerSecond, downloadBytesPerSecond, metricsAddress);
+        roots,
+        selections,
+        locklessTypes,
+        uploadBytesPerSecond,
+        downloadBytesPerSecond,
+        metricsAddress);
   }
 
   private static String formatPaths(List<String> paths) {

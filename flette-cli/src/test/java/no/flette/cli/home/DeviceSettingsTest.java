@@ -120,11 +120,18 @@ class DeviceSettingsTest {
         .isEqualTo(Map.of("a # 2", moved.getDefaultFolderRoot("a # 2")));
   }
 
-  @Test void readsLocklessTypesAsTyped() throws IOException {
-assertThat(readSettings("version = 1\nlockless_types = .psd | *.kra, xcf\n").locklessTypes().extensions()).containsExactly(".psd", ".kra", ".xcf");
-assertThat(readSettings("version = 1\nlockless_types = none\n").locklessTypes().extensions()).isEmpty(); }
+  @Test
+  void readsLocklessTypesAsTyped() throws IOException {
+    assertThat(
+            readSettings("version = 1\nlockless_types = .psd | *.kra, xcf\n")
+                .locklessTypes()
+                .extensions())
+        .containsExactly(".psd", ".kra", ".xcf");
+    assertThat(readSettings("version = 1\nlockless_types = none\n").locklessTypes().extensions())
+        .isEmpty();
+  }
 
-private DeviceSettings readSettings(String text) throws IOException {
+  private DeviceSettings readSettings(String text) throws IOException {
     Files.writeString(home.getConfigFile(NodeKind.DEVICE), text);
     return DeviceSettings.readSettings(home);
   }

@@ -1,7 +1,5 @@
 package no.flette.cli.home;
 
-import no.flette.device.filter.LocklessTypes;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -10,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import no.flette.device.filter.LocklessTypes;
 import no.flette.platform.net.BandwidthLimit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,7 +30,8 @@ class FolderPathTest {
     settings =
         new DeviceSettings(
             Map.of("a", root),
-            Map.of(), LocklessTypes.DEFAULT,
+            Map.of(),
+            LocklessTypes.DEFAULT,
             BandwidthLimit.UNLIMITED_RATE,
             BandwidthLimit.UNLIMITED_RATE,
             null);

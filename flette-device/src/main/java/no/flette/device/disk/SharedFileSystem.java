@@ -1,18 +1,14 @@
 package no.flette.device.disk;
 
-import no.flette.platform.fs.ReadMonitor;
-
-import java.util.function.Predicate;
-
-import java.util.Set;
-
 import java.io.IOException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.platform.Scheduler;
@@ -23,6 +19,7 @@ import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.platform.fs.FlushDeniedException;
 import no.flette.platform.fs.PartialSyncException;
+import no.flette.platform.fs.ReadMonitor;
 import no.flette.platform.fs.Watcher;
 import no.flette.platform.fs.WriterState;
 import org.jspecify.annotations.Nullable;
@@ -177,11 +174,18 @@ public final class SharedFileSystem implements FileSystem {
     return delegate.readBirthNanos(path);
   }
 
-  @Override public ReadMonitor createReadMonitor(Scheduler scheduler, Predicate<String> pathFilter, Consumer<ReadMonitor.Event> listener) { return delegate.createReadMonitor(scheduler, pathFilter, listener); }
+  @Override
+  public ReadMonitor createReadMonitor(
+      Scheduler scheduler, Predicate<String> pathFilter, Consumer<ReadMonitor.Event> listener) {
+    return delegate.createReadMonitor(scheduler, pathFilter, listener);
+  }
 
-@Override public Set<String> listMappedFiles() throws IOException { return delegate.listMappedFiles(); }
+  @Override
+  public Set<String> listMappedFiles() throws IOException {
+    return delegate.listMappedFiles();
+  }
 
-private static boolean isUserPath(String path) {
+  private static boolean isUserPath(String path) {
     return !path.startsWith(PathKeys.METADATA_DIRECTORY + "/");
   }
 }

@@ -109,7 +109,7 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, RootMarker marker)
   }
 
   /** Returns the change time, or the modification time where the file system has none. */
-public static long getChangeNanos(FileStat stat) {
+  public static long getChangeNanos(FileStat stat) {
     return stat.changeNanos() != 0 ? stat.changeNanos() : stat.modifiedNanos();
   }
 }

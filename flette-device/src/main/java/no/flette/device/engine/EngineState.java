@@ -32,7 +32,8 @@ record EngineState(
     DeleteBurst deleteBurst,
     RestoreBurst restoreBurst,
     BlockedTargets blockedTargets,
-    RetainedFiles retainedFiles, LoadedDocuments loadedDocuments,
+    RetainedFiles retainedFiles,
+    LoadedDocuments loadedDocuments,
     Rebuild rebuild) {
   LocalState getLocalState(Entry entry) {
     LocalFile file = entry.local();

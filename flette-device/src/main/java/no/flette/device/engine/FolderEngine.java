@@ -67,9 +67,11 @@ public final class FolderEngine {
     return new EngineStatus(state, runner.getSweep());
   }
 
-  public LoadedDocuments getLoadedDocuments() { return state.loadedDocuments(); }
+  public LoadedDocuments getLoadedDocuments() {
+    return state.loadedDocuments();
+  }
 
-public Commands getCommands() {
+  public Commands getCommands() {
     return new Commands(state);
   }
 

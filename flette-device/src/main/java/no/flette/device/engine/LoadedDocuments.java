@@ -56,7 +56,10 @@ public final class LoadedDocuments implements Closeable {
     this.journal = context.index().getJournal();
     this.table = table;
     this.types = context.locklessTypes();
-    this.monitor = context.getFileSystem().createReadMonitor(context.getScheduler(), types::matchesPath, this::handleEvent);
+    this.monitor =
+        context
+            .getFileSystem()
+            .createReadMonitor(context.getScheduler(), types::matchesPath, this::handleEvent);
     long bootMillis = context.environment().clock().getBootWallMillis();
     for (LoadedDocument document : journal.listLoaded()) {
       if (document.readMillis() < bootMillis || !types.matchesPath(document.path())) {
@@ -70,7 +73,9 @@ public final class LoadedDocuments implements Closeable {
     }
   }
 
-  /** Monitors {@code diskDirectory} if one of {@code names} is such a document. Call on a worker. */
+  /**
+   * Monitors {@code diskDirectory} if one of {@code names} is such a document. Call on a worker.
+   */
   public void watchDirectory(String diskDirectory, Stream<String> names) {
     try {
       if (names.anyMatch(types::matchesPath)) {
@@ -79,7 +84,8 @@ public final class LoadedDocuments implements Closeable {
     } catch (IOException e) {
       if (!hasLoggedFailure.getAndSet(true)) {
         LoggerFactory.getLogger(LoadedDocuments.class)
-            .warn("folder {}: cannot observe reads in '{}'", context.folderName(), diskDirectory, e);
+            .warn(
+                "folder {}: cannot observe reads in '{}'", context.folderName(), diskDirectory, e);
       }
     }
   }
@@ -94,7 +100,8 @@ public final class LoadedDocuments implements Closeable {
     if (isMonitored(intent)) {
       monitor.deliverEvents();
       // A swap over a save fails, and must not hide that save.
-phasesByPath.compute(intent.path(), (_, phase) -> phase == Phase.OVERWRITTEN ? phase : Phase.BEFORE_SWAP);
+      phasesByPath.compute(
+          intent.path(), (_, phase) -> phase == Phase.OVERWRITTEN ? phase : Phase.BEFORE_SWAP);
       LoadedDocument document = documentsByPath.get(intent.path());
       if (document != null && document.pinned() == null) {
         putDocument(document.withPinned(findDocumentRow(intent.path())));
@@ -118,14 +125,22 @@ phasesByPath.compute(intent.path(), (_, phase) -> phase == Phase.OVERWRITTEN ? p
 
   /** Gives the task's row the pinned base, if {@code capture} is a save over an unread version. */
   void observeCapture(PathTask task, DiskState.Present capture) {
-    if (findPinned(task.path) == null) { return; }
-LocalFile installed = findDocumentRow(task.path);
-if (installed != null && (capture.hash() == null ? installed.snapshot().matchesStat(capture.stat()) : installed.snapshot().hash().equals(capture.hash()))) {
-if (!installed.snapshot().hasSizeAndTimeOf(capture.stat())) {
-// The write has kept the content, so a later read is still one of the installed version.
-monitor.deliverEvents(); phasesByPath.replace(task.path, Phase.INSTALLED); }
-return; }
-monitor.deliverEvents();
+    if (findPinned(task.path) == null) {
+      return;
+    }
+    LocalFile installed = findDocumentRow(task.path);
+    if (installed != null
+        && (capture.hash() == null
+            ? installed.snapshot().matchesStat(capture.stat())
+            : installed.snapshot().hash().equals(capture.hash()))) {
+      if (!installed.snapshot().hasSizeAndTimeOf(capture.stat())) {
+        // The write has kept the content, so a later read is still one of the installed version.
+        monitor.deliverEvents();
+        phasesByPath.replace(task.path, Phase.INSTALLED);
+      }
+      return;
+    }
+    monitor.deliverEvents();
     LocalFile pinned = findPinned(task.path);
     if (pinned == null) {
       return;
@@ -158,7 +173,8 @@ monitor.deliverEvents();
   }
 
   private void advancePhase(String path) {
-    phasesByPath.computeIfPresent(path, (_, phase) -> phase == Phase.BEFORE_SWAP ? Phase.INSTALLED : Phase.OVERWRITTEN);
+    phasesByPath.computeIfPresent(
+        path, (_, phase) -> phase == Phase.BEFORE_SWAP ? Phase.INSTALLED : Phase.OVERWRITTEN);
   }
 
   private boolean isMonitored(Intent intent) {

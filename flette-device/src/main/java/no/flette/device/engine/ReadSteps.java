@@ -121,8 +121,10 @@ final class ReadSteps {
           .restoreBurst()
           .observeCapture(task.path, indexed.snapshot(), present.stat(), present.hash());
     }
-    if (checked instanceof DiskState.Present present) { state.loadedDocuments().observeCapture(task, present); }
-task.getChange().setResult(checked, context.getMonotonicNanos());
+    if (checked instanceof DiskState.Present present) {
+      state.loadedDocuments().observeCapture(task, present);
+    }
+    task.getChange().setResult(checked, context.getMonotonicNanos());
     state.renamePairs().observeState(task, checked);
   }
 

@@ -65,7 +65,8 @@ final class StepRunner {
             new DeleteBurst(),
             new RestoreBurst(context.environment().clock()),
             new BlockedTargets(context.index().getJournal()),
-            new RetainedFiles(context, table, spool), new LoadedDocuments(context, table),
+            new RetainedFiles(context, table, spool),
+            new LoadedDocuments(context, table),
             rebuild);
     this.sweep = new IndexSweep(state);
     this.reads = new ReadSteps(state);

@@ -35,7 +35,7 @@ final class SwapRecorder {
     Outcome outcome = result.outcome();
     if (outcome.kind() != Outcome.Kind.UNKNOWN) {
       state.loadedDocuments().endSwap(intent, outcome.kind() == Outcome.Kind.APPLIED);
-updateIndex(task, intent, result);
+      updateIndex(task, intent, result);
       handleDisplaced(task, intent.previous(), result.displaced(), garbage);
       requestScans(task, intent, result);
       releaseStagedFile(task, intent, result, garbage);

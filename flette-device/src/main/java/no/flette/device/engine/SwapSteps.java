@@ -1,9 +1,5 @@
 package no.flette.device.engine;
 
-import no.flette.core.PathKeys;
-
-import java.util.stream.Stream;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.filter.PathFilter;
@@ -53,7 +51,8 @@ final class SwapSteps {
   private final FolderContext context;
   private final FolderIndex index;
   private final PathTable table;
-  private final SwapRecorder recorder; private final LoadedDocuments documents;
+  private final SwapRecorder recorder;
+  private final LoadedDocuments documents;
   private final BatchQueue<Swap> interactive;
   private final BatchQueue<Swap> bulk;
 
@@ -61,7 +60,8 @@ final class SwapSteps {
     this.context = state.context();
     this.index = context.index();
     this.table = state.table();
-    this.recorder = new SwapRecorder(state); this.documents = state.loadedDocuments();
+    this.recorder = new SwapRecorder(state);
+    this.documents = state.loadedDocuments();
     this.interactive = createQueue(Lane.INTERACTIVE, 64);
     this.bulk = createQueue(Lane.BULK, 1024);
   }
@@ -88,7 +88,7 @@ final class SwapSteps {
       index.getJournal().putIntent(intent);
     }
     documents.beginSwap(intent);
-table.startStep(task, PathTask.Status.SWAPPING);
+    table.startStep(task, PathTask.Status.SWAPPING);
     (task.lane == Lane.INTERACTIVE ? interactive : bulk).addValue(new Swap(task, intent));
   }
 
@@ -139,9 +139,13 @@ table.startStep(task, PathTask.Status.SWAPPING);
         .retryOnWorker(
             lane,
             retryCount ->
-                () ->
-                    { intents.forEach(intent -> documents.watchDirectory(PathKeys.getParent(intent.diskPath()), Stream.of(intent.path()))); return new SwapExecutor(context.workingCopy(), filter, context.lockNames())
-                        .executeIntents(intents, conflictCopies, attempt + retryCount > 0); })
+                () -> {
+                  intents.forEach(intent ->
+                      documents.watchDirectory(
+                          PathKeys.getParent(intent.diskPath()), Stream.of(intent.path())));
+                  return new SwapExecutor(context.workingCopy(), filter, context.lockNames())
+                      .executeIntents(intents, conflictCopies, attempt + retryCount > 0);
+                })
         .thenCompose(results -> recordResults(lane, swaps, results, attempt));
   }
 

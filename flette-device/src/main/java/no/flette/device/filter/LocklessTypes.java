@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
  * @param extensions each with its leading dot
  */
 public record LocklessTypes(List<String> extensions) {
-  public static final LocklessTypes DEFAULT = new LocklessTypes(List.of(".psd", ".psb", ".blend", ".skp"));
+  public static final LocklessTypes DEFAULT =
+      new LocklessTypes(List.of(".psd", ".psb", ".blend", ".skp"));
 
   private static final Pattern SEPARATOR = Pattern.compile("[|,\\h]+");
   private static final Pattern EXTENSION = Pattern.compile("(\\.[\\p{L}\\p{N}_-]+)+");
@@ -19,12 +20,14 @@ public record LocklessTypes(List<String> extensions) {
     if (text.equalsIgnoreCase("none")) {
       return new LocklessTypes(List.of());
     }
-    return new LocklessTypes(SEPARATOR.splitAsStream(text).map(LocklessTypes::parseExtension).toList());
+    return new LocklessTypes(
+        SEPARATOR.splitAsStream(text).map(LocklessTypes::parseExtension).toList());
   }
 
   public boolean matchesPath(String path) {
     for (String extension : extensions) {
-      if (path.regionMatches(true, path.length() - extension.length(), extension, 0, extension.length())) {
+      if (path.regionMatches(
+          true, path.length() - extension.length(), extension, 0, extension.length())) {
         return true;
       }
     }
@@ -34,7 +37,8 @@ public record LocklessTypes(List<String> extensions) {
   private static String parseExtension(String text) {
     String extension = text.replaceFirst("^(\\*?\\.)?", ".");
     if (!EXTENSION.matcher(extension).matches()) {
-      throw new IllegalArgumentException("expected extensions such as '.psd | .blend', or 'none', found '%s'".formatted(text));
+      throw new IllegalArgumentException(
+          "expected extensions such as '.psd | .blend', or 'none', found '%s'".formatted(text));
     }
     return extension;
   }

@@ -106,13 +106,23 @@ public final class Journal {
         .toList();
   }
 
-  public void putLoaded(LoadedDocument document) { putRow(Table.LOADED_DOCUMENTS.getKey(document.path()), RowCodec.encodeLoaded(document)); }
+  public void putLoaded(LoadedDocument document) {
+    putRow(Table.LOADED_DOCUMENTS.getKey(document.path()), RowCodec.encodeLoaded(document));
+  }
 
-public void removeLoaded(String path) { removeRow(Table.LOADED_DOCUMENTS.getKey(path)); }
+  public void removeLoaded(String path) {
+    removeRow(Table.LOADED_DOCUMENTS.getKey(path));
+  }
 
-public List<LoadedDocument> listLoaded() { return Table.LOADED_DOCUMENTS.scanAll(store).stream().map(row -> RowCodec.parseRow(() -> RowCodec.decodeLoaded(Table.readText(row.key(), 1), row.value()))).toList(); }
+  public List<LoadedDocument> listLoaded() {
+    return Table.LOADED_DOCUMENTS.scanAll(store).stream()
+        .map(row ->
+            RowCodec.parseRow(
+                () -> RowCodec.decodeLoaded(Table.readText(row.key(), 1), row.value())))
+        .toList();
+  }
 
-public void putUnreadRoot(String path) {
+  public void putUnreadRoot(String path) {
     putRow(Table.UNREAD_ROOTS.getKey(path), new byte[0]);
   }
 

@@ -164,12 +164,18 @@ final class RowCodec {
   }
 
   static byte[] encodeLoaded(LoadedDocument document) {
-RowWriter row = new RowWriter(); row.writeNumber(document.readMillis()); LocalFileRows.writeLocal(row, document.pinned(), List.of()); return row.toBytes(); }
+    RowWriter row = new RowWriter();
+    row.writeNumber(document.readMillis());
+    LocalFileRows.writeLocal(row, document.pinned(), List.of());
+    return row.toBytes();
+  }
 
-static LoadedDocument decodeLoaded(String path, byte[] bytes) throws IOException {
-RowReader row = new RowReader(bytes); return new LoadedDocument(path, row.readNumber(), LocalFileRows.readLocal(row, List.of())); }
+  static LoadedDocument decodeLoaded(String path, byte[] bytes) throws IOException {
+    RowReader row = new RowReader(bytes);
+    return new LoadedDocument(path, row.readNumber(), LocalFileRows.readLocal(row, List.of()));
+  }
 
-private static @Nullable String toNullIfEmpty(String text) {
+  private static @Nullable String toNullIfEmpty(String text) {
     return text.isEmpty() ? null : text;
   }
 

@@ -23,9 +23,11 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
       List.of(100L, 1_000L, 1_000_000L, 10_000_000L, 1_000_000_000L, 2_000_000_000L);
 
   /** The index does not store the link count. */
-public Snapshot { stat = stat.withoutLinks(); }
+  public Snapshot {
+    stat = stat.withoutLinks();
+  }
 
-/** Returns the snapshot of a directory, whose other metadata is not synced. */
+  /** Returns the snapshot of a directory, whose other metadata is not synced. */
   public static Snapshot ofDirectory(Permissions permissions) {
     return new Snapshot(
         new FileStat(FileStat.Type.DIRECTORY, 0, 0, 0, 0, permissions, false),

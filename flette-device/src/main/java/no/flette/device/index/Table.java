@@ -33,7 +33,7 @@ enum Table {
   VERIFICATION('K'),
   SPOOL('s'),
   RETAINED_FILES('h'),
-LOADED_DOCUMENTS('L'),
+  LOADED_DOCUMENTS('L'),
   BLOCKED_ENTRIES('z'),
   UNREAD_ROOTS('u');
 

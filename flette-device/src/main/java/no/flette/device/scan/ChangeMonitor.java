@@ -1,14 +1,11 @@
 package no.flette.device.scan;
 
-import no.flette.platform.Futures;
-
-import java.util.List;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +15,7 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.ScanQueue;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.Workers;
@@ -36,9 +34,9 @@ public final class ChangeMonitor implements Closeable {
   private static final Duration COOKIE_TIMEOUT = Duration.ofSeconds(3);
 
   /** With the 40 s for which a capture waits for a writer, this stays below 60 s. */
-private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
 
-/** Writes from another machine produce no event. */
+  /** Writes from another machine produce no event. */
   private static final Duration FULL_SCAN_INTERVAL = Duration.ofHours(4);
 
   private static final String COOKIE_DIRECTORY = PathKeys.METADATA_DIRECTORY;
@@ -47,7 +45,9 @@ private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
   private final FolderEngine engine;
   private final ScanQueue scans;
   private final Watcher watcher;
-  private final Scanner scanner; private final HardLinkPoller hardLinks; private final MappingPoller mappings;
+  private final Scanner scanner;
+  private final HardLinkPoller hardLinks;
+  private final MappingPoller mappings;
   private final Set<String> writtenDiskPaths = new LinkedHashSet<>();
   private final Map<String, CompletableFuture<Void>> cookies = new HashMap<>();
   private final boolean hasChangeTime;
@@ -67,10 +67,11 @@ private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
         context
             .getFileSystem()
             .createWatcher(context.getScheduler(), events -> events.forEach(this::handleEvent));
-    this.hardLinks = new HardLinkPoller(context, scans); this.mappings = new MappingPoller(context, scans);
-this.scanner = new Scanner(context, engine, scans, watcher, hardLinks);
-context.getScheduler().observeFuture(scanner.awaitFirstScan(), _ -> hardLinks.markSearched());
-schedulePoll();
+    this.hardLinks = new HardLinkPoller(context, scans);
+    this.mappings = new MappingPoller(context, scans);
+    this.scanner = new Scanner(context, engine, scans, watcher, hardLinks);
+    context.getScheduler().observeFuture(scanner.awaitFirstScan(), _ -> hardLinks.markSearched());
+    schedulePoll();
     scheduleFullScan();
   }
 
@@ -196,11 +197,17 @@ schedulePoll();
     }
   }
 
-  private CompletableFuture<Void> pollFiles() { return Futures.awaitAll(List.of(hardLinks.pollFiles(), mappings.pollFiles())); }
+  private CompletableFuture<Void> pollFiles() {
+    return Futures.awaitAll(List.of(hardLinks.pollFiles(), mappings.pollFiles()));
+  }
 
-private void schedulePoll() { Scheduler scheduler = context.getScheduler(); scheduler.scheduleTask(POLL_INTERVAL, () -> scheduler.observeFuture(pollFiles(), _ -> schedulePoll())); }
+  private void schedulePoll() {
+    Scheduler scheduler = context.getScheduler();
+    scheduler.scheduleTask(
+        POLL_INTERVAL, () -> scheduler.observeFuture(pollFiles(), _ -> schedulePoll()));
+  }
 
-private void scheduleFullScan() {
+  private void scheduleFullScan() {
     context
         .getScheduler()
         .scheduleTask(

@@ -1,7 +1,5 @@
 package no.flette.device.scan;
 
-import java.util.stream.Collectors;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,9 +9,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import no.flette.core.PathKeys;
 import no.flette.device.work.FolderContext;
-import no.flette.device.work.Generations;
 import no.flette.device.work.ScanQueue;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.DirectoryEntry;
@@ -36,7 +34,10 @@ final class HardLinkPoller {
    *
    * @param writtenGroups the groups that were written since the start of this poller
    */
-  private record Poll(List<RecentStats.File> outdatedFiles, Map<LinkGroup, Set<String>> pathsByGroup, Set<LinkGroup> writtenGroups) {}
+  private record Poll(
+      List<RecentStats.File> outdatedFiles,
+      Map<LinkGroup, Set<String>> pathsByGroup,
+      Set<LinkGroup> writtenGroups) {}
 
   private final FolderContext context;
   private final ScanQueue scans;
@@ -50,7 +51,8 @@ final class HardLinkPoller {
   HardLinkPoller(FolderContext context, ScanQueue scans) {
     this.context = context;
     this.scans = scans;
-    this.startWallNanos = TimeUnit.MILLISECONDS.toNanos(context.environment().clock().getWallMillis());
+    this.startWallNanos =
+        TimeUnit.MILLISECONDS.toNanos(context.environment().clock().getWallMillis());
   }
 
   /** Records what a scan has read. Thread-safe. */
@@ -58,14 +60,18 @@ final class HardLinkPoller {
     for (DirectoryEntry entry : entries) {
       FileStat stat = entry.stat();
       if (stat != null && stat.type() == FileStat.Type.FILE) {
-        (stat.linkCount() > 1 ? linkedFiles : recentFiles).putFile(diskDirectory, entry.name(), stat);
+        (stat.linkCount() > 1 ? linkedFiles : recentFiles)
+            .putFile(diskDirectory, entry.name(), stat);
       }
     }
   }
 
   /** Completes when a scan is requested for each file that differs from its last scan. */
   CompletableFuture<Void> pollFiles() {
-    return context.getScheduler().offloadWork(Lane.INTERACTIVE, this::readFiles).thenAccept(this::requestScans);
+    return context
+        .getScheduler()
+        .offloadWork(Lane.INTERACTIVE, this::readFiles)
+        .thenAccept(this::requestScans);
   }
 
   private Poll readFiles() {
@@ -107,7 +113,10 @@ final class HardLinkPoller {
     // The index has no lookup by inode, so only a full scan finds the other names of a new group.
     boolean hasUnknownName =
         poll.writtenGroups().stream()
-            .anyMatch(group -> !searchedGroups.contains(group) && poll.pathsByGroup().getOrDefault(group, Set.of()).size() < group.linkCount());
+            .anyMatch(group ->
+                !searchedGroups.contains(group)
+                    && poll.pathsByGroup().getOrDefault(group, Set.of()).size()
+                        < group.linkCount());
     if (hasUnknownName) {
       searchedGroups = poll.pathsByGroup().keySet();
       scans.scanAll();
@@ -116,6 +125,9 @@ final class HardLinkPoller {
 
   /** Reports that the scan at the start has listed every name of the known groups. */
   void markSearched() {
-    searchedGroups = linkedFiles.listFiles().stream().map(file -> new LinkGroup(file.stat().inode(), file.stat().linkCount())).collect(Collectors.toSet());
+    searchedGroups =
+        linkedFiles.listFiles().stream()
+            .map(file -> new LinkGroup(file.stat().inode(), file.stat().linkCount()))
+            .collect(Collectors.toSet());
   }
 }

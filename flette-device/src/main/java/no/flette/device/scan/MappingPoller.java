@@ -1,7 +1,6 @@
 package no.flette.device.scan;
 
 import java.io.IOException;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,14 +42,23 @@ final class MappingPoller {
   /** Completes when a scan is requested for each mapped file that differs from the index. */
   CompletableFuture<Void> pollFiles() {
     return FolderContext.recoverFromFailure(
-        context.getScheduler().offloadWork(Lane.INTERACTIVE, context.getFileSystem()::listMappedFiles).thenCompose(this::verifyFiles),
-        error -> LoggerFactory.getLogger(MappingPoller.class).warn("folder {}: cannot list memory mappings", context.folderName(), error));
+        context
+            .getScheduler()
+            .offloadWork(Lane.INTERACTIVE, context.getFileSystem()::listMappedFiles)
+            .thenCompose(this::verifyFiles),
+        error ->
+            LoggerFactory.getLogger(MappingPoller.class)
+                .warn("folder {}: cannot list memory mappings", context.folderName(), error));
   }
 
   /** Includes the files that were unmapped since the last poll. */
   private CompletableFuture<Void> verifyFiles(Set<String> diskPaths) {
     Set<String> paths = new TreeSet<>(mappedPaths);
-    mappedPaths = diskPaths.stream().map(PathKeys::normalizePath).filter(path -> PathKeys.findProblem(path).isEmpty()).collect(Collectors.toSet());
+    mappedPaths =
+        diskPaths.stream()
+            .map(PathKeys::normalizePath)
+            .filter(path -> PathKeys.findProblem(path).isEmpty())
+            .collect(Collectors.toSet());
     paths.addAll(mappedPaths);
     verifiedSnapshotsByPath.keySet().retainAll(paths);
     List<CompletableFuture<Void>> verifications = new ArrayList<>();
@@ -64,7 +72,9 @@ final class MappingPoller {
       Snapshot indexed = file.snapshot();
       boolean isInBudget = indexed.stat().size() <= remainingBytes;
       remainingBytes -= isInBudget ? indexed.stat().size() : 0;
-      verifications.add(verifyFile(path, indexed, isInBudget || !indexed.equals(verifiedSnapshotsByPath.get(path))));
+      verifications.add(
+          verifyFile(
+              path, indexed, isInBudget || !indexed.equals(verifiedSnapshotsByPath.get(path))));
     }
     return Futures.awaitAll(verifications);
   }
@@ -73,7 +83,10 @@ final class MappingPoller {
     String diskPath = context.index().getDiskPath(path);
     Lane lane = indexed.stat().size() > MAX_REHASHED_BYTES ? Lane.BULK : Lane.INTERACTIVE;
     return FolderContext.recoverFromFailure(
-        context.getScheduler().offloadWork(lane, () -> isUnchanged(diskPath, indexed, needsHash)).thenAccept(isUnchanged -> {
+        context
+            .getScheduler()
+            .offloadWork(lane, () -> isUnchanged(diskPath, indexed, needsHash))
+            .thenAccept(isUnchanged -> {
               if (isUnchanged) {
                 verifiedSnapshotsByPath.put(path, indexed);
               } else {
@@ -84,7 +97,8 @@ final class MappingPoller {
         _ -> requestScan(path));
   }
 
-  private boolean isUnchanged(String diskPath, Snapshot indexed, boolean needsHash) throws IOException {
+  private boolean isUnchanged(String diskPath, Snapshot indexed, boolean needsHash)
+      throws IOException {
     FileStat stat = context.getFileSystem().statPath(diskPath);
     if (stat == null || !indexed.matchesStat(stat)) {
       return false;

@@ -29,7 +29,8 @@ final class RecentStats {
   }
 
   synchronized void putFile(String diskDirectory, String name, FileStat stat) {
-    if (filesByAge.size() == maxFileCount && WorkingCopy.getChangeNanos(stat) < filesByAge.first().getChangeNanos()) {
+    if (filesByAge.size() == maxFileCount
+        && WorkingCopy.getChangeNanos(stat) < filesByAge.first().getChangeNanos()) {
       return;
     }
     File file = new File(PathKeys.joinPath(diskDirectory, name), stat);

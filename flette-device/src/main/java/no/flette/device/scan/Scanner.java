@@ -1,9 +1,5 @@
 package no.flette.device.scan;
 
-import no.flette.platform.fs.DirectoryEntry;
-
-import no.flette.core.PathKeys;
-
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -12,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.PathKeys;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.work.FolderContext;
@@ -22,6 +19,7 @@ import no.flette.platform.Errors;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.Workers;
+import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.Watcher;
 import org.jspecify.annotations.Nullable;
 
@@ -32,16 +30,23 @@ public final class Scanner {
   private final FolderContext context;
   private final FolderEngine engine;
   private final ScanQueue scans;
-  private final Watcher watcher; private final HardLinkPoller hardLinks;
+  private final Watcher watcher;
+  private final HardLinkPoller hardLinks;
   private final ChangeDetector detector;
   private final CompletableFuture<Void> firstScanEnded = new CompletableFuture<>();
   private @Nullable String rootProblem;
 
-  Scanner(FolderContext context, FolderEngine engine, ScanQueue scans, Watcher watcher, HardLinkPoller hardLinks) {
+  Scanner(
+      FolderContext context,
+      FolderEngine engine,
+      ScanQueue scans,
+      Watcher watcher,
+      HardLinkPoller hardLinks) {
     this.context = context;
     this.engine = engine;
     this.scans = scans;
-    this.watcher = watcher; this.hardLinks = hardLinks;
+    this.watcher = watcher;
+    this.hardLinks = hardLinks;
     this.detector = new ChangeDetector(context, engine, scans);
     scans.setConsumer(this::startBatches);
   }
@@ -122,25 +127,32 @@ public final class Scanner {
               watcher,
               filter,
               diskPaths.get(index),
-              batch.get(index).scope())); monitorFiles(diskPaths.get(index), observations.getLast());
+              batch.get(index).scope()));
+      monitorFiles(diskPaths.get(index), observations.getLast());
     }
     context.workingCopy().verifyRoot();
     return observations;
   }
 
   /** Registers the observed files for the accesses that the watcher does not report. */
-private void monitorFiles(String diskPath, Observation observation) {
- if (observation instanceof Observation.Listing listing) { monitorEntries(diskPath, listing.entries()); }
- else if (observation instanceof Observation.Path path && path.stat() != null) {
-  monitorEntries(PathKeys.getParent(diskPath), List.of(new DirectoryEntry(PathKeys.getName(diskPath), path.stat()))); }
-}
+  private void monitorFiles(String diskPath, Observation observation) {
+    if (observation instanceof Observation.Listing listing) {
+      monitorEntries(diskPath, listing.entries());
+    } else if (observation instanceof Observation.Path path && path.stat() != null) {
+      monitorEntries(
+          PathKeys.getParent(diskPath),
+          List.of(new DirectoryEntry(PathKeys.getName(diskPath), path.stat())));
+    }
+  }
 
-private void monitorEntries(String diskDirectory, List<DirectoryEntry> entries) {
- hardLinks.recordEntries(diskDirectory, entries);
- engine.getLoadedDocuments().watchDirectory(diskDirectory, entries.stream().map(DirectoryEntry::name));
-}
+  private void monitorEntries(String diskDirectory, List<DirectoryEntry> entries) {
+    hardLinks.recordEntries(diskDirectory, entries);
+    engine
+        .getLoadedDocuments()
+        .watchDirectory(diskDirectory, entries.stream().map(DirectoryEntry::name));
+  }
 
-/** Suspends scanning until the root marker is back, and then scans everything. */
+  /** Suspends scanning until the root marker is back, and then scans everything. */
   private void reportRootProblem(IOException error) {
     if (rootProblem == null) {
       rootProblem = Errors.describeError(error);

@@ -1,7 +1,5 @@
 package no.flette.device.work;
 
-import no.flette.device.filter.LocklessTypes;
-
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +12,7 @@ import no.flette.device.disk.LockNames;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.filter.FilterLoader;
+import no.flette.device.filter.LocklessTypes;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.transfer.FolderTransfers;
@@ -36,7 +35,8 @@ public record FolderContext(
     WorkingCopy workingCopy,
     FilterLoader filterLoader,
     PrivateArea privateArea,
-    LockNames lockNames, LocklessTypes locklessTypes,
+    LockNames lockNames,
+    LocklessTypes locklessTypes,
     WriteAccess writeAccess,
     FolderLog log,
     FolderContent content,

@@ -16,10 +16,23 @@ public record FileStat(
     long modifiedNanos,
     long changeNanos,
     long inode,
-    Permissions permissions, boolean isMountPoint, int linkCount) {
-public FileStat { linkCount = type == Type.FILE ? linkCount : 1; }
+    Permissions permissions,
+    boolean isMountPoint,
+    int linkCount) {
+  public FileStat {
+    linkCount = type == Type.FILE ? linkCount : 1;
+  }
 
-public FileStat(Type type, long size, long modifiedNanos, long changeNanos, long inode, Permissions permissions, boolean isMountPoint) { this(type, size, modifiedNanos, changeNanos, inode, permissions, isMountPoint, 1); }
+  public FileStat(
+      Type type,
+      long size,
+      long modifiedNanos,
+      long changeNanos,
+      long inode,
+      Permissions permissions,
+      boolean isMountPoint) {
+    this(type, size, modifiedNanos, changeNanos, inode, permissions, isMountPoint, 1);
+  }
 
   public FileStat(
       Type type,
@@ -39,9 +52,13 @@ public FileStat(Type type, long size, long modifiedNanos, long changeNanos, long
         isMountPoint);
   }
 
-  public FileStat withoutLinks() { return linkCount == 1 ? this : new FileStat(type, size, modifiedNanos, changeNanos, inode, permissions, isMountPoint); }
+  public FileStat withoutLinks() {
+    return linkCount == 1
+        ? this
+        : new FileStat(type, size, modifiedNanos, changeNanos, inode, permissions, isMountPoint);
+  }
 
-/** The type of a directory entry. */
+  /** The type of a directory entry. */
   public enum Type {
     FILE,
     DIRECTORY,

@@ -1,14 +1,12 @@
 package no.flette.platform.fs;
 
-import java.util.function.Predicate;
-
-import java.util.Set;
-
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import no.flette.core.Permissions;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -132,9 +130,16 @@ public interface FileSystem {
   Watcher createWatcher(Scheduler scheduler, Consumer<List<Watcher.Event>> listener)
       throws IOException;
 
-/** Creates the one monitor of this tree, for the paths that {@code pathFilter} accepts. */
-default ReadMonitor createReadMonitor(Scheduler scheduler, Predicate<String> pathFilter, Consumer<ReadMonitor.Event> listener) { return ReadMonitor.NONE; }
+  /** Creates the one monitor of this tree, for the paths that {@code pathFilter} accepts. */
+  default ReadMonitor createReadMonitor(
+      Scheduler scheduler, Predicate<String> pathFilter, Consumer<ReadMonitor.Event> listener) {
+    return ReadMonitor.NONE;
+  }
 
-/** Returns the files with a shared, writable memory mapping, as far as the system reports them. */
-default Set<String> listMappedFiles() throws IOException { return Set.of(); }
+  /**
+   * Returns the files with a shared, writable memory mapping, as far as the system reports them.
+   */
+  default Set<String> listMappedFiles() throws IOException {
+    return Set.of();
+  }
 }

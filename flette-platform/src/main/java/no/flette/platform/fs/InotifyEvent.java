@@ -17,8 +17,8 @@ record InotifyEvent(int watchNumber, int mask, String name) {
   static final int IN_IGNORED = 0x8000;
   static final int IN_EXCL_UNLINK = 0x4000000;
 
-private static final int HEADER_BYTES = 16;
-private static final int MAX_EVENT_BYTES = HEADER_BYTES + 256;
+  private static final int HEADER_BYTES = 16;
+  private static final int MAX_EVENT_BYTES = HEADER_BYTES + 256;
 
   /** Opens a non-blocking event queue for the tree at {@code rootPath}. */
   static Descriptor openQueue(String rootPath) throws IOException {
@@ -49,6 +49,8 @@ private static final int MAX_EVENT_BYTES = HEADER_BYTES + 256;
     return events;
   }
 
-/** Returns how many events with the longest name fill the buffer of {@link #readEvents}. */
-static int getMinEventsPerBuffer() { return NativeBuffers.getForThread().getData().bytes().capacity() / MAX_EVENT_BYTES; }
+  /** Returns how many events with the longest name fill the buffer of {@link #readEvents}. */
+  static int getMinEventsPerBuffer() {
+    return NativeBuffers.getForThread().getData().bytes().capacity() / MAX_EVENT_BYTES;
+  }
 }

@@ -1,7 +1,5 @@
 package no.flette.platform.fs;
 
-import no.flette.platform.fs.LinuxFileHandle.Read;
-
 import static no.flette.platform.fs.InotifyEvent.IN_ACCESS;
 import static no.flette.platform.fs.InotifyEvent.IN_CREATE;
 import static no.flette.platform.fs.InotifyEvent.IN_EXCL_UNLINK;
@@ -18,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import no.flette.core.PathKeys;
 import no.flette.platform.Scheduler;
+import no.flette.platform.fs.LinuxFileHandle.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * queue is opened for the first directory, and polled.
  */
 final class InotifyReadMonitor implements ReadMonitor {
-  private static final int EVENT_MASK = IN_ACCESS | IN_MODIFY | IN_MOVED_TO | IN_CREATE | IN_EXCL_UNLINK;
+  private static final int EVENT_MASK =
+      IN_ACCESS | IN_MODIFY | IN_MOVED_TO | IN_CREATE | IN_EXCL_UNLINK;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   private record Queue(Descriptor descriptor, InotifyWatches watches) {}
@@ -42,7 +42,8 @@ final class InotifyReadMonitor implements ReadMonitor {
   private @Nullable Queue queue;
   private boolean isClosed;
 
-  InotifyReadMonitor(LinuxRoot root, Scheduler scheduler, Predicate<String> pathFilter, Consumer<Event> listener) {
+  InotifyReadMonitor(
+      LinuxRoot root, Scheduler scheduler, Predicate<String> pathFilter, Consumer<Event> listener) {
     this.root = root;
     this.scheduler = scheduler;
     this.pathFilter = pathFilter;
@@ -69,7 +70,9 @@ final class InotifyReadMonitor implements ReadMonitor {
     }
   }
 
-  /** An event does not name its process, so those of {@code path} are dropped during {@code read}. */
+  /**
+   * An event does not name its process, so those of {@code path} are dropped during {@code read}.
+   */
   int runOwnRead(String path, Read read) throws IOException {
     if (!pathFilter.test(path)) {
       return read.readBytes();
@@ -102,10 +105,12 @@ final class InotifyReadMonitor implements ReadMonitor {
 
   private synchronized void schedulePoll() {
     if (!isClosed) {
-      scheduler.scheduleTask(POLL_INTERVAL, () -> {
-        deliverEvents();
-        schedulePoll();
-      });
+      scheduler.scheduleTask(
+          POLL_INTERVAL,
+          () -> {
+            deliverEvents();
+            schedulePoll();
+          });
     }
   }
 

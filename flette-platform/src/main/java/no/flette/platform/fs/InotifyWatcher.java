@@ -1,19 +1,12 @@
 package no.flette.platform.fs;
 
-import static no.flette.platform.fs.InotifyEvent.IN_EXCL_UNLINK;
-
-import static no.flette.platform.fs.InotifyEvent.IN_IGNORED;
-
 import static no.flette.platform.fs.InotifyEvent.IN_CREATE;
-
+import static no.flette.platform.fs.InotifyEvent.IN_EXCL_UNLINK;
+import static no.flette.platform.fs.InotifyEvent.IN_IGNORED;
+import static no.flette.platform.fs.InotifyEvent.IN_MODIFY;
 import static no.flette.platform.fs.InotifyEvent.IN_MOVED_TO;
 
-import static no.flette.platform.fs.InotifyEvent.IN_MODIFY;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,8 +62,8 @@ final class InotifyWatcher implements Watcher {
 
   static Watcher startWatcher(LinuxRoot root, EventBatcher batcher) throws IOException {
     String path = root.resolvePath("");
-Descriptor inotify = InotifyEvent.openQueue(path);
-long result = Syscall.EVENTFD2.invoke(0, Descriptor.O_CLOEXEC);
+    Descriptor inotify = InotifyEvent.openQueue(path);
+    long result = Syscall.EVENTFD2.invoke(0, Descriptor.O_CLOEXEC);
     if (result < 0) {
       inotify.close();
     }
@@ -146,8 +139,10 @@ long result = Syscall.EVENTFD2.invoke(0, Descriptor.O_CLOEXEC);
   }
 
   private List<Event> readEvents() throws IOException {
-List<Event> events = new ArrayList<>();
-for (InotifyEvent event : InotifyEvent.readEvents(inotify)) { translateEvent(event.watchNumber(), event.mask(), event.name(), events); }
+    List<Event> events = new ArrayList<>();
+    for (InotifyEvent event : InotifyEvent.readEvents(inotify)) {
+      translateEvent(event.watchNumber(), event.mask(), event.name(), events);
+    }
     return events;
   }
 

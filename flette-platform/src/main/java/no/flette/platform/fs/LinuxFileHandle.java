@@ -14,19 +14,24 @@ import no.flette.platform.fs.NativeBuffers.Region;
 /** An open regular file on Linux. */
 final class LinuxFileHandle implements FileHandle {
   /** A read into a Java array. */
-interface Read { int readBytes() throws IOException; }
+  interface Read {
+    int readBytes() throws IOException;
+  }
 
-/** Runs each read. Before and after it, the runner may overwrite the {@link NativeBuffers}. */
-interface ReadRunner { int runRead(Read read) throws IOException; }
+  /** Runs each read. Before and after it, the runner may overwrite the {@link NativeBuffers}. */
+  interface ReadRunner {
+    int runRead(Read read) throws IOException;
+  }
 
-private static final long NANOS_PER_SECOND = 1_000_000_000;
+  private static final long NANOS_PER_SECOND = 1_000_000_000;
   private static final long UTIME_OMIT = (1L << 30) - 2;
 
   /** Closes the files of a node that was stopped within its process, as the JDK does its own. */
   private static final Cleaner CLEANER = Cleaner.create();
 
   private final LinuxRoot root;
-  private final Descriptor file; private final ReadRunner readRunner;
+  private final Descriptor file;
+  private final ReadRunner readRunner;
 
   /** Keeps close from releasing the descriptor number for reuse while an operation uses it. */
   private final StampedLock closeLock = new StampedLock();
@@ -36,15 +41,18 @@ private static final long NANOS_PER_SECOND = 1_000_000_000;
 
   LinuxFileHandle(LinuxRoot root, Descriptor file, ReadRunner readRunner) {
     this.root = root;
-    this.file = file; this.readRunner = readRunner;
+    this.file = file;
+    this.readRunner = readRunner;
     this.cleanup = CLEANER.register(this, createCleanup(file, isClosed));
   }
 
   @Override
   public int readBytes(long position, byte[] buffer, int offset, int length) throws IOException {
-    Objects.checkFromIndexSize(offset, length, buffer.length); return readRunner.runRead(() -> copyBytes(position, buffer, offset, length)); }
+    Objects.checkFromIndexSize(offset, length, buffer.length);
+    return readRunner.runRead(() -> copyBytes(position, buffer, offset, length));
+  }
 
-private int copyBytes(long position, byte[] buffer, int offset, int length) throws IOException {
+  private int copyBytes(long position, byte[] buffer, int offset, int length) throws IOException {
     Region data = NativeBuffers.getForThread().getData();
     long stamp = lockOpenFile();
     try {

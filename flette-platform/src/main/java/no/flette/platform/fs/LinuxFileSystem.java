@@ -1,12 +1,5 @@
 package no.flette.platform.fs;
 
-import no.flette.platform.fs.LinuxFileHandle.Read;
-
-
-import java.util.function.Predicate;
-
-import java.util.Set;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -17,10 +10,13 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.platform.Scheduler;
+import no.flette.platform.fs.LinuxFileHandle.Read;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +32,7 @@ final class LinuxFileSystem implements FileSystem {
   private static final int SIGURG = 23;
 
   private final LinuxRoot root;
-private volatile @Nullable InotifyReadMonitor readMonitor;
+  private volatile @Nullable InotifyReadMonitor readMonitor;
 
   LinuxFileSystem(String canonicalRoot) {
     root = new LinuxRoot(canonicalRoot);
@@ -90,7 +86,8 @@ private volatile @Nullable InotifyReadMonitor readMonitor;
   @Override
   public FileHandle openFile(String path, OpenMode mode) throws IOException {
     if (mode == OpenMode.CREATE_NEW) {
-      return new LinuxFileHandle(root, root.openPath(path, Descriptor.CREATE_FLAGS), Read::readBytes);
+      return new LinuxFileHandle(
+          root, root.openPath(path, Descriptor.CREATE_FLAGS), Read::readBytes);
     }
     int flags = mode == OpenMode.READ ? Descriptor.READ_FLAGS : Descriptor.READ_WRITE_FLAGS;
     Descriptor file = root.openPath(path, flags);
@@ -235,13 +232,25 @@ private volatile @Nullable InotifyReadMonitor readMonitor;
     return InotifyWatcher.startWatcher(root, new EventBatcher(scheduler, listener));
   }
 
-  @Override public ReadMonitor createReadMonitor(Scheduler scheduler, Predicate<String> pathFilter, Consumer<ReadMonitor.Event> listener) { var monitor = new InotifyReadMonitor(root, scheduler, pathFilter, listener); readMonitor = monitor; return monitor; }
+  @Override
+  public ReadMonitor createReadMonitor(
+      Scheduler scheduler, Predicate<String> pathFilter, Consumer<ReadMonitor.Event> listener) {
+    var monitor = new InotifyReadMonitor(root, scheduler, pathFilter, listener);
+    readMonitor = monitor;
+    return monitor;
+  }
 
-@Override public Set<String> listMappedFiles() throws IOException { return LinuxMappings.listFilesBelow(root.resolvePath("")); }
+  @Override
+  public Set<String> listMappedFiles() throws IOException {
+    return LinuxMappings.listFilesBelow(root.resolvePath(""));
+  }
 
-private int runOwnRead(String path, Read read) throws IOException { InotifyReadMonitor monitor = readMonitor; return monitor == null ? read.readBytes() : monitor.runOwnRead(path, read); }
+  private int runOwnRead(String path, Read read) throws IOException {
+    InotifyReadMonitor monitor = readMonitor;
+    return monitor == null ? read.readBytes() : monitor.runOwnRead(path, read);
+  }
 
-private boolean hasWindowsNames() {
+  private boolean hasWindowsNames() {
     try {
       return root.getMount().type().hasWindowsNames();
     } catch (IOException _) {

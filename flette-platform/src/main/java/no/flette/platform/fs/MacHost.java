@@ -42,7 +42,8 @@ class MacHost implements NioHost {
   @Override
   public FileStat readStat(Path root, Path path) throws IOException {
     Map<String, Object> attributes =
-        Files.readAttributes(path, "unix:mode,size,lastModifiedTime,ctime,ino,dev,nlink", NOFOLLOW_LINKS);
+        Files.readAttributes(
+            path, "unix:mode,size,lastModifiedTime,ctime,ino,dev,nlink", NOFOLLOW_LINKS);
     int mode = (int) getAttribute(attributes, "mode");
     FileStat.Type type = PosixModes.getType(mode);
     return new FileStat(
@@ -53,7 +54,8 @@ class MacHost implements NioHost {
         (long) getAttribute(attributes, "ino"),
         PosixModes.getPermissions(mode),
         type == FileStat.Type.DIRECTORY
-            && !Files.getAttribute(root, "unix:dev").equals(attributes.get("dev")), (int) getAttribute(attributes, "nlink"));
+            && !Files.getAttribute(root, "unix:dev").equals(attributes.get("dev")),
+        (int) getAttribute(attributes, "nlink"));
   }
 
   @Override

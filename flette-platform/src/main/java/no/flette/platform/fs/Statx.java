@@ -70,7 +70,8 @@ record Statx(
         changeNanos,
         inode,
         PosixModes.getPermissions(mode),
-        isMountPoint, linkCount);
+        isMountPoint,
+        linkCount);
   }
 
   private static long callStatx(int directory, String name, int flags) throws IOException {

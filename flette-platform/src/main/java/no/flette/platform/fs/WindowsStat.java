@@ -66,7 +66,9 @@ final class WindowsStat {
           Permissions.of(
               false,
               false,
-              type == FileStat.Type.FILE && (attributes & FILE_ATTRIBUTE_READONLY) != 0), false, information.getAtIndex(JAVA_INT, 10));
+              type == FileStat.Type.FILE && (attributes & FILE_ATTRIBUTE_READONLY) != 0),
+          false,
+          information.getAtIndex(JAVA_INT, 10));
     }
   }
 

@@ -1,7 +1,5 @@
 package no.flette.testkit.setup;
 
-import no.flette.cli.api.Deadline;
-
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import no.flette.cli.api.Deadline;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -37,19 +36,23 @@ class FileAccessTest extends SharedGridTest {
     assertThat(ownerRoot.resolve("stale.psd")).hasContent("first");
     assertThat(ownerRoot.resolve("reloaded.psd")).hasContent("first");
     writeDocuments(guestRoot, "second");
-assertThat(ownerRoot.resolve("reloaded.psd")).hasContent("second");
+    assertThat(ownerRoot.resolve("reloaded.psd")).hasContent("second");
     // The new change time makes the daemon read the installed version.
     Path stale = ownerRoot.resolve("stale.psd");
     Files.setPosixFilePermissions(stale, Files.getPosixFilePermissions(stale));
     grid.syncDevices(OWNER);
 
     writeDocuments(ownerRoot, "third");
-    assertThat(grid.runCommand(GUEST, "conflicts")).contains("stale.psd").doesNotContain("reloaded", "exported"); assertThat(guestRoot.resolve("exported.psd")).hasContent("third");
+    assertThat(grid.runCommand(GUEST, "conflicts"))
+        .contains("stale.psd")
+        .doesNotContain("reloaded", "exported");
+    assertThat(guestRoot.resolve("exported.psd")).hasContent("third");
   }
 
   @Test
   void waitCoversWritesThroughHardLinks(@TempDir Path externalDirectory) throws IOException {
-    Path external = Files.createLink(externalDirectory.resolve("link"), ownerRoot.resolve("plan.txt"));
+    Path external =
+        Files.createLink(externalDirectory.resolve("link"), ownerRoot.resolve("plan.txt"));
     Files.writeString(external, "second");
     grid.syncDevices(OWNER, GUEST);
     assertThat(guestRoot.resolve("plan.txt")).hasContent("second");
@@ -61,7 +64,8 @@ assertThat(ownerRoot.resolve("reloaded.psd")).hasContent("second");
       Files.writeString(ownerRoot.resolve("recent" + index), "recent");
     }
     grid.syncDevices(OWNER);
-    Files.writeString(Files.createLink(ownerRoot.resolve("link"), ownerRoot.resolve("plan.txt")), "second");
+    Files.writeString(
+        Files.createLink(ownerRoot.resolve("link"), ownerRoot.resolve("plan.txt")), "second");
     grid.syncDevices(OWNER, GUEST);
     assertThat(guestRoot.resolve("plan.txt")).hasContent("second");
   }
@@ -76,7 +80,10 @@ assertThat(ownerRoot.resolve("reloaded.psd")).hasContent("second");
       assertThat(guestRoot.resolve("plan.txt")).hasContent("First");
 
       mapping.set(ValueLayout.JAVA_BYTE, 1, (byte) 'I');
-      assertThat(new Deadline(Duration.ofSeconds(60)).pollUntil(() -> Files.readString(guestRoot.resolve("plan.txt")).equals("FIrst"))).isTrue();
+      assertThat(
+              new Deadline(Duration.ofSeconds(60))
+                  .pollUntil(() -> Files.readString(guestRoot.resolve("plan.txt")).equals("FIrst")))
+          .isTrue();
     }
   }
 
