@@ -22,6 +22,9 @@ final class LinkController {
   /** Enough to include each of a pack's holders, even when reads choose among them at random. */
   private static final int SERIES_LENGTH = 32;
 
+  /** While saves use a distant link, an ambiguous delay counts as a queue in front of them. */
+  private static final int SERIES_LENGTH_DURING_SAVES = 4;
+
   /**
    * One response.
    *
@@ -74,7 +77,7 @@ final class LinkController {
   /**
    * Adjusts the window by half of its error per round trip. It grows only if it {@code isLimiting}.
    */
-  void addSample(Sample sample, boolean isLimiting) {
+  void addSample(Sample sample, boolean isLimiting, boolean favorsSaves) {
     double weight = 1.0 / Math.min(++sampleCount, SLICES_PER_WINDOW);
     meanLatencyNanos += weight * (sample.latencyNanos() - meanLatencyNanos);
     meanRoundTripNanos += weight * (sample.roundTripNanos() - meanRoundTripNanos);
@@ -89,7 +92,7 @@ final class LinkController {
     // A server that is much nearer than the others is on this side of the slow link.
     if (2 * sample.roundTripNanos() >= meanRoundTripNanos) {
       seriesDelayNanos = Math.min(seriesDelayNanos, delayNanos);
-      if (++seriesCount == SERIES_LENGTH
+      if (++seriesCount >= (favorsSaves ? SERIES_LENGTH_DURING_SAVES : SERIES_LENGTH)
           || delayNanos < TARGET_DELAY_NANOS
           || meanDelayNanos > MAX_MEAN_DELAY_NANOS) {
         adjustWindow(isLimiting);

@@ -27,10 +27,16 @@ public final class TransferScheduler {
   /** Pacing lets this much pass at once, which saves timers on a fast link. */
   private static final long BURST_NANOS = Duration.ofMillis(8).toNanos();
 
-  /** A server. */
-  interface Destination {
+  private static final Duration RECENT_SAVE_PERIOD = Duration.ofSeconds(2);
+private static final Duration MIN_REMOTE_ROUND_TRIP = Duration.ofMillis(10);
+
+/** A server. */
+  public interface Destination {
     /** Returns the shortest round-trip time of the current connection. */
     long getMinRoundTripNanos();
+
+/** Returns whether the server is outside the local network. */
+default boolean isRemote() { return getMinRoundTripNanos() >= MIN_REMOTE_ROUND_TRIP.toNanos(); }
 
     /** Returns how long the latest response in {@code lane} waited on the downlink. */
     long getResponseQueueNanos(Lane lane);
@@ -77,6 +83,7 @@ public final class TransferScheduler {
   private long interactiveFlightBytes;
   private long pacedUntilNanos = Long.MIN_VALUE;
   private boolean isPacing;
+private long recentSaveEndNanos = Long.MIN_VALUE;
 
   /** {@code isDuplexBusy} returns whether requests wait in both directions. */
   TransferScheduler(Environment environment, Direction direction, BooleanSupplier isDuplexBusy) {
@@ -106,6 +113,9 @@ public final class TransferScheduler {
   public boolean isSaturated() {
     return !queue.isEmpty();
   }
+
+  /** Reports a save whose requests do not pass through this scheduler. More often follow. */
+  public void recordSave() { recentSaveEndNanos = environment.clock().getMonotonicNanos() + RECENT_SAVE_PERIOD.toNanos(); }
 
   /** Discards the measurements, because the next connection may use another link. */
   void resetController() {
@@ -242,7 +252,7 @@ public final class TransferScheduler {
       controller.addSample(
           new LinkController.Sample(
               length, startFlightBytes, latencyNanos, unrelatedNanos, roundTripNanos),
-          isSaturated() && 2 * flightBytes >= getWindowBytes());
+          isSaturated() && 2 * flightBytes >= getWindowBytes(), job.route.destination().isRemote() && environment.clock().getMonotonicNanos() < recentSaveEndNanos);
     }
 
     private void handleTimeout() {

@@ -57,8 +57,10 @@ public final class ShareTransfer implements ChunkStore {
   private static final int MAX_FETCH_CHUNK_COUNT = 512;
   private static final int MIN_FETCH_REQUESTS_PER_WINDOW = 8;
 
-  /** Until a link is measured, this round-trip time suggests that it is slow. */
-  private static final Duration MIN_REMOTE_ROUND_TRIP = Duration.ofMillis(10);
+  private static final int MIN_FAST_WINDOW_BYTES = 4 * PackUpload.MAX_DEFERRED_SHARE_BYTES;
+private static final int SLOW_LINK_DEFERRED_SHARE_BYTES = 32 << 10;
+
+
 
   private static final Duration CONNECTION_POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -143,11 +145,9 @@ public final class ShareTransfer implements ChunkStore {
     TransferScheduler uploads = pool.getScheduler(Direction.UPLOAD);
     boolean isRemote =
         placement.numbers().stream()
-            .allMatch(number ->
-                pool.getServer(number).getMinRoundTripNanos() >= MIN_REMOTE_ROUND_TRIP.toNanos());
-    return isRemote || uploads.isMeasured()
-        ? (int) Math.min(uploads.getWindowBytes() / 4, PackUpload.MAX_DEFERRED_SHARE_BYTES)
-        : PackUpload.MAX_DEFERRED_SHARE_BYTES;
+            .map(pool::getServer).allMatch(GridServer::isRemote);
+    boolean isSlow = (isRemote || uploads.isMeasured()) && uploads.getWindowBytes() < MIN_FAST_WINDOW_BYTES;
+return isSlow ? SLOW_LINK_DEFERRED_SHARE_BYTES : PackUpload.MAX_DEFERRED_SHARE_BYTES;
   }
 
   @Override

@@ -25,6 +25,7 @@ import no.flette.grid.format.SignedCommit;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.log.FolderLog.PreparedSegment;
 import no.flette.grid.pool.AttemptGroup.Attempt;
+import no.flette.grid.pool.Direction;
 import no.flette.grid.pool.GridServer;
 import no.flette.grid.pool.QuorumWrite;
 import no.flette.grid.pool.ServerPool;
@@ -98,6 +99,7 @@ public final class SegmentWriter {
       return CompletableFuture.failedFuture(e);
     }
     isPreparing = true;
+if (!isImport) { pool.getScheduler(Direction.UPLOAD).recordSave(); }
     preparation.encodeSegment();
     return preparation.result;
   }
