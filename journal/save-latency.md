@@ -160,6 +160,8 @@ and one index row per slice. A server chooses its volume by request size, so sma
 round-trip time is kept per connection, so a route that gets 30 ms longer holds the window at 128 KiB until a reconnect. Downloads
 have no such window.
 
+[transfer-scheduler.md](transfer-scheduler.md) has the successor of this window.
+
 ### Review of the busy-server test
 
 `busyServersDoNotShrinkTheWindow` failed twice before its first commit, and its workload and bound were then changed. Those versions
