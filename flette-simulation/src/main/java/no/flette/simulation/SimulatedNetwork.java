@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import no.flette.platform.net.Address;
@@ -41,6 +42,7 @@ public final class SimulatedNetwork {
   private static final class Bottleneck {
     final long bytesPerSecond;
     long idleAtNanos;
+    long byteCount;
 
     Bottleneck(long bytesPerSecond) {
       this.bytesPerSecond = bytesPerSecond;
@@ -88,6 +90,11 @@ public final class SimulatedNetwork {
   /** Limits what {@code node} receives. Its connections share the capacity equally. */
   public void limitDownlink(SimulatedNode node, long bytesPerSecond) {
     downlinks.put(node, new Bottleneck(bytesPerSecond));
+  }
+
+  /** Returns the bytes that have used the downlink of {@code node} since it was limited. */
+  public long getDownlinkBytes(SimulatedNode node) {
+    return Objects.requireNonNull(downlinks.get(node)).byteCount;
   }
 
   /** Limits what {@code node} receives on each connection, as a small TCP window does. */
@@ -177,6 +184,7 @@ public final class SimulatedNetwork {
     if (link == null) {
       return 0;
     }
+    link.byteCount += length;
     long durationNanos = length * 1_000_000_000L / link.bytesPerSecond;
     link.idleAtNanos = Math.max(link.idleAtNanos, world.getNanos()) + durationNanos;
     return link.idleAtNanos - world.getNanos();

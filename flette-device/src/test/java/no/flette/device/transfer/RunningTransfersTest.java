@@ -23,22 +23,30 @@ class RunningTransfersTest {
     SimulatedWorld world = new SimulatedWorld(1);
     SimulatedNode node = world.addNode("device");
     FileHandle file = node.getDisk("disk").openFile("file", FileSystem.OpenMode.CREATE_NEW);
-    RunningTransfers running = new RunningTransfers(node.getEnvironment().clock(), Direction.UPLOAD);
+    RunningTransfers running =
+        new RunningTransfers(node.getEnvironment().clock(), Direction.UPLOAD);
     List<FileTransfer> attached = new ArrayList<>();
     CompletableFuture<Void> end = new CompletableFuture<>();
-    var _ = running.runTransfer("plan.dwg", Priority.LARGE_SAVE, 20_000, transfer -> {
-      attached.add(transfer.attachFile(file, (_, _) -> {}));
-      return end;
-    });
+    var _ =
+        running.runTransfer(
+            "plan.dwg",
+            Priority.LARGE_SAVE,
+            20_000,
+            transfer -> {
+              attached.add(transfer.attachFile(file, (_, _) -> {}));
+              return end;
+            });
 
     for (int second = 0; second < 20; second++) {
       world.runFor(Duration.ofSeconds(1));
       attached.getFirst().onProgress().accept(second < 10 ? 1000 : 100);
     }
 
-    assertThat(running.streamProgress()).containsExactly(new TransferProgress("plan.dwg", Direction.UPLOAD, 11_000, 20_000, 100));
+    assertThat(running.streamProgress())
+        .containsExactly(new TransferProgress("plan.dwg", Direction.UPLOAD, 11_000, 20_000, 100));
     running.cancelTransfers("plan.dwg");
-    assertThatThrownBy(() -> attached.getFirst().guard().checkAccess(0, 1)).hasMessageContaining("no longer needed");
+    assertThatThrownBy(() -> attached.getFirst().guard().checkAccess(0, 1))
+        .hasMessageContaining("no longer needed");
     end.complete(null);
     assertThat(running.streamProgress()).isEmpty();
   }

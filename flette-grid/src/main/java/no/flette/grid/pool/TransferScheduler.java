@@ -28,15 +28,17 @@ public final class TransferScheduler {
   private static final long BURST_NANOS = Duration.ofMillis(8).toNanos();
 
   private static final Duration RECENT_SAVE_PERIOD = Duration.ofSeconds(2);
-private static final Duration MIN_REMOTE_ROUND_TRIP = Duration.ofMillis(10);
+  private static final Duration MIN_REMOTE_ROUND_TRIP = Duration.ofMillis(10);
 
-/** A server. */
+  /** A server. */
   public interface Destination {
     /** Returns the shortest round-trip time of the current connection. */
     long getMinRoundTripNanos();
 
-/** Returns whether the server is outside the local network. */
-default boolean isRemote() { return getMinRoundTripNanos() >= MIN_REMOTE_ROUND_TRIP.toNanos(); }
+    /** Returns whether the server is outside the local network. */
+    default boolean isRemote() {
+      return getMinRoundTripNanos() >= MIN_REMOTE_ROUND_TRIP.toNanos();
+    }
 
     /** Returns how long the latest response in {@code lane} waited on the downlink. */
     long getResponseQueueNanos(Lane lane);
@@ -83,7 +85,7 @@ default boolean isRemote() { return getMinRoundTripNanos() >= MIN_REMOTE_ROUND_T
   private long interactiveFlightBytes;
   private long pacedUntilNanos = Long.MIN_VALUE;
   private boolean isPacing;
-private long recentSaveEndNanos = Long.MIN_VALUE;
+  private long recentSaveEndNanos = Long.MIN_VALUE;
 
   /** {@code isDuplexBusy} returns whether requests wait in both directions. */
   TransferScheduler(Environment environment, Direction direction, BooleanSupplier isDuplexBusy) {
@@ -115,7 +117,9 @@ private long recentSaveEndNanos = Long.MIN_VALUE;
   }
 
   /** Reports a save whose requests do not pass through this scheduler. More often follow. */
-  public void recordSave() { recentSaveEndNanos = environment.clock().getMonotonicNanos() + RECENT_SAVE_PERIOD.toNanos(); }
+  public void recordSave() {
+    recentSaveEndNanos = environment.clock().getMonotonicNanos() + RECENT_SAVE_PERIOD.toNanos();
+  }
 
   /** Discards the measurements, because the next connection may use another link. */
   void resetController() {
@@ -252,7 +256,9 @@ private long recentSaveEndNanos = Long.MIN_VALUE;
       controller.addSample(
           new LinkController.Sample(
               length, startFlightBytes, latencyNanos, unrelatedNanos, roundTripNanos),
-          isSaturated() && 2 * flightBytes >= getWindowBytes(), job.route.destination().isRemote() && environment.clock().getMonotonicNanos() < recentSaveEndNanos);
+          isSaturated() && 2 * flightBytes >= getWindowBytes(),
+          job.route.destination().isRemote()
+              && environment.clock().getMonotonicNanos() < recentSaveEndNanos);
     }
 
     private void handleTimeout() {

@@ -58,9 +58,7 @@ public final class ShareTransfer implements ChunkStore {
   private static final int MIN_FETCH_REQUESTS_PER_WINDOW = 8;
 
   private static final int MIN_FAST_WINDOW_BYTES = 4 * PackUpload.MAX_DEFERRED_SHARE_BYTES;
-private static final int SLOW_LINK_DEFERRED_SHARE_BYTES = 32 << 10;
-
-
+  private static final int SLOW_LINK_DEFERRED_SHARE_BYTES = 32 << 10;
 
   private static final Duration CONNECTION_POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -144,10 +142,10 @@ private static final int SLOW_LINK_DEFERRED_SHARE_BYTES = 32 << 10;
   public int getMaxDeferredShareBytes(ServerSet placement) {
     TransferScheduler uploads = pool.getScheduler(Direction.UPLOAD);
     boolean isRemote =
-        placement.numbers().stream()
-            .map(pool::getServer).allMatch(GridServer::isRemote);
-    boolean isSlow = (isRemote || uploads.isMeasured()) && uploads.getWindowBytes() < MIN_FAST_WINDOW_BYTES;
-return isSlow ? SLOW_LINK_DEFERRED_SHARE_BYTES : PackUpload.MAX_DEFERRED_SHARE_BYTES;
+        placement.numbers().stream().map(pool::getServer).allMatch(GridServer::isRemote);
+    boolean isSlow =
+        (isRemote || uploads.isMeasured()) && uploads.getWindowBytes() < MIN_FAST_WINDOW_BYTES;
+    return isSlow ? SLOW_LINK_DEFERRED_SHARE_BYTES : PackUpload.MAX_DEFERRED_SHARE_BYTES;
   }
 
   @Override

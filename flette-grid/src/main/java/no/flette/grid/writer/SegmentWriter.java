@@ -99,7 +99,9 @@ public final class SegmentWriter {
       return CompletableFuture.failedFuture(e);
     }
     isPreparing = true;
-if (!isImport) { pool.getScheduler(Direction.UPLOAD).recordSave(); }
+    if (!isImport) {
+      pool.getScheduler(Direction.UPLOAD).recordSave();
+    }
     preparation.encodeSegment();
     return preparation.result;
   }

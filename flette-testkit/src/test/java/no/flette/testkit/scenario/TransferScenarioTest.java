@@ -63,21 +63,21 @@ class TransferScenarioTest extends BaseScenarioTest {
   @ParameterizedTest
   @EnumSource
   void interruptedDownloadReceivesItsBytesOnce(Interruption interruption) throws IOException {
-    AtomicLong receivedBytes = startSlowDownload();
+    startSlowDownload();
 
     for (int part : List.of(1, 2, 3, 4, 5)) {
-      waitUntil(() -> receivedBytes.get() > CONTENT.length / 6L * part);
+      waitUntil(() -> getReceivedBytes() > CONTENT.length / 6L * part);
       interruptDevice(beta, interruption);
     }
 
     assertArrives(CONTENT);
-    assertThat(receivedBytes.get()).isLessThan(CONTENT.length * 11L / 10);
+    assertThat(getReceivedBytes()).isLessThan(CONTENT.length * 11L / 10);
   }
 
   @Test
   void newerVersionUsesThePartialDownload() throws IOException {
-    AtomicLong receivedBytes = startSlowDownload();
-    waitUntil(() -> receivedBytes.get() > CONTENT.length / 2);
+    startSlowDownload();
+    waitUntil(() -> getReceivedBytes() > CONTENT.length / 2);
     setPaused(beta, true);
     byte[] shifted = Arrays.copyOfRange(CONTENT, 1000, CONTENT.length);
     alpha.getDisk().writeFile(PATH, shifted);
@@ -88,13 +88,13 @@ class TransferScenarioTest extends BaseScenarioTest {
     interruptDevice(beta, Interruption.KILL);
 
     assertArrives(shifted);
-    assertThat(receivedBytes.get()).isLessThan(CONTENT.length * 11L / 10);
+    assertThat(getReceivedBytes()).isLessThan(CONTENT.length * 11L / 10);
   }
 
   @Test
   void deleteRemovesThePartialDownload() throws IOException {
-    AtomicLong receivedBytes = startSlowDownload();
-    waitUntil(() -> receivedBytes.get() > CONTENT.length / 6);
+    startSlowDownload();
+    waitUntil(() -> getReceivedBytes() > CONTENT.length / 6);
     alpha.getDisk().deleteFile(PATH);
     alpha.awaitAcknowledged();
     interruptDevice(beta, Interruption.KILL);
@@ -228,11 +228,13 @@ class TransferScenarioTest extends BaseScenarioTest {
     cluster.getWorld().getNetwork().limitUplink(alpha.getNode(), LINK_BYTES_PER_SECOND);
   }
 
-  /** Returns the counter of the bytes that are sent to {@code beta}. */
-  private AtomicLong startSlowDownload() throws IOException {
+  private void startSlowDownload() throws IOException {
     cluster.getWorld().getNetwork().limitDownlink(beta.getNode(), LINK_BYTES_PER_SECOND);
     alpha.getDisk().writeFile(PATH, CONTENT);
-    return countBytes((_, receiver) -> receiver.equals(beta.getNode()));
+  }
+
+  private long getReceivedBytes() {
+    return cluster.getWorld().getNetwork().getDownlinkBytes(beta.getNode());
   }
 
   private AtomicLong countBytes(BiPredicate<SimulatedNode, SimulatedNode> isCounted) {
