@@ -87,6 +87,13 @@ exec_flette() {
   JAVA_OPTIONS+=("@$ROOT_DIRECTORY/bin/lib/flette.options")
   export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-2}
 
+  # The class path's loader would verify Bouncy Castle's signature and picocli's old class files at
+  # every start, and keep the former out of the cache: journal/start-up.md.
+  local jar
+  for jar in "$DISTRIBUTION"/lib/{bcprov,picocli}-*.jar; do
+    JAVA_OPTIONS+=("-Xbootclasspath/a:$jar")
+  done
+
   reset_jar_times
   local aot_cache
   aot_cache=$DISTRIBUTION/$(cksum <"$JAVA_HOME/release" | tr ' ' -).aot
