@@ -1,6 +1,8 @@
 package no.flette.device.disk;
 
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.List;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
@@ -10,13 +12,20 @@ import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
 
-/** Combines a version's permissions with the local access rights at its path. Blocking. */
+/**
+ * Combines a version's permissions with the local access rights at its path, for one batch of
+ * swaps. Blocking.
+ */
 public final class InstallAccess {
-  private InstallAccess() {}
+  private final FileSystem fileSystem;
+  private final Map<String, Boolean> inheritanceByDirectory = new HashMap<>();
+
+  public InstallAccess(FileSystem fileSystem) {
+    this.fileSystem = fileSystem;
+  }
 
   /** Prepares the staged entry that is about to take the place of {@code previous}. */
-  public static void prepareStaged(
-      FileSystem fileSystem,
+  public void prepareStaged(
       String stagedPath,
       String diskPath,
       @Nullable LocalFile previous,
@@ -31,6 +40,11 @@ public final class InstallAccess {
       permissions =
           permissions.keepLocalRestrictions(
               previous.snapshot().stat().permissions(), getShownPermissions(previous));
+    } else if (next.copy() == null
+        && next.snapshot().isFile()
+        && next.snapshot().stat().permissions().equals(permissions)
+        && !hasInheritableAccess(PathKeys.getParent(diskPath))) {
+      return;
     }
     // A conflict copy is no more accessible than the file that it belongs to.
     String modelPath =
@@ -45,8 +59,7 @@ public final class InstallAccess {
    * Durably applies a change of permissions to a directory that was created or got another version,
    * and returns the snapshot to index. That reflects the umask, which is no edit.
    */
-  public static Snapshot updateDirectory(
-      FileSystem fileSystem, String diskPath, @Nullable LocalFile previous, LocalFile next)
+  public Snapshot updateDirectory(String diskPath, @Nullable LocalFile previous, LocalFile next)
       throws IOException {
     FileStat stat = fileSystem.statPath(diskPath);
     if (stat == null || stat.type() != FileStat.Type.DIRECTORY) {
@@ -60,6 +73,15 @@ public final class InstallAccess {
       stat = fileSystem.statPath(diskPath);
     }
     return stat == null ? next.snapshot() : Snapshot.ofDirectory(stat.permissions());
+  }
+
+  private boolean hasInheritableAccess(String directory) throws IOException {
+    Boolean hasAccess = inheritanceByDirectory.get(directory);
+    if (hasAccess == null) {
+      hasAccess = fileSystem.hasInheritableAccess(directory);
+      inheritanceByDirectory.put(directory, hasAccess);
+    }
+    return hasAccess;
   }
 
   private static Permissions getShownPermissions(@Nullable LocalFile local) {

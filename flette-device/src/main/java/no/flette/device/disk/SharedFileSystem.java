@@ -129,6 +129,11 @@ public final class SharedFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean hasInheritableAccess(String directory) throws IOException {
+    return delegate.hasInheritableAccess(directory);
+  }
+
+  @Override
   public void makePrivate(String directory) throws IOException {
     delegate.makePrivate(directory);
   }

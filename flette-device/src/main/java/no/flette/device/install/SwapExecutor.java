@@ -68,12 +68,14 @@ public final class SwapExecutor {
   private final FileSystem fileSystem;
   private final PathFilter filter;
   private final OpenDocuments openDocuments;
+  private final InstallAccess access;
   private final Set<String> directoriesToSync = new LinkedHashSet<>();
 
   public SwapExecutor(WorkingCopy workingCopy, PathFilter filter, LockNames lockNames) {
     this.filter = filter;
     this.workingCopy = workingCopy;
     this.fileSystem = workingCopy.fileSystem();
+    this.access = new InstallAccess(fileSystem);
     this.openDocuments = new OpenDocuments(fileSystem, filter, lockNames);
   }
 
@@ -187,8 +189,7 @@ public final class SwapExecutor {
     LocalFile previous = intent.previous();
     LocalFile next = intent.next();
     if (next != null && next.version() != null) {
-      InstallAccess.prepareStaged(
-          fileSystem, intent.stagedPath(), intent.diskPath(), previous, next);
+      access.prepareStaged(intent.stagedPath(), intent.diskPath(), previous, next);
     }
     if (next != null && next.isDirectory() && next.version() == null) {
       fileSystem.createDirectory(intent.diskPath());
@@ -308,7 +309,7 @@ public final class SwapExecutor {
   private @Nullable Snapshot updateDirectory(Intent intent) throws IOException {
     LocalFile next = intent.next();
     if (next != null && next.isDirectory()) {
-      return InstallAccess.updateDirectory(fileSystem, intent.diskPath(), intent.previous(), next);
+      return access.updateDirectory(intent.diskPath(), intent.previous(), next);
     }
     return next == null ? null : next.snapshot();
   }

@@ -89,6 +89,14 @@ public interface FileSystem {
   void inheritAccess(String source, String target, Permissions permissions) throws IOException;
 
   /**
+   * Returns false only if a file created in {@code directory} gets the same access rights as one
+   * created in a {@linkplain #makePrivate private} directory.
+   */
+  default boolean hasInheritableAccess(String directory) throws IOException {
+    return true;
+  }
+
+  /**
    * Closes a directory to other users, and stops it from passing access rights on to new entries,
    * as far as the file system can.
    */

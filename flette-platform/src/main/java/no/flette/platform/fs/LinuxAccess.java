@@ -58,6 +58,11 @@ final class LinuxAccess {
     }
   }
 
+  static boolean hasInheritableAccess(Descriptor directory) throws IOException {
+    return (directory.getStat().mode() & PosixModes.SET_GROUP_ID) != 0
+        || readAcl(directory.path(), DEFAULT_ACL) != null;
+  }
+
   /** Ignores failures: FAT and CIFS have no modes, and only its owner may change a directory. */
   static void makePrivate(Descriptor directory) throws IOException {
     Syscall.FCHMOD.invoke(directory.number(), 0700);

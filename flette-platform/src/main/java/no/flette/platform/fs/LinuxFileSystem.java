@@ -156,6 +156,13 @@ final class LinuxFileSystem implements FileSystem {
   }
 
   @Override
+  public boolean hasInheritableAccess(String directory) throws IOException {
+    try (Descriptor entry = root.openIfPresent(directory, Descriptor.LOOKUP_FLAGS)) {
+      return entry == null || LinuxAccess.hasInheritableAccess(entry);
+    }
+  }
+
+  @Override
   public void makePrivate(String directory) throws IOException {
     try (Descriptor entry = root.openPath(directory, Descriptor.LIST_FLAGS)) {
       LinuxAccess.makePrivate(entry);

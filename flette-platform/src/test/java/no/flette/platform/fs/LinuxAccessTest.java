@@ -45,6 +45,16 @@ class LinuxAccessTest {
   }
 
   @Test
+  void defaultAclOrSetgidBitIsInheritable() throws IOException {
+    fileSystem.createDirectory("plain");
+    assertThat(fileSystem.hasInheritableAccess("plain")).isFalse();
+    setGroupAndMode("plain", 02755);
+    assertThat(fileSystem.hasInheritableAccess("plain")).isTrue();
+    setGroupAndMode("team", 0775);
+    assertThat(fileSystem.hasInheritableAccess("team")).isTrue();
+  }
+
+  @Test
   void ownerOnlyFileIsNotOpenedByADefaultAcl() throws IOException {
     fileSystem.inheritAccess("staged", "team/new", Permissions.of(Permissions.OWNER_ONLY));
     assertThat(Files.getAttribute(root.resolve("staged"), "unix:mode")).isEqualTo(0100600);
