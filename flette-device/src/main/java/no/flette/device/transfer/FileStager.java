@@ -187,7 +187,7 @@ public final class FileStager {
     }
     return Futures.awaitAll(handled)
         .thenCompose(_ ->
-            runOnWorker(priority.getLane(), listPending(slots, _ -> true), this::writeDownload));
+            Workers.runAction(scheduler, priority.getLane(), () -> writeDownloads(listPending(slots, _ -> true))));
   }
 
   private CompletableFuture<Void> downloadLargeFile(Priority priority, Slot slot) {
@@ -209,10 +209,10 @@ public final class FileStager {
     if (slots.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    return Workers.runAction(
-        scheduler,
-        lane,
-        () -> {
+    return Workers.runAction(scheduler, lane, () -> runStep(slots, step));
+  }
+
+  private void runStep(List<Slot> slots, Step step) {
           for (Slot slot : slots) {
             try {
               step.run(slot);
@@ -222,7 +222,6 @@ public final class FileStager {
               workingCopy.discardFiles(List.of(slot.path));
             }
           }
-        });
   }
 
   private void stageLocally(Slot slot) throws IOException {
@@ -255,6 +254,16 @@ public final class FileStager {
       throw e;
     } catch (IOException _) {
       return false;
+    }
+  }
+
+  /** Claims space once for all of {@code slots} or, if they do not fit together, for each. */
+  private void writeDownloads(List<Slot> slots) {
+    long byteCount = slots.stream().mapToLong(slot -> slot.request.getSize()).sum();
+    try (var _ = reserve.claimSpace("", byteCount)) {
+      runStep(slots, slot -> writeFile(slot, Objects.requireNonNull(slot.bytes)));
+    } catch (IOException _) {
+      runStep(slots, this::writeDownload);
     }
   }
 
