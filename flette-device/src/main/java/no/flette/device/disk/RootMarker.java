@@ -99,6 +99,13 @@ public final class RootMarker {
     }
   }
 
+  /** A cheaper {@link #verifyMarker} that finds a missing or replaced root, but not every restore. */
+  public void verifyIdentity() throws IOException {
+    if (!identity.equals(readIdentity(fileSystem, folderId, identity))) {
+      verifyExclusively();
+    }
+  }
+
   /** Gives the marker {@code newName}, unless it already has that or a later name. */
   public synchronized void renameMarker(String newName) throws IOException {
     if (name.compareTo(newName) < 0) {

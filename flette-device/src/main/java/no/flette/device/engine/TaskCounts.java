@@ -29,7 +29,12 @@ final class TaskCounts {
     /** Tasks that are blocked or wait for the servers. */
     FAILED,
     /** Tasks that are about to change their row. */
-    ROW_CHANGES
+    ROW_CHANGES;
+
+    @SuppressWarnings("EnumOrdinal") // Never stored.
+    int getIndex() {
+      return ordinal();
+    }
   }
 
   /** One task's generations, and its groups as a bit set. */
@@ -37,7 +42,7 @@ final class TaskCounts {
     static final Share NONE = new Share(Generations.NONE, Generations.NONE, Generations.NONE, 0);
 
     boolean isIn(Group group) {
-      return (groups >> GROUPS.indexOf(group) & 1) != 0;
+      return (groups >> group.getIndex() & 1) != 0;
     }
   }
 
@@ -57,7 +62,7 @@ final class TaskCounts {
   }
 
   int getCount(Group group) {
-    return counts[GROUPS.indexOf(group)];
+    return counts[group.getIndex()];
   }
 
   SharedBudget.Account getChanges() {

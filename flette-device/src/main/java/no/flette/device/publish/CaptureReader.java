@@ -156,7 +156,8 @@ public final class CaptureReader {
         directory = PathKeys.getParent(directory)) {
       ancestor = fileSystem.statPath(directory);
     }
-    workingCopy.verifyRoot();
+    // The root may be back by the end of the batch. The signs of a restore remain until then.
+    workingCopy.marker().verifyIdentity();
     return ancestor != null && ancestor.type() == FileStat.Type.DIRECTORY && ancestor.isMountPoint()
         ? new DiskState.Unreadable("the path is hidden by a mount point", false)
         : new DiskState.Absent();

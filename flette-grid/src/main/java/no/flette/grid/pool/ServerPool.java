@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.rpc.ServerLink;
 import no.flette.grid.trust.MembershipStore;
@@ -157,15 +158,18 @@ public final class ServerPool {
 
   /** Returns the numbers of the reachable servers that accept new shares. */
   public List<Integer> listWritableNumbers() {
+    return streamWritableNumbers().toList();
+  }
+
+  private Stream<Integer> streamWritableNumbers() {
     return store.getMembership().listServers().stream()
         .filter(info -> !info.isDraining())
         .map(ServerInfo::number)
-        .filter(number -> servers.containsKey(number) && getServer(number).isReachable())
-        .toList();
+        .filter(number -> servers.containsKey(number) && getServer(number).isReachable());
   }
 
   public Optional<String> findQuorumProblem() {
-    int writableCount = listWritableNumbers().size();
+    long writableCount = streamWritableNumbers().limit(HOLDER_COUNT).count();
     if (writableCount >= HOLDER_COUNT) {
       return Optional.empty();
     }
