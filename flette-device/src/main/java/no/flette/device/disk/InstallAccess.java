@@ -2,8 +2,8 @@ package no.flette.device.disk;
 
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.device.index.LocalFile;
@@ -26,10 +26,7 @@ public final class InstallAccess {
 
   /** Prepares the staged entry that is about to take the place of {@code previous}. */
   public void prepareStaged(
-      String stagedPath,
-      String diskPath,
-      @Nullable LocalFile previous,
-      LocalFile next)
+      String stagedPath, String diskPath, @Nullable LocalFile previous, LocalFile next)
       throws IOException {
     if (DisplacedName.parseSuffix(stagedPath) != null) {
       // A local file that follows a rename keeps its own access rights.

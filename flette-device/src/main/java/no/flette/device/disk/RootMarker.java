@@ -99,7 +99,9 @@ public final class RootMarker {
     }
   }
 
-  /** A cheaper {@link #verifyMarker} that finds a missing or replaced root, but not every restore. */
+  /**
+   * A cheaper {@link #verifyMarker} that finds a missing or replaced root, but not every restore.
+   */
   public void verifyIdentity() throws IOException {
     if (!identity.equals(readIdentity(fileSystem, folderId, identity))) {
       verifyExclusively();

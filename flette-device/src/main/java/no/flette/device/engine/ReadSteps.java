@@ -77,7 +77,8 @@ final class ReadSteps {
     LocalChange change = task.getChange();
     Entry entry = index.getEntry(task.path);
     PublishFacts facts = new PublishView(state, task, entry);
-    SpooledFile spooled = facts.hasSpooledSave() && facts.canWrite() ? state.spool().findOldest(task.path) : null;
+    SpooledFile spooled =
+        facts.hasSpooledSave() && facts.canWrite() ? state.spool().findOldest(task.path) : null;
     change.ignoresWriters =
         spooled == null
             && change.unsettledSinceNanos != null

@@ -12,6 +12,7 @@ import no.flette.device.install.SwapExecutor;
 import no.flette.device.reconcile.InstallFacts;
 import no.flette.device.reconcile.Outcome;
 import no.flette.device.work.FolderContext;
+import no.flette.device.work.SaveTrace;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ final class SwapRecorder {
     Outcome outcome = result.outcome();
     if (outcome.kind() != Outcome.Kind.UNKNOWN) {
       state.loadedDocuments().endSwap(intent, outcome.kind() == Outcome.Kind.APPLIED);
+      SaveTrace.INSTALLED.recordStage(context, task.path);
       updateIndex(task, intent, result);
       handleDisplaced(task, intent.previous(), result.displaced(), garbage);
       requestScans(task, intent, result);

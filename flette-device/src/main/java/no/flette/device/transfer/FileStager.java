@@ -187,7 +187,10 @@ public final class FileStager {
     }
     return Futures.awaitAll(handled)
         .thenCompose(_ ->
-            Workers.runAction(scheduler, priority.getLane(), () -> writeDownloads(listPending(slots, _ -> true))));
+            Workers.runAction(
+                scheduler,
+                priority.getLane(),
+                () -> writeDownloads(listPending(slots, _ -> true))));
   }
 
   private CompletableFuture<Void> downloadLargeFile(Priority priority, Slot slot) {
@@ -213,15 +216,15 @@ public final class FileStager {
   }
 
   private void runStep(List<Slot> slots, Step step) {
-          for (Slot slot : slots) {
-            try {
-              step.run(slot);
-            } catch (IOException e) {
-              slot.result =
-                  new Failed(e instanceof NoSpaceException ? Cause.NO_SPACE : Cause.FILE_SYSTEM, e);
-              workingCopy.discardFiles(List.of(slot.path));
-            }
-          }
+    for (Slot slot : slots) {
+      try {
+        step.run(slot);
+      } catch (IOException e) {
+        slot.result =
+            new Failed(e instanceof NoSpaceException ? Cause.NO_SPACE : Cause.FILE_SYSTEM, e);
+        workingCopy.discardFiles(List.of(slot.path));
+      }
+    }
   }
 
   private void stageLocally(Slot slot) throws IOException {
