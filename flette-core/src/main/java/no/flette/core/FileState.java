@@ -14,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param versions content versions and attributes, in dot order; not empty
  */
 public record FileState(FileId id, List<Version> versions) {
+  /**
+   * The dot of a location that this device has yet to publish. It exists only in the index, and its
+   * rename count is the maximum, so the file is shown where the user has put it.
+   */
+  public static final Dot UNPUBLISHED_DOT = new Dot(0, 1L << 61);
+
   private static final Comparator<Version> RANK_ORDER =
       Comparator.comparingLong(Version::rank).thenComparing(Version::dot);
 
@@ -86,6 +92,20 @@ public record FileState(FileId id, List<Version> versions) {
   /** Returns the location that decides the path, if the file has one. */
   public @Nullable Version findLocation() {
     return listLocations().stream().max(LOCATION_ORDER).orElse(null);
+  }
+
+  public @Nullable Version findUnpublishedLocation() {
+    return versions.stream()
+        .filter(version -> version.dot().equals(UNPUBLISHED_DOT))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the file as other devices see it; null if nothing of it is published. */
+  public @Nullable FileState findPublishedState() {
+    List<Version> published =
+        versions.stream().filter(version -> !version.dot().equals(UNPUBLISHED_DOT)).toList();
+    return published.isEmpty() ? null : new FileState(id, published);
   }
 
   public List<Version> listLocations() {

@@ -35,8 +35,10 @@ public sealed interface Item {
    * @param renameCount the number of moves of this file with depth 0, including this one
    * @param depth the number of levels between the file and the directory that it moved with; 0 if
    *     the file itself was renamed
+   * @param shownDots the content versions that a user has moved; empty in a follow-up
    */
-  record Location(String sourcePath, int renameCount, int depth) implements Attribute {}
+  record Location(String sourcePath, int renameCount, int depth, DotSet shownDots)
+      implements Attribute {}
 
   /** A new modification time of the content version {@code versionDot}. */
   record ModifiedTime(Dot versionDot, long modifiedNanos) implements Attribute {}

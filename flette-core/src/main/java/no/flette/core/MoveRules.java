@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The decisions about moves that involve more than one file. */
 public final class MoveRules {
-  /** A move to {@code targetPath} with the directory {@code depth} levels above. */
-  public record FollowUp(String targetPath, int depth) {}
-
   private MoveRules() {}
 
   /**
@@ -26,13 +23,33 @@ public final class MoveRules {
         || (target.length() > source.length() && target.startsWith(stem + "."));
   }
 
+  /** Returns the unpublished location of {@code id} after a move, combined with any earlier one. */
+  public static Version createUnpublishedLocation(
+      FolderState folder, FileId id, FileMove move, String deviceName, long wallMillis) {
+    FileState file = folder.findFile(id);
+    Version earlier = file == null ? null : file.findUnpublishedLocation();
+    FileMove combined =
+        file == null || earlier == null
+            ? move
+            : FileMove.ofLocation(file, earlier).appendMove(move);
+    return new Version(
+        FileState.UNPUBLISHED_DOT,
+        deviceName,
+        wallMillis,
+        Causality.raiseRank(wallMillis, file == null ? List.of() : file.versions()),
+        combined.toLocation(Integer.MAX_VALUE),
+        ServerSet.EMPTY,
+        new Lineage(id.creationDot(), move.targetPath()),
+        null);
+  }
+
   /**
    * Returns the move of an entry that a renamed directory has left behind at {@code path}, if any.
    * The directory and all its ancestors must be live, or two crossed moves would never terminate.
    *
    * @param findVacatingDirectory returns the last directory that moved away from a path
    */
-  public static @Nullable FollowUp planFollowUp(
+  public static @Nullable FileMove planFollowUp(
       FolderState folder, String path, Function<String, @Nullable FileId> findVacatingDirectory) {
     String parent = PathKeys.getParent(path);
     for (int depth = 1; !hasDirectory(folder, parent); depth++) {
@@ -43,7 +60,7 @@ public final class MoveRules {
         String targetPath = PathKeys.replacePrefix(path, parent, target);
         return PathKeys.findAncestor(target, ancestor -> !hasDirectory(folder, ancestor)) == null
                 && PathKeys.findProblem(targetPath).isEmpty()
-            ? new FollowUp(targetPath, depth)
+            ? new FileMove(path, targetPath, depth, DotSet.EMPTY)
             : null;
       }
       parent = PathKeys.getParent(parent);
@@ -53,24 +70,28 @@ public final class MoveRules {
 
   /**
    * Returns whether the local delete of {@code file} at {@code path} loses to a merged move (P4):
-   * the delete includes the entry that was renamed, and not only a file inside it.
+   * both concern the versions {@code base}, and the delete includes the entry that was renamed, and
+   * not only a file inside it.
    *
    * @param isDeleted whether {@code path} or one of its ancestors is absent from the working copy
    */
   public static boolean survivesLocalDelete(
-      FileState file, String path, Predicate<String> isDeleted) {
+      FileState file, String path, DotSet base, Predicate<String> isDeleted) {
     return !file.isOrphan()
         && file.listUnappliedLocations(path).stream()
+            .filter(location -> !FileState.getMove(location).shownDots().intersect(base).isEmpty())
             .map(location -> PathKeys.getAncestor(path, FileState.getMove(location).depth()))
             .anyMatch(root -> !root.isEmpty() && isDeleted.test(root));
   }
 
   /**
-   * Returns whether {@code deviceName} must publish the content of {@code file} again, because a
-   * merged delete loses to that device's move. This is {@link #survivesLocalDelete} for a deleter
-   * that had not merged the move. It relies on a directory's delete preceding its children's.
+   * Returns whether {@code deviceName} must publish its version {@code shown} of {@code file}
+   * again, because a merged delete loses to that device's move. This is {@link
+   * #survivesLocalDelete} for a deleter that had not merged the move. It relies on a directory's
+   * delete preceding its children's.
    */
-  public static boolean needsRepublishing(FolderState folder, FileState file, String deviceName) {
+  public static boolean needsRepublishing(
+      FolderState folder, FileState file, Version shown, String deviceName) {
     if (!file.isOrphan()
         || folder.listFiles(file.getPath()).stream()
             .anyMatch(
@@ -79,6 +100,10 @@ public final class MoveRules {
       return false;
     }
     return listOwnLocations(file, deviceName).stream()
+        .filter(location ->
+            FileState.getMove(location).shownDots().containsDot(shown.dot())
+                || (shown.author().equals(deviceName)
+                    && file.getWrittenPath(shown).equals(file.getPath())))
         .map(location -> PathKeys.getAncestor(file.getPath(), FileState.getMove(location).depth()))
         .filter(root -> !root.isEmpty())
         .flatMap(root -> folder.listFiles(root).stream())

@@ -96,18 +96,19 @@ public final class RecordSealer {
   }
 
   /**
-   * Returns the record that moves {@code id} to {@code targetPath}. Returns nothing if the file
-   * only moved with a directory, and a merged move has already taken it from {@code sourcePath}.
-   *
-   * @param depth as in {@link Item.Location}
+   * Returns the record that moves {@code id}. Returns nothing if the file only moved with a
+   * directory, and a merged move of a part of that directory has taken it away.
    */
-  public Optional<LogRecord> sealMove(
-      FileId id, String sourcePath, String targetPath, int depth, long wallMillis) {
-    FileState file = folder.findFile(id);
-    Version location = file == null ? null : file.findLocation();
-    if (file != null && location != null && depth > 0 && !file.getPath().equals(sourcePath)) {
+  public Optional<LogRecord> sealMove(FileId id, FileMove move, long wallMillis) {
+    int depth = move.depth();
+    FileState file =
+        Optional.ofNullable(folder.findFile(id)).map(FileState::findPublishedState).orElse(null);
+    if (file != null
+        && file.listUnappliedLocations(move.sourcePath()).stream()
+            .anyMatch(other -> FileState.getMove(other).depth() < depth)) {
       return Optional.empty();
     }
+    Version location = file == null ? null : file.findLocation();
     int renameCount = location == null ? 0 : FileState.getMove(location).renameCount();
     if (depth == 0 && renameCount < Integer.MAX_VALUE) {
       renameCount++;
@@ -115,10 +116,31 @@ public final class RecordSealer {
     // A location of a smaller depth stays, because it protects the file from more deletes.
     DotSet replaced =
         selectDots(
-            file, version -> version.item() instanceof Item.Location move && move.depth() >= depth);
-    Item move = new Item.Location(sourcePath, renameCount, depth);
+            file,
+            version -> version.item() instanceof Item.Location other && other.depth() >= depth);
+
     return Optional.of(
-        createRecord(id.homePath(), id.creationDot(), targetPath, move, replaced, wallMillis));
+        createRecord(
+            id.homePath(),
+            id.creationDot(),
+            move.targetPath(),
+            move.toLocation(renameCount),
+            replaced,
+            wallMillis));
+  }
+
+  /** Returns the record of the unpublished location of {@code file}, unless it is unnecessary. */
+  public Optional<LogRecord> sealUnpublishedMove(FileState file) {
+    Version location = Objects.requireNonNull(file.findUnpublishedLocation());
+    FileMove move = FileMove.ofLocation(file, location);
+    FileState published = file.findPublishedState();
+    Version merged = published == null ? null : published.findLocation();
+    boolean isInPlace =
+        published != null
+            && published.getPath().equals(file.getPath())
+            && ((merged != null && !merged.author().equals(location.author()))
+                || move.sourcePath().equals(file.getPath()));
+    return isInPlace ? Optional.empty() : sealMove(file.id(), move, location.timeMillis());
   }
 
   /** Returns the record that deletes the attributes of {@code orphan}. */
@@ -148,7 +170,7 @@ public final class RecordSealer {
       return ids;
     }
     List<FileState> candidates = new ArrayList<>(folder.listFiles(path));
-    candidates.addAll(FileState.listFiles(path, folder.getHomeState(path).live()));
+    candidates.addAll(folder.listHomeFiles(path));
     FileState shownFile = shown == null ? null : folder.findFile(shown.getFileId(path));
     if (shownFile != null) {
       candidates.addAll(folder.listFiles(shownFile.getPath()));
@@ -193,8 +215,7 @@ public final class RecordSealer {
    */
   private String chooseHomePath(String path) {
     String homePath = path;
-    while (FileState.listFiles(homePath, folder.getHomeState(homePath).live()).stream()
-        .anyMatch(file -> !file.getPath().equals(path))) {
+    while (folder.listHomeFiles(homePath).stream().anyMatch(file -> !file.getPath().equals(path))) {
       Hash hash =
           Hash.computeHash(
               (homePath + '/' + knowledge.countDots()).getBytes(StandardCharsets.UTF_8));
@@ -219,7 +240,8 @@ public final class RecordSealer {
     for (FileState file : folder.listFiles(writtenPath)) {
       rank = Causality.raiseRank(rank, file.versions());
 
-      colocated = colocated.computeUnion(file.getDots().computeDifference(replaced));
+      colocated =
+          colocated.computeUnion(selectDots(file, version -> !replaced.containsDot(version.dot())));
     }
     boolean isAttribute = item instanceof Item.Attribute;
     return new LogRecord(
@@ -237,6 +259,11 @@ public final class RecordSealer {
   private static DotSet selectDots(@Nullable FileState file, Predicate<Version> isSelected) {
     return file == null
         ? DotSet.EMPTY
-        : DotSet.ofDots(file.versions().stream().filter(isSelected).map(Version::dot).toList());
+        : DotSet.ofDots(
+            file.versions().stream()
+                .filter(isSelected)
+                .map(Version::dot)
+                .filter(dot -> !dot.equals(FileState.UNPUBLISHED_DOT))
+                .toList());
   }
 }

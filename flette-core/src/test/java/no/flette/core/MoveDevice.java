@@ -142,7 +142,10 @@ final class MoveDevice implements FolderState {
         FileState file = findFile(version.getFileId(path));
         if (file == null
             || !MoveRules.survivesLocalDelete(
-                file, path, ancestor -> PathKeys.isWithin(ancestor, root))) {
+                file,
+                path,
+                DotSet.of(version.dot()),
+                ancestor -> PathKeys.isWithin(ancestor, root))) {
           publishRecords(
               new RecordSealer(this).sealEdit(path, null, DotSet.of(version.dot()), version, 0));
         }
@@ -168,7 +171,7 @@ final class MoveDevice implements FolderState {
           .limit(mutation == Mutation.MOVE_MAIN_ONLY ? 1 : versions.size())
           .map(version -> version.getFileId(path))
           .distinct()
-          .forEach(id -> publishMove(id, path, targetPath, depth));
+          .forEach(id -> publishMove(id, new FileMove(path, targetPath, depth, getDots(versions))));
       workingCopy.put(
           targetPath,
           versions.stream().map(version -> version.changePath(path, targetPath)).toList());
@@ -186,7 +189,7 @@ final class MoveDevice implements FolderState {
       FileState file = findFile(main.getFileId(path));
       if (file != null
           && mutation != Mutation.NO_REPUBLISHING
-          && MoveRules.needsRepublishing(this, file, name)) {
+          && MoveRules.needsRepublishing(this, file, main, name)) {
         if (hasPendingDots(file)) {
           return;
         }
@@ -214,14 +217,14 @@ final class MoveDevice implements FolderState {
   private boolean publishFollowUp() {
     recordDirectories();
     for (String path : getFilesByPath().keySet()) {
-      MoveRules.FollowUp move = MoveRules.planFollowUp(this, path, vacatingDirectories::get);
+      FileMove move = MoveRules.planFollowUp(this, path, vacatingDirectories::get);
       if (move == null || mutation == Mutation.NO_FOLLOW_UP) {
         continue;
       }
       for (FileState file : listFiles(path)) {
         boolean hasGap = hasPendingDots(file) || departedByPath.containsKey(path);
         if (!file.isOrphan() && (!hasGap || mutation == Mutation.NO_GAP_CHECK)) {
-          publishMove(file.id(), path, move.targetPath(), move.depth());
+          publishMove(file.id(), move);
           return true;
         }
       }
@@ -242,13 +245,8 @@ final class MoveDevice implements FolderState {
     }
   }
 
-  private boolean hasPendingDots(FileState file) {
-    return !knowledge.containsAll(getHomeState(file.id().homePath()).pending());
-  }
-
-  private void publishMove(FileId id, String sourcePath, String targetPath, int depth) {
-    publishRecords(
-        new RecordSealer(this).sealMove(id, sourcePath, targetPath, depth, 0).stream().toList());
+  private void publishMove(FileId id, FileMove move) {
+    publishRecords(new RecordSealer(this).sealMove(id, move, 0).stream().toList());
   }
 
   /** Returns the version of the first record, as the empty path would show it. */

@@ -13,7 +13,7 @@ import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.filter.FilterLoader;
 import no.flette.device.filter.LocklessTypes;
-import no.flette.device.filter.Selection;
+import no.flette.device.filter.SelectionSetting;
 import no.flette.device.history.FolderHistory;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.history.MassDeletes;
@@ -52,7 +52,7 @@ final class Folder implements Closeable {
   private final Shared shared;
   private final FolderAccess access;
   private final FileSystem root;
-  private final Selection selection;
+  private final SelectionSetting selection;
   private final MassDeletes massDeletes;
   private final Supplier<Optional<String>> findWriteProblem;
   private final WriteAccess writeAccess;
@@ -66,7 +66,7 @@ final class Folder implements Closeable {
       Shared shared,
       FolderAccess access,
       FileSystem root,
-      Selection selection,
+      SelectionSetting selection,
       MassDeletes massDeletes,
       Supplier<Optional<String>> findWriteProblem,
       WriteAccess writeAccess,

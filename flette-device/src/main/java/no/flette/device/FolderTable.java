@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import no.flette.device.filter.Selection;
+import no.flette.device.filter.SelectionSetting;
 import no.flette.device.history.DeleteLog;
 import no.flette.device.history.MassDeletes;
 import no.flette.device.index.DamagedStores;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** A device's folders. One that is not shared with the device opens when a grant arrives. */
 final class FolderTable {
   private record PendingFolder(
-      FileSystem root, Selection selection, CompletableFuture<Folder> opened) {}
+      FileSystem root, SelectionSetting selection, CompletableFuture<Folder> opened) {}
 
   private final Folder.Shared shared;
   private final Identity identity;
@@ -79,7 +79,7 @@ final class FolderTable {
     return folder;
   }
 
-  void addFolder(String name, FileSystem root, Selection selection) throws IOException {
+  void addFolder(String name, FileSystem root, SelectionSetting selection) throws IOException {
     if (openFolders.containsKey(name) || pendingFolders.containsKey(name)) {
       throw new IOException("this device already has folder '" + name + "'");
     }

@@ -59,7 +59,9 @@ final class LogReceiver implements FolderLog.Listener {
         committed, path -> engine.requestInstall(path, isUrgent ? Lane.INTERACTIVE : Lane.BULK));
     context.filterLoader().refreshRules();
     engine.linkRenames(segment);
-    segment.records().forEach(record -> SaveTrace.MERGED.recordStage(context, record.path()));
+    segment
+        .records()
+        .forEach(record -> SaveTrace.MERGED.recordStage(context, record.getWrittenPath()));
   }
 
   @Override

@@ -15,6 +15,7 @@ final class Inode {
   record Location(Inode directory, String key, String name) {}
 
   final long number;
+  final long birthNanos;
   final FileStat.Type type;
   final FileData data = new FileData();
   final Map<String, Inode> children = new TreeMap<>();
@@ -36,6 +37,7 @@ final class Inode {
 
   Inode(long number, FileStat.Type type, long nowNanos) {
     this.number = number;
+    this.birthNanos = nowNanos;
     this.type = type;
     updateTimestamps(nowNanos);
     syncInode();

@@ -42,6 +42,12 @@ final class ProcessFileSystem implements FileSystem {
   }
 
   @Override
+  public long readBirthNanos(String path) throws IOException {
+    runHook(Operation.STAT, path);
+    return disk.readBirthNanos(path);
+  }
+
+  @Override
   public List<DirectoryEntry> listDirectory(String path) throws IOException {
     runHook(Operation.LIST, path);
     return disk.listDirectory(path);

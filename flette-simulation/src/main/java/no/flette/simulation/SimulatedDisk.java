@@ -70,6 +70,12 @@ public final class SimulatedDisk implements FileSystem {
   }
 
   @Override
+  public long readBirthNanos(String path) throws IOException {
+    Inode inode = tree.findInode(path, true);
+    return inode == null ? 0 : inode.birthNanos;
+  }
+
+  @Override
   public List<DirectoryEntry> listDirectory(String path) throws IOException {
     return tree.requireInode(path, FileStat.Type.DIRECTORY).children.values().stream()
         .map(child -> new DirectoryEntry(child.getName(), tree.getStat(child)))

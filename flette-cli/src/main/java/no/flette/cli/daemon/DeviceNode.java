@@ -76,8 +76,7 @@ public record DeviceNode(
         .limitBandwidth(
             new BandwidthLimit(settings.uploadBytesPerSecond()),
             new BandwidthLimit(settings.downloadBytesPerSecond()));
-    DeviceConfig config =
-        new DeviceConfig(settings.selectionsByFolderName(), settings.locklessTypes());
+    DeviceConfig config = settings.toDeviceConfig(home);
     Device device =
         Device.startDevice(
             context.environment(),

@@ -13,7 +13,6 @@ import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.Home;
 import no.flette.cli.setup.SelectionEditor;
 import no.flette.device.Device;
-import no.flette.device.DeviceConfig;
 import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.FileSystems;
 
@@ -58,10 +57,7 @@ final class SettingsReloader implements LocalApiServer.Handler {
       if (folderNames.add(folder.getKey())) {
         FileSystem root = FileSystems.openRoot(folder.getValue());
         loop.runOperation(() -> {
-          device.addFolder(
-              folder.getKey(),
-              root,
-              new DeviceConfig(settings.selectionsByFolderName(), settings.locklessTypes()));
+          device.addFolder(folder.getKey(), root, settings.toDeviceConfig(home));
           return root;
         });
         applied = settings.retainFolders(folderNames);

@@ -6,10 +6,12 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
+import no.flette.device.DeviceConfig;
 import no.flette.device.filter.LocklessTypes;
 import no.flette.device.filter.Selection;
 import no.flette.grid.trust.Names;
@@ -105,6 +107,20 @@ public record DeviceSettings(
     }
     values.values().removeIf(String::isEmpty);
     replaceValues(home, name, values);
+  }
+
+  /** Returns the settings for a device that stores changed selections in {@code home}. */
+  public DeviceConfig toDeviceConfig(Home home) {
+    return new DeviceConfig(
+        selectionsByFolderName,
+        locklessTypes,
+        (name, selection) ->
+            writeFolder(
+                home,
+                name,
+                Objects.requireNonNull(rootsByFolderName.get(name)),
+                selection.getIncludedPaths(),
+                selection.getExcludedPaths()));
   }
 
   /** Removes the keys of a folder from the configuration file. */

@@ -112,4 +112,15 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, RootMarker marker)
   public static long getChangeNanos(FileStat stat) {
     return stat.changeNanos() != 0 ? stat.changeNanos() : stat.modifiedNanos();
   }
+
+  /**
+   * Returns the snapshot of the file that was {@code before} until its rename to {@code diskPath}.
+   */
+  public Snapshot observeRenamedFile(String diskPath, Snapshot before) throws IOException {
+    FileStat stat = fileSystem.statPath(diskPath);
+    // Any later write sets the mtime to the present, so only a recent mtime can hide one.
+    return stat == null || !before.isSameFile(stat)
+        ? before.markRacy()
+        : new Snapshot(stat, before.hash(), isRecent(stat.modifiedNanos(), getTimestampTick(stat)));
+  }
 }

@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import java.util.Objects;
 import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
@@ -28,6 +29,9 @@ record EngineState(
     Spool spool,
     Outbox outbox,
     RenamePairs renamePairs,
+    RenameCandidates renameCandidates,
+    Suspensions suspensions,
+    CatchUp catchUp,
     LocalMoves moves,
     DeleteBurst deleteBurst,
     RestoreBurst restoreBurst,
@@ -40,13 +44,16 @@ record EngineState(
     String versionPath =
         file == null || file.copy() == null ? entry.path() : file.copy().ownerPath();
     return LocalState.of(
-        file, rebuild.scope().getPhase(entry.path()), outbox.containsPath(versionPath));
+        file,
+        rebuild.scope().getPhase(entry.path()),
+        outbox.containsPath(versionPath) || entry.hasUnpublishedMove());
   }
 
   /** Ends the task's local change, once the index describes what was read. */
   void endChange(PathTask task) {
     renamePairs.splitPair(task);
     long generation = task.getChange().generation;
+    renameCandidates.removePath(task.path);
     task.change = null;
     if (spool.findOldest(task.path) != null) {
       table
@@ -96,5 +103,13 @@ record EngineState(
     spool.addDisplaced(path, privatePath, snapshot, base);
     // The save may be older than a wait that is in progress.
     table.requestRead(path, Lane.INTERACTIVE, Generations.OLDEST);
+  }
+
+  /** Makes the unchanged file at {@code path} the successor of its own base. */
+  void republishFile(String path, Lane lane, long generation) {
+    LocalFile file = Objects.requireNonNull(context.index().getEntry(path).local());
+    table.setRow(
+        table.requestRead(path, lane, Math.min(generation, context.getGeneration())),
+        file.markUnpublished(file.base()));
   }
 }

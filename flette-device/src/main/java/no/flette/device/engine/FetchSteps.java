@@ -130,6 +130,10 @@ final class FetchSteps {
     String ownerPath = Objects.requireNonNullElse(task.install.ownerPath, task.path);
     List<String> paths = new ArrayList<>(index.getEntry(ownerPath).copyPaths());
     paths.addFirst(ownerPath);
+    for (String movedPath : index.getEntry(ownerPath).placement().sourcePaths()) {
+      paths.add(movedPath);
+      paths.addAll(index.getEntry(movedPath).copyPaths());
+    }
     if (task.install.incomingMove != null) {
       paths.add(task.install.incomingMove.sourcePath);
     }

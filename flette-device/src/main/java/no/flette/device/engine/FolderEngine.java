@@ -35,6 +35,8 @@ public final class FolderEngine {
   private final StepRunner runner;
   private final EngineState state;
   private final PathTable table;
+  private final RenameDetector renames;
+  private final FollowUps followUps;
 
   public FolderEngine(
       FolderContext context,
@@ -47,12 +49,18 @@ public final class FolderEngine {
     this.runner = new StepRunner(context, scans, rebuild, uploadSlots, downloadSlots);
     this.state = runner.getState();
     this.table = state.table();
+    this.renames = new RenameDetector(state, new RowMover(state, runner.getMovePublisher()));
+    this.followUps = new FollowUps(context, runner.getMovePublisher());
   }
 
   /** Resumes the intents, commits, spooled saves and installs of earlier runs. */
   public void resumeWork() {
     runner.recoverIntents();
     state.outbox().resendCommits();
+    renames.resumeMoves();
+    runner.getMovePublisher().resumePublishing(Generations.OLDEST);
+    index.setKnowledgeObserver(followUps::requestCheck);
+    followUps.requestCheck();
     state
         .spool()
         .listPaths()
@@ -121,6 +129,7 @@ public final class FolderEngine {
           nowNanos);
     }
     state.renamePairs().observeScan(task, entry.local(), stat);
+    renames.observeChange(task, entry, stat);
     // A file that keeps changing must not shorten its own backoff.
     if (stat == null || !task.isWaitingFor(WaitCondition.UPLOAD_RETRY)) {
       table.retryTask(task);
@@ -142,13 +151,33 @@ public final class FolderEngine {
     table.setRow(path, Objects.requireNonNull(index.getEntry(path).local()).withDiskName(diskName));
   }
 
-  /** Returns true, and scans {@code path} after the swap, if an install is changing it. */
+  /**
+   * Returns true, and scans {@code path} after the swap, if an install or a rename is changing it.
+   */
   public boolean deferScanDuringSwap(String path, long generation) {
     boolean isSwapping = table.isSwapping(path);
     if (isSwapping) {
       deferScan(table.requireTask(path, Lane.BULK), generation);
     }
-    return isSwapping;
+    return state.suspensions().deferScan(path, generation) || isSwapping;
+  }
+
+  /**
+   * Returns true, and scans {@code path} again later, if the new directory may be a renamed one.
+   */
+  public boolean claimDirectory(
+      String path, FileStat stat, @Nullable String diskName, long generation) {
+    return renames.claimDirectory(path, stat, diskName, generation);
+  }
+
+  /** Reports a directory that is not part of a rename. */
+  public void observeDirectory(String path, FileStat stat) {
+    renames.observeDirectory(path, stat);
+  }
+
+  /** Returns whether the scan of vanished trees must leave capacity for finding their new names. */
+  public boolean isHalfFull() {
+    return !table.getCounts().getChanges().isMostlyUnused();
   }
 
   public boolean hasChange(String path) {
@@ -186,18 +215,12 @@ public final class FolderEngine {
 
   /** Reports that the grid's state at {@code path} may have changed. */
   public void requestInstall(String path, Lane lane) {
-    boolean hasTask = table.findTask(path) != null;
-    if (!hasTask && !state.plans().needsTask(index.getEntry(path))) {
-      return;
-    }
     boolean isInteractive =
         lane == Lane.INTERACTIVE && countInteractiveInstalls() < MAX_INTERACTIVE_INSTALL_COUNT;
-    if (hasTask || isInteractive || !table.getCounts().getInstalls().isExhausted()) {
-      table.requestInstall(
-          path, isInteractive ? Lane.INTERACTIVE : Lane.BULK, context.getGeneration());
-    } else {
-      requestSweep(context.getGeneration());
-    }
+    runner
+        .getSweep()
+        .requestInstall(
+            path, isInteractive ? Lane.INTERACTIVE : Lane.BULK, context.getGeneration());
   }
 
   /** Reports that the grid's state, or what this device shows of it, may have changed anywhere. */
@@ -213,6 +236,7 @@ public final class FolderEngine {
   /** Lets the files that a merged segment renames be moved instead of downloaded. */
   public void linkRenames(Segment segment) {
     state.moves().linkTasks(segment);
+    followUps.observeSegment(segment);
   }
 
   /** Completes once the unmatched file at {@code path} has taken or refused {@code match}. */
@@ -233,6 +257,14 @@ public final class FolderEngine {
 
   /** Retries the local changes that have failed or wait for the servers or for write access. */
   public void retryChanges() {
+    state
+        .catchUp()
+        .observeConnectivity(() -> {
+          endWaits(WaitCondition.CATCH_UP);
+          runner.getMovePublisher().resumePublishing(context.getGeneration());
+        });
+    runner.getMovePublisher().resumePublishing(context.getGeneration());
+    followUps.requestCheck();
     boolean canWrite = context.log().findWriteProblem().isEmpty();
     retryTasks(task ->
         task.change != null

@@ -30,6 +30,20 @@ final class IndexSweep {
     this.context = state.context();
   }
 
+  /** Gives {@code path} a task if it needs one, or leaves it to a sweep if the budget is used. */
+  void requestInstall(String path, Lane lane, long generation) {
+    PathTable table = state.table();
+    boolean hasTask = table.findTask(path) != null;
+    if (!hasTask && !state.plans().needsTask(context.index().getEntry(path))) {
+      return;
+    }
+    if (hasTask || lane == Lane.INTERACTIVE || !table.getCounts().getInstalls().isExhausted()) {
+      table.requestInstall(path, lane, generation);
+    } else {
+      requestSweep(Math.min(generation, context.getGeneration()));
+    }
+  }
+
   void requestSweep(long generation) {
     nextGeneration = moveWork(nextGeneration, Math.min(nextGeneration, generation));
     scheduleSlice();

@@ -49,6 +49,12 @@ final class InstallProgress {
   LocalMoves.@Nullable Link incomingMove;
   LocalMoves.@Nullable Link outgoingMove;
 
+  /** Whether the file of a merged move could not be renamed to this path, and must be copied. */
+  boolean hasMoveFailed;
+
+  /** The path that this one last waited for. The target of a move gets only one task from it. */
+  @Nullable String lastAwaitedPath;
+
   boolean hasFailed(Outcome.Kind kind) {
     return failure != null && failure.kind() == kind;
   }

@@ -65,6 +65,13 @@ final class InstallView implements InstallFacts {
   }
 
   @Override
+  public Move getMove() {
+    return isCopyOperation() || task.install.command != null
+        ? new Move.None()
+        : new MoveView(state, index, task, entry).getMove(getOperation());
+  }
+
+  @Override
   public Lane getLane() {
     return task.lane;
   }

@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import java.util.List;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.device.index.LocalFile;
@@ -47,6 +48,12 @@ final class LocalChange {
 
   /** Whether the last read did not wait for the file's writers. */
   boolean ignoresWriters;
+
+  /** The old paths that the {@link RenameDetector} has considered for this new file. */
+  List<String> probedSourcePaths = List.of();
+
+  /** Whether this new file was found long after it was written. */
+  boolean mayBeRenamed;
 
   @Nullable Draft draft;
   boolean isFresh;

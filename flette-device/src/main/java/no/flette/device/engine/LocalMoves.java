@@ -65,7 +65,7 @@ final class LocalMoves {
     for (LogRecord record : sourcesByHash.isEmpty() ? List.<LogRecord>of() : segment.records()) {
       Deque<PathTask> sources =
           record.item() instanceof Item.File file ? sourcesByHash.get(file.content().hash()) : null;
-      PathTask target = table.findTask(record.path());
+      PathTask target = table.findTask(record.getWrittenPath());
       if (sources != null && target != null && !index.isLocalDirectory(target.path)) {
         // The last source also serves any further targets, which copy it.
         PathTask source = sources.size() > 1 ? sources.remove() : sources.element();
@@ -152,7 +152,7 @@ final class LocalMoves {
   private Map<Hash, Deque<PathTask>> findSources(Segment segment) {
     Map<Hash, Deque<PathTask>> sourcesByHash = new HashMap<>();
     for (LogRecord record : segment.records()) {
-      PathTask task = record.item() == null ? table.findTask(record.path()) : null;
+      PathTask task = record.isDelete() ? table.findTask(record.getWrittenPath()) : null;
       if (task != null) {
         Entry entry = index.getEntry(task.path);
         LocalFile main = entry.getMain();

@@ -3,7 +3,10 @@ package no.flette.device.engine;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
+import no.flette.core.FileMove;
+import no.flette.core.FileState;
 import no.flette.core.Hash;
+import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.OutboxCommit;
@@ -23,7 +26,12 @@ import org.slf4j.LoggerFactory;
  * <p>The new records replace the lost dots, so a copy of the segment that reappears is harmless.
  */
 record LostSegment(
-    FolderContext context, PathTable table, Spool spool, DotSet dots, OutboxCommit commit) {
+    FolderContext context,
+    PathTable table,
+    Spool spool,
+    MovePublisher publisher,
+    DotSet dots,
+    OutboxCommit commit) {
   /** The index has forgotten what a deleted file was. This matches nothing on disk. */
   private static final Snapshot UNKNOWN_FILE =
       new Snapshot(
@@ -73,7 +81,7 @@ record LostSegment(
     LocalFile main = entry.getMain();
 
     boolean isInMain = main != null && !main.base().computeDifference(dots).equals(main.base());
-
+    republishMoves(path);
     if (hasLostVersion(path) && spool.requeueCommitted(commit, path, isInMain ? null : dots)) {
       requestRead(path);
     } else {
@@ -83,10 +91,23 @@ record LostSegment(
     PathTask task = table.findTask(path);
     if (main != null && isInMain) {
       table.setRow(requestRead(path), main.markUnpublished(main.base()));
-    } else if (entry.local() == null && !entry.isLive() && (task == null || task.change == null)) {
+    } else if (entry.local() == null
+        && !entry.isLive()
+        && entry.placement().forwardPaths().isEmpty()
+        && (task == null || task.change == null)) {
       LocalFile deleted = new LocalFile(null, dots, null, UNKNOWN_FILE, null, true);
       table.setRow(
           requestRead(path), deleted.markRemoved(context.environment().clock().getWallMillis()));
+    }
+  }
+
+  private void republishMoves(String path) {
+    for (FileState file : context.index().listFiles(path)) {
+      Version location = file.findLocation();
+      if (location != null && dots.containsDot(location.dot())) {
+
+        publisher.addMove(file.id(), FileMove.ofLocation(file, location), context.getGeneration());
+      }
     }
   }
 

@@ -6,11 +6,14 @@ import static no.flette.device.work.Generations.Kind.TRANSMISSION;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import no.flette.core.LogRecord;
 import no.flette.device.index.Journal;
@@ -35,13 +38,16 @@ final class Outbox {
   private final Journal journal;
   private final PathTable table;
   private final Spool spool;
+  private final Supplier<MovePublisher> publisher;
   private final RecentSaves recentSaves = new RecentSaves();
   private final Map<String, Integer> commitCountsByPath = new HashMap<>();
+  private final Map<Long, OutboxCommit> commits = new LinkedHashMap<>();
   private final List<Runnable> unsent = new ArrayList<>();
   private long nextSequence;
   private @Nullable String lastFailure;
 
-  Outbox(FolderContext context, PathTable table, Spool spool) {
+  Outbox(FolderContext context, PathTable table, Spool spool, Supplier<MovePublisher> publisher) {
+    this.publisher = publisher;
     this.context = context;
     this.generations = context.generations();
     this.journal = context.index().getJournal();
@@ -54,6 +60,30 @@ final class Outbox {
   void resendCommits() {
     unsent.forEach(Runnable::run);
     unsent.clear();
+  }
+
+  /** Makes the commits also cover the paths that their files have after a rename. */
+  void addMovedPaths(UnaryOperator<String> mapPath) {
+    commits.replaceAll((sequence, commit) -> {
+      List<String> moved =
+          commit.paths().stream()
+              .filter(path -> !mapPath.apply(path).equals(path))
+              .map(mapPath)
+              .distinct()
+              .toList();
+      if (moved.isEmpty()) {
+        return commit;
+      }
+      moved.forEach(path -> commitCountsByPath.merge(path, 1, Integer::sum));
+      OutboxCommit extended =
+          new OutboxCommit(
+              sequence,
+              commit.commit(),
+              Stream.concat(commit.paths().stream(), moved.stream()).toList(),
+              commit.spoolSequences());
+      journal.putCommit(extended);
+      return extended;
+    });
   }
 
   boolean containsPath(String path) {
@@ -79,7 +109,10 @@ final class Outbox {
 
   /** Stores a commit in the current transaction, and sends it once that is durable. */
   void addCommit(FolderLog.PreparedSegment prepared, List<SpooledFile> spooled) {
-    List<LogRecord> records = prepared.segment().segment().records();
+    List<LogRecord> records =
+        prepared.segment().segment().records().stream()
+            .filter(record -> !record.isCollection())
+            .toList();
     OutboxCommit commit =
         new OutboxCommit(
             nextSequence,
@@ -96,6 +129,7 @@ final class Outbox {
   private Runnable registerCommit(OutboxCommit commit) {
     long generation = generations.getCurrent();
     nextSequence = commit.sequence() + 1;
+    commits.put(commit.sequence(), commit);
     commit.paths().forEach(path -> commitCountsByPath.merge(path, 1, Integer::sum));
     generations.addWork(TRANSMISSION, generation);
     generations.addWork(ACKNOWLEDGEMENT, generation);
@@ -111,9 +145,10 @@ final class Outbox {
                 .log()
                 .publishCommit(commit.commit())
                 .whenComplete((_, _) -> generations.removeWork(TRANSMISSION, generation))
-                .exceptionallyCompose(error -> replaceLostSegment(commit, error)),
+                .exceptionallyCompose(error ->
+                    replaceLostSegment(commits.getOrDefault(commit.sequence(), commit), error)),
             _ -> {
-              removeCommit(commit);
+              removeCommit(Objects.requireNonNull(commits.remove(commit.sequence())));
               generations.removeWork(ACKNOWLEDGEMENT, generation);
             });
   }
@@ -141,7 +176,7 @@ final class Outbox {
   /** The commit stays in the outbox until the segments that replace it are acknowledged. */
   private CompletableFuture<Void> replaceLostSegment(OutboxCommit commit, Throwable error) {
     return Futures.requireIoException(error) instanceof SegmentLostException lost
-        ? new LostSegment(context, table, spool, lost.getDots(), commit)
+        ? new LostSegment(context, table, spool, publisher.get(), lost.getDots(), commit)
             .republishPaths()
             .thenCompose(_ -> generations.awaitWork(TRANSMISSION))
         : CompletableFuture.failedFuture(error);

@@ -38,7 +38,8 @@ final class PathPlans {
     return switch (context.filter().classifyEntry(entry)) {
       case SYNCED ->
           !entry.isSettled()
-              && !entry.isLocalOnly()
+              && (!entry.isLocalOnly()
+                  || (!rebuild.scope().isEmpty() && rebuild.matcher().findMatch(entry) != null))
               && (entry.local() != null
                   || rebuild.replay().hideVersions(entry).isLive()
                   || !entry.copyPaths().isEmpty());

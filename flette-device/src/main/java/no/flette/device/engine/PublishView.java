@@ -131,6 +131,28 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   }
 
   @Override
+  public boolean isSearchingRenames() {
+    return state.suspensions().hasDirectories()
+        || (state.scans().isSearchingRenames()
+            && !state.table().getCounts().getChanges().isExhausted());
+  }
+
+  @Override
+  public boolean isCatchingUp() {
+    return state.catchUp().isRunning();
+  }
+
+  @Override
+  public boolean mayBeRenamed() {
+    return task.getChange().mayBeRenamed;
+  }
+
+  @Override
+  public boolean isSuspended() {
+    return state.suspensions().containsPath(task.path);
+  }
+
+  @Override
   public boolean isReplayingLog() {
     return state.rebuild().replay().isRunning();
   }

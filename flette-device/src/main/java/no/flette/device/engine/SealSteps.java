@@ -1,10 +1,13 @@
 package no.flette.device.engine;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import no.flette.core.CommittedSegment;
 import no.flette.core.SegmentMerge;
 import no.flette.device.index.FolderIndex;
@@ -51,6 +54,15 @@ final class SealSteps {
         .addUnit(unit, task.getChange().failureCount > 0);
   }
 
+  /**
+   * Runs {@code seal}, which ends with a commit or a failure, as the next segment of {@code lane}.
+   */
+  void addSegment(Lane lane, Supplier<CompletableFuture<Void>> seal) {
+    LaneQueue queue = lane == Lane.INTERACTIVE ? interactive : bulk;
+    queue.segments.add(seal);
+    queue.scheduleSealing();
+  }
+
   private CompletableFuture<Void> sealSegment(Lane lane, List<Draft> drafts) {
     drafts.forEach(draft -> SaveTrace.SEALED.recordStage(context, draft.path()));
     Sealer sealer = new Sealer(index, drafts, context.environment().clock().getWallMillis());
@@ -95,6 +107,13 @@ final class SealSteps {
     List<String> mergedPaths = new ArrayList<>();
     index.mergeSegment(committed, mergedPaths::add);
     drafts.forEach(draft -> recordChange(draft, sealer.createRow(draft, merge)));
+    for (String path : sealer.listDeletedAncestors()) {
+      // If the directory returns before its own task ends, it needs a new version.
+      LocalFile directory = index.getEntry(path).getMain();
+      if (directory != null) {
+        table.setRow(path, directory.markUnpublished(directory.base()));
+      }
+    }
     mergedPaths.forEach(path -> state.requestIfUnsettled(path, lane));
     state.outbox().addCommit(prepared, listSpooled(drafts));
   }
@@ -131,6 +150,11 @@ final class SealSteps {
     private final Lane lane;
     private final Duration linger;
     private final SealQueue units;
+    private final Queue<Supplier<CompletableFuture<Void>>> segments = new ArrayDeque<>();
+
+    /** The two sources alternate, so that neither starves. */
+    private boolean wereUnitsLast;
+
     private boolean isBusy;
     private boolean isLingering;
 
@@ -146,7 +170,8 @@ final class SealSteps {
     }
 
     private void scheduleSealing() {
-      if (!isBusy && !units.isEmpty() && (!isLingering || units.isFull())) {
+      if (!isBusy
+          && (!segments.isEmpty() || (!units.isEmpty() && (!isLingering || units.isFull())))) {
         isBusy = true;
         context.getScheduler().execute(this::sealNextSegment);
       }
@@ -167,8 +192,9 @@ final class SealSteps {
               scheduleSealing();
             });
       }
+      wereUnitsLast = segments.isEmpty() || (!wereUnitsLast && !units.isEmpty());
       scheduler.observeFuture(
-          sealSegment(lane, units.takeSegment()),
+          wereUnitsLast ? sealSegment(lane, units.takeSegment()) : segments.remove().get(),
           _ -> {
             isBusy = false;
             scheduleSealing();

@@ -41,6 +41,8 @@ final class StepRunner {
   private final ProbeSteps probes;
   private final FetchSteps fetches;
   private final SwapSteps swaps;
+  private final MoveSteps moves;
+  private final MovePublisher movePublisher;
   private final TransferQueue<PathTask> readQueue;
 
   StepRunner(
@@ -59,8 +61,11 @@ final class StepRunner {
             scans,
             new PathPlans(context, table, spool, rebuild),
             spool,
-            new Outbox(context, table, spool),
+            new Outbox(context, table, spool, this::getMovePublisher),
             new RenamePairs(table),
+            new RenameCandidates(context.index()),
+            new Suspensions(scans),
+            new CatchUp(context),
             new LocalMoves(context.index(), table),
             new DeleteBurst(),
             new RestoreBurst(context.environment().clock()),
@@ -75,6 +80,8 @@ final class StepRunner {
     this.probes = new ProbeSteps(state);
     this.fetches = new FetchSteps(state, downloadSlots);
     this.swaps = new SwapSteps(state);
+    this.moves = new MoveSteps(state);
+    this.movePublisher = new MovePublisher(state, seals, sweep);
     this.readQueue = uploadSlots.createQueue(this::readBatch);
   }
 
@@ -86,7 +93,12 @@ final class StepRunner {
     return sweep;
   }
 
+  MovePublisher getMovePublisher() {
+    return movePublisher;
+  }
+
   void recoverIntents() {
+    moves.recoverMoves();
     swaps.recoverIntents();
   }
 
@@ -189,6 +201,8 @@ final class StepRunner {
       case Step.ProbeHold _ -> probes.probeHold(task);
       case Step.Fetch(Operation operation) -> fetches.fetchContent(task, operation, install);
       case Step.Swap(Operation operation) -> swaps.startSwap(task, operation);
+      case Step.Move(String sourcePath) -> moves.startMove(task, sourcePath);
+      case Step.Republish _ -> state.republishFile(task.path, task.lane, task.installGeneration);
       case Step.Fail(Outcome outcome) -> {
         task.install.isRequestedAgain = false;
         task.install.recordOutcome(outcome, context.getScheduler());
@@ -235,6 +249,9 @@ final class StepRunner {
     }
     boolean isRetry = task.change == null && wait.timeout() != null && wait.paths().isEmpty();
     task.install.isFailureFresh &= !isRetry;
+    if (!wait.paths().isEmpty()) {
+      task.install.lastAwaitedPath = wait.paths().getLast();
+    }
     boolean wasBlocked = task.blockage != null;
     table.startWait(task, wait);
     PathTask parent = task.isExempt ? table.findTask(PathKeys.getParent(task.path)) : null;

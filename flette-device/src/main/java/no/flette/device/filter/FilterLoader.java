@@ -10,6 +10,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import no.flette.core.DotSet;
+import no.flette.core.MoveRules;
+import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -33,11 +35,15 @@ public final class FilterLoader {
   private final Scheduler scheduler;
   private final FileSystem fileSystem;
   private final FolderIndex index;
-  private final Selection selection;
+  private final SelectionSetting setting;
   private final SelectionMatcher matcher;
   private final IgnoreFileVersions versions;
 
   private PathFilter filter;
+
+  /** The previous names of selected paths. They apply until the last file has left them. */
+  private Selection formerPaths = Selection.ALL;
+
   private Consumer<Boolean> onChange = _ -> {};
   private Entry loadedEntry = Entry.ofEmpty(IGNORE_FILE_PATH);
 
@@ -54,15 +60,16 @@ public final class FilterLoader {
       FileSystem fileSystem,
       FolderIndex index,
       FolderContent content,
-      Selection selection) {
+      SelectionSetting setting) {
     this.scheduler = scheduler;
     this.fileSystem = fileSystem;
     this.index = index;
-    this.selection = selection;
+    this.setting = setting;
+    index.getMoves().vacatedPaths().setObserver(this::followMove);
     this.matcher = new SelectionMatcher(index);
     this.versions =
         new IgnoreFileVersions(scheduler, fileSystem, index, content, this::reloadRules);
-    this.filter = new PathFilter(selection, false, List.of(), true);
+    this.filter = new PathFilter(setting.getSelection(), false, List.of(), true);
   }
 
   public PathFilter getFilter() {
@@ -103,11 +110,19 @@ public final class FilterLoader {
               .anyMatch(intent -> intent.path().equals(IGNORE_FILE_PATH));
       diskBase = main == null || isSwapping ? DotSet.EMPTY : main.base();
     }
-    boolean areIncludesMatched = matcher.listUnmatchedPaths(selection.getIncludedPaths()).isEmpty();
+    formerPaths =
+        formerPaths.retainPaths(path ->
+            !setting.getSelection().hasRule(path)
+                && matcher.matchPath(path)
+                && PathKeys.findAncestor(path, ancestor -> !MoveRules.hasDirectory(index, ancestor))
+                    != null);
+    boolean areIncludesMatched =
+        matcher.listUnmatchedPaths(setting.getSelection().getIncludedPaths()).isEmpty();
     PathFilter previous = filter;
     filter = buildFilter(areIncludesMatched);
     // Neither the end of a read error nor the arrival of an included path causes a reload.
-    if (!isPollScheduled && (filter.getProblem().isPresent() || !areIncludesMatched)) {
+    if (!isPollScheduled
+        && (filter.getProblem().isPresent() || !areIncludesMatched || !formerPaths.isAll())) {
       isPollScheduled = true;
       scheduler.scheduleTask(
           POLL_INTERVAL,
@@ -131,7 +146,7 @@ public final class FilterLoader {
 
   /** Names the included paths that match nothing. Meaningful once the log is merged. */
   public Optional<String> findSelectionProblem() {
-    List<String> paths = matcher.listUnmatchedPaths(selection.getIncludedPaths());
+    List<String> paths = matcher.listUnmatchedPaths(setting.getSelection().getIncludedPaths());
     return paths.isEmpty()
         ? Optional.empty()
         : Optional.of(
@@ -142,9 +157,21 @@ public final class FilterLoader {
 
   /** Returns a warning for each excluded path that matches nothing. */
   public List<PathWarning> listSelectionWarnings() {
-    return matcher.listUnmatchedPaths(selection.getExcludedPaths()).stream()
+    return matcher.listUnmatchedPaths(setting.getSelection().getExcludedPaths()).stream()
         .map(path -> new PathWarning(path, "nothing in the folder matches this excluded path"))
         .toList();
+  }
+
+  /** Runs during a merge, and changes the filter before any task sees the new path. */
+  private void followMove(String source, String target) {
+    Selection previous = setting.getSelection();
+    Selection moved = previous.followMove(source, target);
+    if (!moved.equals(previous)) {
+      setting.setSelection(moved);
+      formerPaths = formerPaths.addPaths(previous);
+      filter = filter.withSelection(moved.addPaths(formerPaths));
+      scheduler.execute(this::reloadRules);
+    }
   }
 
   private PathFilter buildFilter(boolean areIncludesMatched) {
@@ -166,7 +193,8 @@ public final class FilterLoader {
                 file.rules(), "in the version by " + version.author() + ", " + file.problem()));
       }
     }
-    return new PathFilter(selection, areIncludesMatched, files, isAwaitingRules);
+    return new PathFilter(
+        setting.getSelection().addPaths(formerPaths), areIncludesMatched, files, isAwaitingRules);
   }
 
   /** Updates {@code diskFiles}. Returns false if the file is being saved or cannot be read. */

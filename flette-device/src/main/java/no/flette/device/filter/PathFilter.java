@@ -59,6 +59,10 @@ public final class PathFilter {
     this.isAwaitingRules = isAwaitingRules;
   }
 
+  PathFilter withSelection(Selection changed) {
+    return new PathFilter(changed, areIncludesMatched, ignoreFiles, isAwaitingRules);
+  }
+
   public boolean hasOnlyDefaults() {
     return ignoreFiles.isEmpty() && selection.isAll();
   }
@@ -147,6 +151,7 @@ public final class PathFilter {
   /** Returns whether {@code other} syncs, blocks and evicts the same paths. */
   boolean hasRulesOf(PathFilter other) {
     return areIncludesMatched == other.areIncludesMatched
+        && selection.equals(other.selection)
         && Set.copyOf(ignoreFiles).equals(Set.copyOf(other.ignoreFiles));
   }
 

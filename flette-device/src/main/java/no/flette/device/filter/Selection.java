@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import org.jspecify.annotations.Nullable;
@@ -130,6 +131,36 @@ public final class Selection {
             || foldedIncludes.stream().anyMatch(included -> PathKeys.isWithin(folded, included))
         ? others
         : others.withPaths(List.of(directory), List.of());
+  }
+
+  /** Returns this selection after the directory {@code source} has moved to {@code target}. */
+  Selection followMove(String source, String target) {
+    UnaryOperator<String> follow =
+        path -> {
+          String ancestor =
+              PathKeys.getAncestor(path, PathKeys.countLevels(path) - PathKeys.countLevels(source));
+          return foldPath(ancestor).equals(foldPath(source))
+              ? PathKeys.replacePrefix(path, ancestor, target)
+              : path;
+        };
+    return new Selection(
+        includedPaths.stream().map(follow).toList(), excludedPaths.stream().map(follow).toList());
+  }
+
+  boolean hasRule(String path) {
+    return includedPaths.contains(path) || excludedPaths.contains(path);
+  }
+
+  Selection addPaths(Selection other) {
+    return new Selection(
+        mergePaths(includedPaths, other.includedPaths),
+        mergePaths(excludedPaths, other.excludedPaths));
+  }
+
+  Selection retainPaths(Predicate<String> isRetained) {
+    return new Selection(
+        includedPaths.stream().filter(isRetained).toList(),
+        excludedPaths.stream().filter(isRetained).toList());
   }
 
   boolean containsPath(String path, boolean isDirectory) {

@@ -26,7 +26,7 @@ final class SelectionMatcher {
     return paths.stream().filter(path -> !matchPath(path)).toList();
   }
 
-  private boolean matchPath(String path) {
+  boolean matchPath(String path) {
     if (isPresent(index.getEntry(indexPaths.getOrDefault(path, path)))) {
       return true;
     }

@@ -277,9 +277,8 @@ public final class FolderHistory implements HistoryApi {
           }
           PathChange change = changes.changes().getFirst();
           Version version = change.toVersion();
-          boolean isAtPath =
-              change.getPath().equals(path) || scope.getRootFiles().contains(change.getFileId());
-          if (version == null || version.isAttribute() || !isAtPath) {
+
+          if (version == null || version.isAttribute() || !scope.isAtRoot(change)) {
             return failedFuture(
                 new IOException(
                     version == null || version.isAttribute()

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.FileId;
+import no.flette.core.FileMove;
 import no.flette.core.FileState;
 import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
@@ -57,8 +58,8 @@ record MovedFiles(Scheduler scheduler, FolderIndex index) {
     if (file != null && !file.isOrphan() && PathKeys.isWithin(file.getPath(), root)) {
       return file.getPath();
     }
-    MoveRules.FollowUp move =
-        MoveRules.planFollowUp(index, formerPath, index.getVacatedPaths()::findDirectory);
+    FileMove move =
+        MoveRules.planFollowUp(index, formerPath, index.getMoves().vacatedPaths()::findDirectory);
     return move != null && PathKeys.isWithin(move.targetPath(), root)
         ? move.targetPath()
         : formerPath;

@@ -8,6 +8,7 @@ public enum Counter {
   PUBLISHED,
   UNPUBLISHED,
   NON_NFC_NAMES,
+  UNPUBLISHED_MOVES,
   PENDING;
 
   boolean includesEntry(Entry entry) {
@@ -19,6 +20,7 @@ public enum Counter {
       case PUBLISHED -> local != null && local.isPublished();
       case UNPUBLISHED -> local != null && local.isUnpublished();
       case NON_NFC_NAMES -> local != null && local.diskName() != null;
+      case UNPUBLISHED_MOVES -> entry.hasUnpublishedMove();
       case PENDING -> entry.hasGap();
     };
   }

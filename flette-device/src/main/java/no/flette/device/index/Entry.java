@@ -50,6 +50,17 @@ public record Entry(
         : placement.files();
   }
 
+  public boolean hasUnpublishedMove() {
+    return !placement.files().isEmpty()
+        && placement.files().stream().anyMatch(file -> file.findUnpublishedLocation() != null);
+  }
+
+  /** Returns whether the path has live descendants and no version of a directory. */
+  public boolean isImpliedDirectory() {
+    return childCount > 0
+        && state.live().stream().noneMatch(version -> version.item() instanceof Item.Directory);
+  }
+
   public boolean hasOrphan() {
     return !placement.files().isEmpty() && placement.files().stream().anyMatch(FileState::isOrphan);
   }

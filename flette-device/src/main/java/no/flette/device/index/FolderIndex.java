@@ -12,6 +12,7 @@ import no.flette.core.Causality;
 import no.flette.core.CheckpointEntry;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
+import no.flette.core.FileId;
 import no.flette.core.FileState;
 import no.flette.core.FolderState;
 import no.flette.core.LogRecord;
@@ -19,6 +20,7 @@ import no.flette.core.PathKeys;
 import no.flette.core.PathState;
 import no.flette.core.SegmentMerge;
 import no.flette.core.SharedBudget;
+import no.flette.core.Version;
 import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.grid.log.CommitStore;
 import no.flette.platform.Scheduler;
@@ -38,7 +40,7 @@ public final class FolderIndex implements FolderState, Closeable {
   private final ChecksummedStore store;
   private final EntryTable entries;
   private final HomeStates homeStates;
-  private final VacatedPaths vacatedPaths;
+  private final MoveTables moves;
   private final Transactions transactions;
   private final IndexMetadata metadata;
   private final KnowledgeTable knowledgeTable;
@@ -50,6 +52,7 @@ public final class FolderIndex implements FolderState, Closeable {
   private final UnmatchedCopies unmatchedCopies;
   private final DirectoryDigests digests;
   private BiConsumer<Entry, Entry> localObserver = (_, _) -> {};
+  private Runnable knowledgeObserver = () -> {};
   private @Nullable IndexView view;
   private CompletableFuture<Void> checkpointMerged = new CompletableFuture<>();
   private Runnable commitObserver = () -> {};
@@ -62,7 +65,7 @@ public final class FolderIndex implements FolderState, Closeable {
     this.entries = new EntryTable(store, pendingSets, cacheBudget);
     this.transactions = new Transactions(scheduler, store, this::flushChanges, this::releaseMemory);
     this.homeStates = new HomeStates(entries);
-    this.vacatedPaths = new VacatedPaths(store, transactions);
+    this.moves = new MoveTables(store, transactions);
     this.journal = new Journal(store, transactions);
     this.unmatchedCopies = new UnmatchedCopies(store);
     this.metadata = new IndexMetadata(store, transactions);
@@ -76,6 +79,11 @@ public final class FolderIndex implements FolderState, Closeable {
   /** Reports each later segment, local or remote, before it is merged. */
   public void setSegmentObserver(Consumer<CommittedSegment> observer) {
     segmentObserver = observer;
+  }
+
+  /** Reports the end of each later merge of a segment or a checkpoint. */
+  public void setKnowledgeObserver(Runnable observer) {
+    knowledgeObserver = observer;
   }
 
   /** Reports each later {@link #setLocal}, as the entries before and after it. */
@@ -135,13 +143,18 @@ public final class FolderIndex implements FolderState, Closeable {
     return stagedCheckpoint;
   }
 
-  public VacatedPaths getVacatedPaths() {
-    return vacatedPaths;
+  public MoveTables getMoves() {
+    return moves;
   }
 
   @Override
   public PathState getHomeState(String homePath) {
-    return homeStates.getState(getEntry(homePath));
+    return homeStates.getPublishedState(getEntry(homePath));
+  }
+
+  @Override
+  public List<FileState> listHomeFiles(String homePath) {
+    return FileState.listFiles(homePath, homeStates.getState(getEntry(homePath)).live());
   }
 
   @Override
@@ -188,9 +201,9 @@ public final class FolderIndex implements FolderState, Closeable {
     return Table.CONFLICTS.listPaths(store, afterPath, limit);
   }
 
-  /** Pages through the paths that have an {@linkplain FileState#isOrphan orphan}. */
-  public List<String> listOrphanPaths(String afterPath, int limit) {
-    return Table.ORPHANS.listPaths(store, afterPath, limit);
+  /** Pages through {@code set}, parents first. The first page follows the empty path. */
+  public List<String> listPaths(PathSet set, String afterPath, int limit) {
+    return set.table.listPaths(store, afterPath, limit);
   }
 
   /**
@@ -235,6 +248,13 @@ public final class FolderIndex implements FolderState, Closeable {
       addDepartedDots(record.getWrittenPath(), merge.getDepartedDots(index), onChange);
     }
     advanceKnowledge(merge.getKnowledge(), committed.segment().getDots(), onChange);
+  }
+
+  /** Sets or removes the {@linkplain FileState#UNPUBLISHED_DOT unpublished location} of a file. */
+  public void setUnpublishedLocation(
+      FileId id, @Nullable Version location, Consumer<String> onChange) {
+    Entry home = getEntry(id.homePath());
+    placeFiles(home, homeStates.replaceUnpublishedLocation(home, id, location), onChange);
   }
 
   /** Merges one path of the staged checkpoint, and returns its new state as a home path. */
@@ -295,6 +315,9 @@ public final class FolderIndex implements FolderState, Closeable {
     unmatchedCopies.updatePath(entry, changed);
     digests.replaceLocal(path, entry.local(), local);
     localObserver.accept(entry, changed);
+    if (entry.isLocalDirectory() && !changed.isLocalDirectory()) {
+      moves.inodes().removePath(path);
+    }
     if (oldCopy != null) {
       Entry owner = getEntry(oldCopy.ownerPath());
       putEntry(
@@ -344,7 +367,11 @@ public final class FolderIndex implements FolderState, Closeable {
   private void setHomeState(String homePath, PathState state, Consumer<String> onChange) {
     Entry home = getEntry(homePath);
     keepPreImage(home);
-    vacatedPaths.updateState(homePath, homeStates.getState(home), state);
+    placeFiles(home, homeStates.addUnpublishedLocations(home, state), onChange);
+  }
+
+  private void placeFiles(Entry home, PathState state, Consumer<String> onChange) {
+    moves.vacatedPaths().updateState(home.path(), homeStates.getState(home), state);
     homeStates
         .planUpdates(home, state)
         .forEach((path, update) -> {
@@ -383,11 +410,10 @@ public final class FolderIndex implements FolderState, Closeable {
     entries.putEntry(after);
     transactions.markDirty();
     metadata.updateCounts(before, after);
-    if (after.isConflict() != before.isConflict()) {
-      setKey(Table.CONFLICTS.getKey(path), after.isConflict());
-    }
-    if (after.hasOrphan() != before.hasOrphan()) {
-      setKey(Table.ORPHANS.getKey(path), after.hasOrphan());
+    for (PathSet set : PathSet.ALL) {
+      if (set.includesEntry(after) != set.includesEntry(before)) {
+        setKey(set.table.getKey(path), set.includesEntry(after));
+      }
     }
     DotSet departed = after.placement().departed();
     if (!departed.equals(before.placement().departed())) {
@@ -410,6 +436,7 @@ public final class FolderIndex implements FolderState, Closeable {
 
   private void advanceKnowledge(DotSet advanced, DotSet arrived, Consumer<String> onChange) {
     knowledgeTable.advanceKnowledge(advanced, arrived);
+    knowledgeObserver.run();
     if (getCount(Counter.PENDING) > 0) {
       for (String owner : pendingSets.listReleasedPaths(arrived, getKnowledge())) {
         boolean isDeparted = owner.startsWith(DEPARTED_PREFIX);

@@ -9,9 +9,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import no.flette.core.FileId;
 import no.flette.core.FileState;
 import no.flette.core.PathState;
 import no.flette.core.Version;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between the merge's states, by home path, and the entries, by shown path. */
 final class HomeStates {
@@ -19,6 +21,32 @@ final class HomeStates {
 
   HomeStates(EntryTable entries) {
     this.entries = entries;
+  }
+
+  /** Returns {@link #getState} without the locations that are not published. */
+  PathState getPublishedState(Entry home) {
+    PathState state = getState(home);
+    return home.placement().isEmpty()
+        ? state
+        : new PathState(
+            state.live().stream().filter(version -> !isUnpublished(version)).toList(),
+            state.pending());
+  }
+
+  /** Returns {@code published} with the unpublished locations of {@code home}. */
+  PathState addUnpublishedLocations(Entry home, PathState published) {
+    return home.placement().isEmpty()
+        ? published
+        : addVersions(published, getState(home).live().stream().filter(HomeStates::isUnpublished));
+  }
+
+  /** Returns the state of {@code home} with another unpublished location of {@code id}, or none. */
+  PathState replaceUnpublishedLocation(Entry home, FileId id, @Nullable Version location) {
+    Stream<Version> others =
+        getState(home).live().stream()
+            .filter(
+                version -> isUnpublished(version) && !version.getFileId(home.path()).equals(id));
+    return addVersions(getPublishedState(home), Stream.concat(others, Stream.ofNullable(location)));
   }
 
   /** Returns the state of the files whose home path is that of {@code home}. */
@@ -101,5 +129,17 @@ final class HomeStates {
 
   private static boolean isShownAtHome(Version version) {
     return !version.isAttribute() && version.lineage().writtenPath() == null;
+  }
+
+  private static boolean isUnpublished(Version version) {
+    return version.dot().equals(FileState.UNPUBLISHED_DOT);
+  }
+
+  private static PathState addVersions(PathState state, Stream<Version> versions) {
+    return new PathState(
+        Stream.concat(state.live().stream(), versions)
+            .sorted(Comparator.comparing(Version::dot))
+            .toList(),
+        state.pending());
   }
 }

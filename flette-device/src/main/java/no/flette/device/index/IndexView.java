@@ -87,7 +87,7 @@ final class IndexView implements CheckpointSource.View {
   }
 
   private CheckpointEntry toCheckpointEntry(Entry row) {
-    PathState state = homeStates.getState(row);
+    PathState state = homeStates.getPublishedState(row);
     return new CheckpointEntry(
         row.path(),
         new PathState(state.live(), state.pending().computeDifference(knowledge)),

@@ -4,6 +4,7 @@ import no.flette.core.CopyNames;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
+import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +106,23 @@ public record LocalFile(
   /** Returns this file as the pending replacement of all of {@code newBase}. */
   public LocalFile markUnpublished(DotSet newBase) {
     return new LocalFile(null, newBase, version, snapshot, diskName, true, removedMillis);
+  }
+
+  /** Returns this file after its move. A copy moves only together with its owner's directory. */
+  public LocalFile changePath(String sourcePath, String targetPath) {
+    String oldOwner = copy == null ? sourcePath : copy.ownerPath();
+    String newOwner =
+        copy == null
+            ? targetPath
+            : PathKeys.joinPath(PathKeys.getParent(targetPath), PathKeys.getName(oldOwner));
+    return new LocalFile(
+        copy == null ? null : new Copy(newOwner, copy.isIncoming()),
+        base,
+        version == null ? null : version.changePath(oldOwner, newOwner),
+        snapshot,
+        diskName,
+        isUnpublished,
+        removedMillis);
   }
 
   public boolean isRemoved() {

@@ -129,4 +129,12 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
   public Snapshot markRacy() {
     return new Snapshot(stat, hash, !isDirectory());
   }
+
+  /** Compares the metadata that a rename preserves. */
+  public boolean isSameFile(FileStat current) {
+    return current.type() == stat.type()
+        && current.inode() == stat.inode()
+        && current.size() == stat.size()
+        && current.modifiedNanos() == stat.modifiedNanos();
+  }
 }

@@ -3,6 +3,7 @@ package no.flette.device.index;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import no.flette.core.FileId;
 import no.flette.core.FileState;
 import no.flette.core.Item;
@@ -18,10 +19,16 @@ import org.jspecify.annotations.Nullable;
 public final class VacatedPaths {
   private final KeyValueStore store;
   private final Transactions transactions;
+  private BiConsumer<String, String> observer = (_, _) -> {};
 
   VacatedPaths(KeyValueStore store, Transactions transactions) {
     this.store = store;
     this.transactions = transactions;
+  }
+
+  /** Reports the old and the new path of each directory that moves, before the index changes. */
+  public void setObserver(BiConsumer<String, String> newObserver) {
+    observer = newObserver;
   }
 
   public @Nullable FileId findDirectory(String path) {
@@ -59,8 +66,9 @@ public final class VacatedPaths {
           }
         }
       }
-      if (previous != null) {
+      if (previous != null && !previous.getPath().equals(directory.getPath())) {
         putPath(previous.getPath(), directory);
+        observer.accept(previous.getPath(), directory.getPath());
       }
     }
     previousById.values().forEach(deleted -> removePath(deleted.getPath()));

@@ -1,6 +1,7 @@
 package no.flette.device.index;
 
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import no.flette.core.ChunkRef;
@@ -15,6 +16,7 @@ import no.flette.core.Permissions;
 import no.flette.core.Version;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.DotSetProto;
 import org.jspecify.annotations.Nullable;
 
 /** The encoding of a version inside an index row. docs/formats/device-state.md has the layout. */
@@ -41,7 +43,7 @@ final class VersionRows {
     versions.forEach(version -> writeVersion(row, version));
   }
 
-  static List<Version> readVersions(RowReader row) throws FormatException {
+  static List<Version> readVersions(RowReader row) throws IOException {
     Version[] versions = new Version[row.readCount()];
     for (int index = 0; index < versions.length; index++) {
       versions[index] = readVersion(row);
@@ -69,6 +71,7 @@ final class VersionRows {
         row.writePath(location.sourcePath());
         row.writeNumber(location.renameCount());
         row.writeNumber(location.depth());
+        row.writeBytes(WireTypes.toProto(location.shownDots()).toByteArray());
       }
       case Item.ModifiedTime time -> {
         row.writeNumber(MODIFIED_TIME);
@@ -88,7 +91,7 @@ final class VersionRows {
     }
   }
 
-  static Version readVersion(RowReader row) throws FormatException {
+  static Version readVersion(RowReader row) throws IOException {
     Dot dot = readDot(row);
     String author = row.readText();
     long timeMillis = row.readNumber();
@@ -129,7 +132,7 @@ final class VersionRows {
     return WireTypes.toDot(row.readLong(), row.readNumber());
   }
 
-  private static Item readItem(RowReader row, int flags) throws FormatException {
+  private static Item readItem(RowReader row, int flags) throws IOException {
     int kind = flags & ~(IS_OWNER_ONLY | IS_READ_ONLY);
     Permissions permissions =
         Permissions.of(
@@ -141,7 +144,12 @@ final class VersionRows {
         long modifiedNanos = row.readLong();
         yield new Item.File(readContent(row), modifiedNanos, permissions);
       }
-      case LOCATION -> new Item.Location(row.readPath(), row.readInt(), row.readInt());
+      case LOCATION ->
+          new Item.Location(
+              row.readPath(),
+              row.readInt(),
+              row.readInt(),
+              WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes())));
       case MODIFIED_TIME -> new Item.ModifiedTime(readDot(row), row.readLong());
       default -> throw new FormatException("item kind " + kind + " is unknown");
     };

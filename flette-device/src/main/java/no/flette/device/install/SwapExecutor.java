@@ -251,13 +251,12 @@ public final class SwapExecutor {
       return fileSystem.statPath(PathKeys.getParent(intent.stagedPath())) != null;
     }
     FileStat stat = fileSystem.statPath(intent.diskPath());
-    return stat != null
-        && isSameFile(stat, Objects.requireNonNull(intent.next()).snapshot().stat());
+    return stat != null && Objects.requireNonNull(intent.next()).snapshot().isSameFile(stat);
   }
 
   private boolean isStagedFileIntact(String stagedPath, Snapshot staged) throws IOException {
     FileStat stat = fileSystem.statPath(stagedPath);
-    if (stat == null || isSameFile(stat, staged.stat())) {
+    if (stat == null || staged.isSameFile(stat)) {
       return stat != null;
     }
     // Inode numbers do not survive a remount on every file system.
@@ -285,17 +284,10 @@ public final class SwapExecutor {
     LocalFile previous = intent.previous();
     Snapshot installed = updateDirectory(intent);
     if (installed != null && !installed.isDirectory()) {
-      FileStat stat = fileSystem.statPath(intent.diskPath());
-      if (stat == null || isRecovered || !isSameFile(stat, installed.stat())) {
-        installed = installed.markRacy();
-      } else {
-        // Any later write sets the mtime to the present, so only a recent mtime can hide one.
-        installed =
-            new Snapshot(
-                stat,
-                installed.hash(),
-                workingCopy.isRecent(stat.modifiedNanos(), WorkingCopy.getTimestampTick(stat)));
-      }
+      installed =
+          isRecovered
+              ? installed.markRacy()
+              : workingCopy.observeRenamedFile(intent.diskPath(), installed);
     }
     return new Result(
         Outcome.of(Kind.APPLIED),
@@ -343,14 +335,6 @@ public final class SwapExecutor {
   private void addDirectoriesToSync(Intent intent) {
     directoriesToSync.add(PathKeys.getParent(intent.diskPath()));
     directoriesToSync.add(PathKeys.getParent(intent.stagedPath()));
-  }
-
-  /** Compares the metadata that a rename preserves. */
-  private static boolean isSameFile(FileStat first, FileStat second) {
-    return first.type() == second.type()
-        && first.inode() == second.inode()
-        && first.size() == second.size()
-        && first.modifiedNanos() == second.modifiedNanos();
   }
 
   private static boolean isDirectory(@Nullable FileStat stat) {

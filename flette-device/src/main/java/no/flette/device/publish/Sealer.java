@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,11 +13,14 @@ import java.util.Set;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
+import no.flette.core.PathKeys;
 import no.flette.core.RecordSealer;
+import no.flette.core.Segment;
 import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.MergedMoves;
 import no.flette.grid.content.Upload;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +43,7 @@ public final class Sealer {
   private final Map<String, Edit> edits = new LinkedHashMap<>();
   private final Map<String, Integer> positionsByPath = new HashMap<>();
   private final List<LogRecord> records = new ArrayList<>();
+  private final Set<String> deletedAncestors = new LinkedHashSet<>();
   private final List<Upload> uploads = new ArrayList<>();
 
   /** Seals {@code drafts} against the current knowledge of {@code index}. */
@@ -64,6 +69,16 @@ public final class Sealer {
               edit.shown(),
               chooseTime(edit.saveMillis(), edit.shown())));
     });
+    edits.forEach((path, edit) -> {
+      if (edit.item() == null) {
+        deleteAncestors(path, edit.saveMillis());
+      }
+    });
+  }
+
+  /** Returns the directories whose deletes are sealed ahead of their own drafts. */
+  public Set<String> listDeletedAncestors() {
+    return deletedAncestors;
   }
 
   public List<LogRecord> getRecords() {
@@ -139,6 +154,9 @@ public final class Sealer {
               shown,
               chooseTime(draft.saveMillis(), shown)));
     } else if (file.copy() == null) {
+      if (draft.item() == null && !needsDelete(draft.path(), file)) {
+        return;
+      }
       addEdit(
           draft.path(), new Edit(draft.item(), file.base(), file.version(), draft.saveMillis()));
     } else {
@@ -151,6 +169,47 @@ public final class Sealer {
       }
       addEdit(draft.path(), new Edit(draft.item(), DotSet.EMPTY, null, draft.saveMillis()));
     }
+  }
+
+  /**
+   * A directory's delete arrives no later than those of its children, so that a device that has
+   * renamed it concurrently can tell it from the delete of one file.
+   */
+  private void deleteAncestors(String path, long saveMillis) {
+    for (String ancestor = PathKeys.getParent(path);
+        !ancestor.isEmpty();
+        ancestor = PathKeys.getParent(ancestor)) {
+      LocalFile directory = index.getEntry(ancestor).getMain();
+      if (directory == null
+          || !directory.isRemoved()
+          || deletedAncestors.contains(ancestor)
+          || edits.containsKey(ancestor)) {
+        return;
+      }
+      List<LogRecord> deletes =
+          needsDelete(ancestor, directory)
+              ? sealer.sealEdit(
+                  ancestor,
+                  null,
+                  directory.base(),
+                  directory.version(),
+                  chooseTime(saveMillis, directory.version()))
+              : List.of();
+      if (!deletes.isEmpty() && records.size() + deletes.size() <= Segment.MAX_RECORD_COUNT) {
+        records.addAll(deletes);
+        deletedAncestors.add(ancestor);
+      }
+    }
+  }
+
+  private boolean needsDelete(String path, LocalFile file) {
+    boolean isDeleted =
+        file.isDirectory()
+            && sealer.listBaseIds(path, file.base(), file.version()).stream()
+                .map(index::findFile)
+                .allMatch(
+                    state -> state == null || state.getDots().intersect(file.base()).isEmpty());
+    return !isDeleted && !new MergedMoves(index).survivesDelete(path, file.base());
   }
 
   private void addEdit(String path, Edit edit) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.core.DotSet;
@@ -69,6 +70,36 @@ public final class Spool {
   /** Takes ownership of a displaced edit, which was made on top of {@code base}. */
   public void addDisplaced(String path, String spoolPath, Snapshot snapshot, DotSet base) {
     addFile(new SpooledFile(nextSequence, path, spoolPath, snapshot, null, base));
+  }
+
+  /** Gives the saves their paths after a rename. */
+  public void movePaths(UnaryOperator<String> mapPath) {
+    UnaryOperator<SpooledFile> move =
+        file -> {
+          String path = mapPath.apply(file.path());
+          if (path.equals(file.path())) {
+            return file;
+          }
+          SpooledFile moved =
+              new SpooledFile(
+                  file.sequence(),
+                  path,
+                  file.spoolPath(),
+                  file.snapshot(),
+                  PathKeys.getName(path).equals(PathKeys.getName(file.path()))
+                      ? file.diskName()
+                      : null,
+                  file.displacedBase());
+          context.index().getJournal().putSpooled(moved);
+          return moved;
+        };
+    committedFiles.replaceAll((_, file) -> move.apply(file));
+    for (String path :
+        filesByPath.keySet().stream().filter(key -> !mapPath.apply(key).equals(key)).toList()) {
+      List<SpooledFile> moved =
+          Objects.requireNonNull(filesByPath.remove(path)).stream().map(move).toList();
+      filesByPath.computeIfAbsent(moved.getFirst().path(), _ -> new ArrayDeque<>()).addAll(moved);
+    }
   }
 
   public List<String> listPaths() {

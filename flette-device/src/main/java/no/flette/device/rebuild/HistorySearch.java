@@ -1,16 +1,25 @@
 package no.flette.device.rebuild;
 
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
+import no.flette.core.FileId;
+import no.flette.core.Item;
 import no.flette.core.LogRecord;
+import no.flette.core.PathKeys;
 import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.checkpoint.CheckpointReader;
@@ -28,6 +37,10 @@ public final class HistorySearch {
   private final LogSearch search;
   private final BooleanSupplier isNeeded;
   private final BiConsumer<String, Version> onVersion;
+
+  /** The unmatched paths that files have moved to. A second pass visits their versions there. */
+  private final Map<FileId, Set<String>> movedPathsById = new HashMap<>();
+
   private final CompletableFuture<Long> result = new CompletableFuture<>();
   private long startMillis = Long.MIN_VALUE;
 
@@ -61,7 +74,11 @@ public final class HistorySearch {
                 .log()
                 .awaitBarrier()
                 .thenCompose(_ -> visitLog())
-                .thenCompose(_ -> visitBases()),
+                .thenCompose(_ -> visitBases())
+                .thenCompose(_ ->
+                    movedPathsById.isEmpty()
+                        ? CompletableFuture.completedFuture(null)
+                        : visitLog().thenCompose(_ -> visitBases())),
             _ -> result.complete(startMillis),
             error -> {
               if (failureCount + 1 < MAX_ATTEMPT_COUNT) {
@@ -140,8 +157,26 @@ public final class HistorySearch {
   }
 
   private void visitVersion(String path, @Nullable Version version) {
-    if (version != null && !version.isAttribute()) {
-      onVersion.accept(path, version);
+    if (version == null) {
+      return;
     }
+    FileId id = version.getFileId(path);
+    String writtenPath = version.lineage().getWrittenPath(path);
+    if (version.item() instanceof Item.Location location) {
+      Stream.of(location.sourcePath(), writtenPath)
+          .filter(this::mayBeUnmatched)
+          .forEach(
+              moved -> movedPathsById.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(moved));
+    } else if (!version.isAttribute()) {
+      Stream.concat(Stream.of(writtenPath), movedPathsById.getOrDefault(id, Set.of()).stream())
+          .distinct()
+          .forEach(shownPath -> onVersion.accept(shownPath, version.changePath(path, shownPath)));
+    }
+  }
+
+  private boolean mayBeUnmatched(String path) {
+    LocalFile file = index.getEntry(path).local();
+    return (file != null && file.hasUnknownBase())
+        || index.hasUnmatchedCopy(PathKeys.getParent(path));
   }
 }

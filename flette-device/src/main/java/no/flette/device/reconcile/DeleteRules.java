@@ -11,14 +11,17 @@ import org.jspecify.annotations.Nullable;
  * The {@link Reconciler}'s rules for a path that is absent from the disk. A delete is published
  * only for a file that its user removed from the folder (I10).
  */
-final class DeleteRules {
+public final class DeleteRules {
   /** Applications save by renaming the old file away, so a delete must last this long. */
-  private static final Duration SETTLE_DELAY = Duration.ofSeconds(1);
+  public static final Duration SETTLE_DELAY = Duration.ofSeconds(1);
 
   /** How long a delete waits for a running scan to find the file under a new name. */
-  private static final Duration MAX_RENAME_SEARCH_TIME = Duration.ofSeconds(5);
+  static final Duration MAX_RENAME_SEARCH_TIME = Duration.ofSeconds(5);
 
-  private static final Duration RENAME_POLL_INTERVAL = Duration.ofMillis(250);
+  /** The same for a scan of the whole folder, which may reach the new name last. */
+  private static final Duration MAX_FULL_SEARCH_TIME = Duration.ofSeconds(45);
+
+  static final Duration RENAME_POLL_INTERVAL = Duration.ofMillis(250);
 
   private DeleteRules() {}
 
@@ -92,13 +95,20 @@ final class DeleteRules {
           ? null
           : partner.isBlocked() ? reportTarget(facts, wait, partner.path()) : wait;
     }
+    if (facts.isCatchingUp()) {
+      return new Step.Wait(WaitCondition.CATCH_UP);
+    }
     Duration burstDelay = facts.getDeleteBurstDelay();
     if (burstDelay.isPositive()) {
       return new Step.Wait(WaitCondition.SETTLING, burstDelay);
     }
-    if (file.snapshot().isFile()
-        && facts.isScanning()
-        && facts.getDiskStateAge().compareTo(MAX_RENAME_SEARCH_TIME) < 0) {
+    Duration searchTime =
+        facts.isSearchingRenames()
+            ? MAX_FULL_SEARCH_TIME
+            : file.snapshot().isFile() && facts.isScanning()
+                ? MAX_RENAME_SEARCH_TIME
+                : Duration.ZERO;
+    if (facts.getDiskStateAge().compareTo(searchTime) < 0) {
       return new Step.Wait(WaitCondition.SETTLING, RENAME_POLL_INTERVAL);
     }
     return facts

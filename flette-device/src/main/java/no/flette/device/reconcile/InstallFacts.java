@@ -41,7 +41,25 @@ public interface InstallFacts {
    */
   record Children(boolean isEmpty, List<String> pendingPaths) {}
 
+  /** The path's part in a move that the working copy has yet to apply. */
+  sealed interface Move {
+    record None() implements Move {}
+
+    /** The path's file is still at {@code sourcePath}, where another step may be in progress. */
+    record Incoming(String sourcePath, boolean isSourceBusy) implements Move {}
+
+    /** The task of {@code targetPath} is about to move or copy the local file. */
+    record Outgoing(String targetPath) implements Move {}
+
+    /**
+     * A merged delete of the local file loses to this device's move, once all records are known.
+     */
+    record Deleted(boolean isDecided) implements Move {}
+  }
+
   String getPath();
+
+  Move getMove();
 
   Lane getLane();
 

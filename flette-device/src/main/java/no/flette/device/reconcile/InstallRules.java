@@ -47,13 +47,36 @@ final class InstallRules {
     if (failure != null && !failure.isHold() && facts.isFailureFresh()) {
       return decideRetry(facts, failure);
     }
-    Step prerequisite = decideDelay(facts);
+    InstallFacts.Move move = facts.getMove();
+    Step prerequisite =
+        switch (move) {
+          case InstallFacts.Move.Deleted(boolean isDecided) ->
+              isDecided
+                  ? new Step.Republish()
+                  : new Step.Wait(WaitCondition.OTHER_PATH, DeleteRules.SETTLE_DELAY);
+          case InstallFacts.Move.Outgoing(String targetPath) -> awaitPath(targetPath);
+          default -> decideDelay(facts);
+        };
     if (prerequisite == null && operation.previous() == null) {
       prerequisite = decideCreation(facts, operation);
     } else if (prerequisite == null && operation.removesDirectory()) {
       prerequisite = decideChildren(facts.getChildren());
     }
+    if (prerequisite == null && move instanceof InstallFacts.Move.Incoming incoming) {
+      prerequisite = decideMove(facts, incoming);
+    }
     return prerequisite != null ? prerequisite : decideExecution(facts, operation);
+  }
+
+  /** A source that stays busy is copied, so that the new path does not depend on it (P5). */
+  private static @Nullable Step decideMove(InstallFacts facts, InstallFacts.Move.Incoming move) {
+    if (!move.isSourceBusy()) {
+      return new Step.Move(move.sourcePath());
+    }
+    Duration timeout = OWNER_CHANGE_TIMEOUT.minus(facts.getAge());
+    return timeout.isPositive()
+        ? new Step.Wait(WaitCondition.OWNER_CHANGE, List.of(move.sourcePath()), timeout, null)
+        : null;
   }
 
   private static Step decideRetry(InstallFacts facts, Outcome failure) {

@@ -77,11 +77,22 @@ public interface PublishFacts {
   /** Returns how long a file with {@code stat} may be part of a backup that is being restored. */
   Duration getRestoreDelay(FileStat stat);
 
+  boolean isCatchingUp();
+
   /** Returns whether the device has had write access ever since the change may have been made. */
   boolean mayDelete();
 
   /** Returns whether the scanner may still find the target of a rename. */
   boolean isScanning();
+
+  /** Returns whether a large scan may still find the other half of a rename. */
+  boolean isSearchingRenames();
+
+  /** Returns whether the new file's metadata suggests that it had another name. */
+  boolean mayBeRenamed();
+
+  /** Returns whether the path or an ancestor is part of a rename that is being examined. */
+  boolean isSuspended();
 
   boolean isReplayingLog();
 

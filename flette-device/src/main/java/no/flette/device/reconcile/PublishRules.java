@@ -24,6 +24,13 @@ final class PublishRules {
   private PublishRules() {}
 
   static Step decideSuspected(PublishFacts facts) {
+    if (facts.mayBeRenamed()
+        && facts.getLocalState() instanceof LocalState.Absent
+        && facts.findPartner() == null
+        && facts.isSearchingRenames()
+        && facts.getChangeAge().compareTo(DeleteRules.MAX_RENAME_SEARCH_TIME) < 0) {
+      return new Step.Wait(WaitCondition.SETTLING, DeleteRules.RENAME_POLL_INTERVAL);
+    }
     return facts.getLocalState() instanceof LocalState.Unscanned
             && facts.getLane() == Lane.BULK
             && facts.isReplayingLog()

@@ -14,6 +14,9 @@ public final class Reconciler {
   private Reconciler() {}
 
   public static Step decideStep(PublishFacts local, InstallFacts remote) {
+    if (local.isSuspended()) {
+      return new Step.Wait(WaitCondition.SETTLING);
+    }
     LocalState state = local.getLocalState();
     Step.Match match = state instanceof LocalState.Unmatched ? local.findMatch() : null;
     if (match != null) {

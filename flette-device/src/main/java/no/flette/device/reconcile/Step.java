@@ -93,6 +93,12 @@ public sealed interface Step {
   /** Applies {@code operation} to the disk. */
   record Swap(Operation operation) implements Step {}
 
+  /** Renames the file at {@code sourcePath}, which a merged move has given this path. */
+  record Move(String sourcePath) implements Step {}
+
+  /** Publishes the file again, because a merged delete loses to this device's move of it. */
+  record Republish() implements Step {}
+
   /** Ends an operation that cannot succeed, without an attempt. */
   record Fail(Outcome outcome) implements Step {}
 }

@@ -19,6 +19,8 @@ public enum WaitCondition {
   UPLOAD_RETRY(PUBLICATION),
   /** Enough servers, and the permission to write. */
   WRITABLE_FOLDER(PUBLICATION),
+  /** The merge of what others have published while this device could not write. */
+  CATCH_UP(PUBLICATION),
   /** Valid and complete ignore rules. */
   IGNORE_RULES(PUBLICATION, INSTALLATION),
   /** The repair of the blocked paths to which a vanished file may have been moved. */

@@ -183,6 +183,14 @@ public final class ChangeDetector {
         && (local == null || !(local.isDirectory() || local.isUnpublished()))) {
       return;
     }
+    if (isDirectory) {
+      if (local == null
+          && !isIgnored
+          && engine.claimDirectory(path, child.stat(), child.diskName(), generation)) {
+        return;
+      }
+      engine.observeDirectory(path, child.stat());
+    }
     if (isDirectory && local == null && !engine.hasChange(path)) {
       engine.addDirectory(path, child.stat(), child.diskName(), getLane.get(), generation);
       return;

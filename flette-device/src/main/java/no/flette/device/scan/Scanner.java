@@ -68,7 +68,8 @@ public final class Scanner {
     if (rootProblem != null) {
       return;
     }
-    List<Request> missing = engine.isFull() ? List.of() : scans.takeMissingBatch();
+    List<Request> missing =
+        engine.isFull() || yieldsToListings() ? List.of() : scans.takeMissingBatch();
     if (!missing.isEmpty()) {
       missing.forEach(detector::compareMissingTree);
       scans.finishBatch(Lane.BULK, missing);
@@ -84,8 +85,13 @@ public final class Scanner {
     }
   }
 
+  /** A large tree that has vanished was probably renamed to a path that is still to be listed. */
+  private boolean yieldsToListings() {
+    return engine.isHalfFull() && scans.hasDirectoriesToList();
+  }
+
   private boolean startBatch(Lane lane) {
-    List<Request> batch = scans.takeBatch(lane);
+    List<Request> batch = scans.takeBatch(lane, yieldsToListings());
     if (batch.isEmpty()) {
       return false;
     }

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.Snapshot;
@@ -49,6 +50,7 @@ public final class ScanQueue {
   private boolean isConsumerScheduled;
   private int interactiveBatchCount;
   private int bulkBatchCount;
+  private boolean isSearchingRenames;
 
   public ScanQueue(FolderContext context) {
     this.context = context;
@@ -80,7 +82,17 @@ public final class ScanQueue {
     return classifier.classifyPath(path, context.getMonotonicNanos());
   }
 
+  /** Reports that the pending scans may find the two halves of a rename far apart. */
+  public void startRenameSearch() {
+    isSearchingRenames = true;
+  }
+
+  public boolean isSearchingRenames() {
+    return isSearchingRenames;
+  }
+
   public void scanAll() {
+    startRenameSearch();
     scanTree("", Lane.BULK, context.getGeneration());
   }
 
@@ -132,6 +144,10 @@ public final class ScanQueue {
     return hasBulkBatch() || !missingDirectories.isEmpty() || !newDirectories.isEmpty();
   }
 
+  public boolean hasDirectoriesToList() {
+    return hasBulkBatch() || !indexedDirectories.isEmpty() || !newDirectories.isEmpty();
+  }
+
   public boolean hasBulkBatch() {
     return bulkBatchCount > 0;
   }
@@ -144,13 +160,13 @@ public final class ScanQueue {
   }
 
   /** Returns the next batch that may start in {@code lane}; empty if there is none. */
-  public List<Request> takeBatch(Lane lane) {
+  public List<Request> takeBatch(Lane lane, boolean overtakesMissingTrees) {
     List<Request> batch = new ArrayList<>();
     if (lane == Lane.INTERACTIVE && interactiveBatchCount == 0) {
       drainRequests(interactive, batch, MAX_BATCH_DIRECTORY_COUNT);
     } else if (lane == Lane.BULK
         && bulkBatchCount < MAX_BULK_BATCH_COUNT
-        && missingDirectories.isEmpty()) {
+        && (overtakesMissingTrees || missingDirectories.isEmpty())) {
       drainRequests(indexedDirectories, batch, MAX_BATCH_DIRECTORY_COUNT);
       drainRequests(newDirectories, batch, MAX_BATCH_DIRECTORY_COUNT);
       drainRequests(bulkPaths, batch, MAX_BATCH_PATH_COUNT);
@@ -161,6 +177,11 @@ public final class ScanQueue {
   public void finishBatch(Lane lane, List<Request> batch) {
     countBatch(lane, batch, -1)
         .forEach(request -> moveWork(request.generation(), Generations.NONE));
+    isSearchingRenames &=
+        hasPendingListings()
+            || interactiveBatchCount > 0
+            || Stream.of(interactive, indexedDirectories, bulkPaths)
+                .anyMatch(queue -> !queue.isEmpty());
     scheduleConsumer();
   }
 
@@ -185,7 +206,8 @@ public final class ScanQueue {
     scheduleConsumer();
   }
 
-  private void moveWork(long oldGeneration, long newGeneration) {
+  /** Changes the generation of one unit of work that leads to a scan. */
+  public void moveWork(long oldGeneration, long newGeneration) {
     context.generations().moveWork(Generations.Kind.EXAMINATION, oldGeneration, newGeneration);
     context.generations().moveWork(Generations.Kind.PUBLICATION, oldGeneration, newGeneration);
   }

@@ -18,6 +18,7 @@ import no.flette.core.Content;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
+import no.flette.core.FileMove;
 import no.flette.core.FileState;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
@@ -73,7 +74,7 @@ class HomeStatesTest {
           index, createItem(index, "Untitled", new Item.Directory()), "Untitled", "d" + number);
     }
     assertThat(index.getHomeState("Untitled").live()).hasSize(2);
-    assertThat(index.getVacatedPaths().findDirectory("Untitled"))
+    assertThat(index.getMoves().vacatedPaths().findDirectory("Untitled"))
         .isEqualTo(index.listFiles("d19").getFirst().id());
   }
 
@@ -136,7 +137,7 @@ class HomeStatesTest {
               files.stream()
                   .anyMatch(file -> !file.isOrphan() && PathKeys.isWithin(file.getPath(), path)));
     }
-    assertThat(Set.copyOf(index.listOrphanPaths("", 100)))
+    assertThat(Set.copyOf(index.listPaths(PathSet.ORPHANS, "", 100)))
         .isEqualTo(
             files.stream()
                 .filter(FileState::isOrphan)
@@ -161,7 +162,10 @@ class HomeStatesTest {
       case 1 -> sealer.sealEdit(path, null, base, shown, 0);
       case 2 -> sealer.sealTouch(path, random.nextInt(), base, shown, 0);
       default ->
-          sealer.sealMove(shown.getFileId(path), path, target, random.nextInt(2), 0).stream()
+          sealer
+              .sealMove(
+                  shown.getFileId(path), new FileMove(path, target, random.nextInt(2), base), 0)
+              .stream()
               .toList();
     };
   }
@@ -173,7 +177,10 @@ class HomeStatesTest {
 
   private void moveFile(FolderIndex index, FileId id, String source, String target) {
     publishRecords(
-        index, 0, new RecordSealer(index).sealMove(id, source, target, 0, 0).stream().toList());
+        index,
+        0,
+        new RecordSealer(index)
+            .sealMove(id, new FileMove(source, target, 0, DotSet.EMPTY), 0).stream().toList());
   }
 
   private static void showLiveVersion(FolderIndex index, String path) {

@@ -32,6 +32,10 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   boolean mayDelete = true;
   boolean isScanning;
   boolean isReplayingLog;
+  boolean isSearchingRenames;
+  boolean mayBeRenamed;
+  boolean isSuspended;
+  boolean isCatchingUp;
   Duration burstDelay = Duration.ZERO;
   @Nullable String blockedTarget;
   @Nullable Partner partner;
@@ -40,6 +44,7 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   Step.@Nullable Match match;
   Plan plan = Plan.COMPLETE;
   @Nullable String changingOwner;
+  Move move = new Move.None();
   boolean isRequired;
   @Nullable Outcome failure;
   Name name = Name.UNKNOWN;
@@ -57,6 +62,31 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   @Override
   public @Nullable String getDiskName() {
     return null;
+  }
+
+  @Override
+  public boolean isSearchingRenames() {
+    return isSearchingRenames;
+  }
+
+  @Override
+  public boolean mayBeRenamed() {
+    return mayBeRenamed;
+  }
+
+  @Override
+  public boolean isSuspended() {
+    return isSuspended;
+  }
+
+  @Override
+  public boolean isCatchingUp() {
+    return isCatchingUp;
+  }
+
+  @Override
+  public Move getMove() {
+    return move;
   }
 
   @Override

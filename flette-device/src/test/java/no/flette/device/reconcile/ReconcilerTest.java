@@ -77,6 +77,16 @@ class ReconcilerTest {
               removed absent stale | Observe
               removed absent | Upload
               removed absent offline | Wait WRITABLE_FOLDER
+              removed absent catching-up | Wait CATCH_UP
+              removed absent suspended | Wait SETTLING
+              no-row suspected young full-scan | Observe
+              no-row suspected young full-scan old-content | Wait SETTLING
+              no-row update moved-here | Move
+              no-row update moved-here pending-parent | Wait OTHER_PATH
+              no-row update busy-source young | Wait OWNER_CHANGE
+              no-row update busy-source | Fetch
+              removal moved-away | Wait OTHER_PATH
+              removal lost-delete | Republish
               removed absent burst | Wait SETTLING
               removed absent burst stored-partner | Upload
               removed absent partner | Wait RENAME_PARTNER
@@ -246,6 +256,10 @@ class ReconcilerTest {
       case "has-spool" -> facts.hasSpooledSave = true;
       case "offline" -> facts.canWrite = false;
       case "no-access" -> facts.mayDelete = false;
+      case "suspended" -> facts.isSuspended = true;
+      case "catching-up" -> facts.isCatchingUp = true;
+      case "full-scan" -> facts.isSearchingRenames = true;
+      case "old-content" -> facts.mayBeRenamed = true;
       case "replaying" -> facts.isReplayingLog = true;
       case "burst" -> facts.burstDelay = Duration.ofSeconds(1);
       case "blocked-target" -> facts.blockedTarget = "target";
@@ -270,6 +284,10 @@ class ReconcilerTest {
       case "implied-directory" ->
           setTarget(facts, new Operation.Target(null, DotSet.EMPTY, null, false));
       case "removal" -> setTarget(facts, null);
+      case "moved-here", "busy-source" ->
+          facts.move = new InstallFacts.Move.Incoming("source", name.startsWith("busy"));
+      case "moved-away" -> facts.move = new InstallFacts.Move.Outgoing("target");
+      case "lost-delete" -> facts.move = new InstallFacts.Move.Deleted(true);
       case "name-free" -> facts.name = InstallFacts.Name.FREE;
       case "name-taken" -> facts.name = InstallFacts.Name.TAKEN;
       case "illegal-name" -> facts.nameProblem = "reserved";

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import no.flette.core.DotSet;
 import no.flette.core.LogRecord;
+import no.flette.core.ServerSet;
 import no.flette.grid.checkpoint.BaseCheckpoints;
 import no.flette.grid.checkpoint.CheckpointCatalog;
 import no.flette.grid.checkpoint.CheckpointReader;
@@ -198,12 +199,16 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
 
   @Override
   public CompletableFuture<PreparedSegment> prepareSegment(
-      Lane lane, DotSet context, List<LogRecord> records, List<Upload> uploads) {
+      Lane lane,
+      DotSet context,
+      List<LogRecord> records,
+      List<Upload> uploads,
+      ServerSet preferredHolders) {
     SegmentWriter writer = Objects.requireNonNull(writers.get(lane));
     return pool.getGridClock()
         .getOffsetMillis()
         .thenApply(offset -> records.stream().map(record -> record.shiftTime(offset)).toList())
-        .thenCompose(shifted -> writer.prepareSegment(context, shifted, uploads));
+        .thenCompose(shifted -> writer.prepareSegment(context, shifted, uploads, preferredHolders));
   }
 
   @Override

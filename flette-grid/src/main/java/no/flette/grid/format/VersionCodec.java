@@ -66,7 +66,8 @@ public final class VersionCodec {
               LocationProto.newBuilder()
                   .setSourcePath(location.sourcePath())
                   .setRenameCount(location.renameCount())
-                  .setDepth(location.depth()));
+                  .setDepth(location.depth())
+                  .setShownDots(WireTypes.toProto(location.shownDots())));
       case Item.ModifiedTime time ->
           proto.setModifiedTime(
               ModifiedTimeProto.newBuilder()
@@ -180,7 +181,10 @@ public final class VersionCodec {
     checkRange("rename count", proto.getRenameCount(), 0, Integer.MAX_VALUE);
     checkRange("location depth", proto.getDepth(), 0, PathKeys.MAX_DEPTH);
     return new Item.Location(
-        checkPath("source path", proto.getSourcePath()), proto.getRenameCount(), proto.getDepth());
+        checkPath("source path", proto.getSourcePath()),
+        proto.getRenameCount(),
+        proto.getDepth(),
+        WireTypes.fromProto(proto.getShownDots()));
   }
 
   private static String checkPath(String fieldName, String path) throws FormatException {

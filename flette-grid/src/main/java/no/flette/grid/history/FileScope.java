@@ -24,6 +24,10 @@ public final class FileScope {
   private static final int MAX_SEARCH_ROOT_COUNT = 8;
 
   private final String root;
+
+  /** The root and its former paths. */
+  private final Set<String> roots = new HashSet<>();
+
   private final Set<FileId> rootFiles = new LinkedHashSet<>();
   private final List<String> searchRoots = new ArrayList<>();
   private DotSet movedCreationDots = DotSet.EMPTY;
@@ -32,6 +36,7 @@ public final class FileScope {
 
   public FileScope(String root) {
     this.root = root;
+    roots.add(root);
     searchRoots.add(root);
   }
 
@@ -39,14 +44,20 @@ public final class FileScope {
     return root;
   }
 
+  /** Returns whether {@code change} belongs to a file that is or was at exactly the root. */
+  public boolean isAtRoot(PathChange change) {
+    return change.getPath().equals(root) || rootFiles.contains(change.getFileId());
+  }
+
   /** Returns the files that moved to exactly the root, in the order of their addition. */
-  public Set<FileId> getRootFiles() {
+  Set<FileId> getRootFiles() {
     return Collections.unmodifiableSet(rootFiles);
   }
 
   /** Adds the moved file {@code id} if {@code path}, where it is or was, is within the root. */
   public void addMovedFile(FileId id, String path) {
-    if (root.isEmpty() || !PathKeys.isWithin(path, root)) {
+    String enclosingRoot = PathKeys.findAncestor(path, roots::contains);
+    if (root.isEmpty() || enclosingRoot == null) {
       return;
     }
     if (path.equals(root) && rootFiles.add(id)) {
@@ -62,10 +73,18 @@ public final class FileScope {
       movedCreationDots = movedCreationDots.computeUnion(DotSet.ofDots(unmergedCreationDots));
       unmergedCreationDots.clear();
     }
-    String suffix = path.substring(root.length());
+    String suffix = path.substring(enclosingRoot.length());
     String home = id.homePath();
     addSearchRoot(
         home.endsWith(suffix) ? home.substring(0, home.length() - suffix.length()) : home);
+  }
+
+  /** Adds the files that were deleted below {@code path} before it moved to the root. */
+  void addFormerRoot(String path) {
+    if (roots.add(path)) {
+      revision++;
+      addSearchRoot(path);
+    }
   }
 
   void addMovedFiles(Segment segment) {
@@ -85,7 +104,7 @@ public final class FileScope {
   }
 
   boolean containsPath(String path) {
-    return PathKeys.isWithin(path, root);
+    return PathKeys.findAncestor(path, roots::contains) != null;
   }
 
   /** Returns disjoint subtrees that contain the root and the home path of every moved file. */

@@ -236,6 +236,7 @@ public final class PointInTime implements LogSearch.Visitor {
   private Page createPage() {
     NavigableMap<String, List<Version>> versionsByPath = new TreeMap<>();
     String formerRoot = findFormerRoot();
+    scope.addFormerRoot(formerRoot);
     for (String homePath : pagePaths) {
       for (FileState file : listFiles(homePath)) {
         if (PathKeys.isWithin(file.getPath(), formerRoot)) {

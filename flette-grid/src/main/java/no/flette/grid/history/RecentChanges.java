@@ -49,7 +49,14 @@ public final class RecentChanges implements LogSearch.Visitor {
 
   /** Reads the one change {@code dot}, if it is in {@code scope}. */
   public static CompletableFuture<Result> findChange(LogSearch search, FileScope scope, Dot dot) {
-    return runQuery(search, new Query(scope, 1, dots -> dots.containsDot(dot), () -> false));
+    Query query = new Query(scope, 1, dots -> dots.containsDot(dot), () -> false);
+    // Only the other segments tell that a deleted file had moved to the root.
+    return runQuery(search, query)
+        .thenCompose(result ->
+            result.changes().stream().anyMatch(scope::isAtRoot)
+                ? CompletableFuture.completedFuture(result)
+                : readChanges(search, scope, 1, () -> false)
+                    .thenCompose(_ -> runQuery(search, query)));
   }
 
   @Override

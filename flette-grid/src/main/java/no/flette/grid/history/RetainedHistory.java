@@ -19,6 +19,9 @@ import no.flette.platform.Futures;
  * truncation, and there are several while servers have truncated to concurrent checkpoints.
  */
 final class RetainedHistory {
+  /** Suffices to find a moved root, its former path and the files that moved there. */
+  private static final int MAX_PASS_COUNT = 4;
+
   private record Attempt<T>(T result, boolean isPartial) {}
 
   private final LogSearch search;
@@ -36,16 +39,24 @@ final class RetainedHistory {
 
   /**
    * Runs {@code query}, and runs it again if servers have failed or truncated their logs meanwhile.
-   * It runs a second time if it has added files to {@code scope}.
+   * It also runs again if it has added files to {@code scope}.
    */
   static <T> CompletableFuture<T> runQuery(
       LogSearch search, FileScope scope, Function<RetainedHistory, CompletableFuture<T>> query) {
+    return runPasses(search, scope, query, MAX_PASS_COUNT);
+  }
+
+  private static <T> CompletableFuture<T> runPasses(
+      LogSearch search,
+      FileScope scope,
+      Function<RetainedHistory, CompletableFuture<T>> query,
+      int passCount) {
     long revision = scope.getRevision();
     return runWithRetries(search, scope, query)
         .thenCompose(result ->
-            scope.getRevision() == revision
+            scope.getRevision() == revision || passCount == 1
                 ? completedFuture(result)
-                : runWithRetries(search, scope, query));
+                : runPasses(search, scope, query, passCount - 1));
   }
 
   private static <T> CompletableFuture<T> runWithRetries(

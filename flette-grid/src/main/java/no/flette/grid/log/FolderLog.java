@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.CommittedSegment;
 import no.flette.core.DotSet;
 import no.flette.core.LogRecord;
+import no.flette.core.ServerSet;
 import no.flette.grid.checkpoint.CheckpointReader;
 import no.flette.grid.checkpoint.CheckpointSource;
 import no.flette.grid.content.Upload;
@@ -96,9 +97,19 @@ public interface FolderLog {
    *
    * @param uploads the source of all content in {@code records}; an upload may span several
    *     segments
+   * @param preferredHolders selects the servers if {@code uploads} do not; may be empty
    */
   CompletableFuture<PreparedSegment> prepareSegment(
-      Lane lane, DotSet context, List<LogRecord> records, List<Upload> uploads);
+      Lane lane,
+      DotSet context,
+      List<LogRecord> records,
+      List<Upload> uploads,
+      ServerSet preferredHolders);
+
+  default CompletableFuture<PreparedSegment> prepareSegment(
+      Lane lane, DotSet context, List<LogRecord> records, List<Upload> uploads) {
+    return prepareSegment(lane, context, records, uploads, ServerSet.EMPTY);
+  }
 
   /**
    * Publishes a commit that the caller has made durable. Completes when 10 servers durably hold the

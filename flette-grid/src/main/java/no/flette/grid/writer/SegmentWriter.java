@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import no.flette.core.CommittedSegment;
@@ -85,13 +86,14 @@ public final class SegmentWriter {
 
   /** Implements {@code FolderLog.prepare}. */
   public CompletableFuture<PreparedSegment> prepareSegment(
-      DotSet context, List<LogRecord> records, List<Upload> uploads) {
+      DotSet context, List<LogRecord> records, List<Upload> uploads, ServerSet defaultHolders) {
     if (isPreparing) {
       throw new IllegalStateException("prepare was called while another call is in progress");
     }
     Preparation preparation;
     try {
-      ServerSet placement = transfer.choosePlacement(findPreferredHolders(uploads));
+      ServerSet placement =
+          transfer.choosePlacement(findPreferredHolders(uploads).orElse(defaultHolders));
       ReplicaHead head = chooseHead(placement);
       Segment segment = new Segment(head.getNextDot(), context, List.copyOf(records));
       preparation = new Preparation(head, segment, uploads, placement, permissions.getKeys());
@@ -133,7 +135,7 @@ public final class SegmentWriter {
   }
 
   /** Returns the holders with the most stored bytes, so that the fewest bytes are replicated. */
-  private static ServerSet findPreferredHolders(List<Upload> uploads) {
+  private static Optional<ServerSet> findPreferredHolders(List<Upload> uploads) {
     Map<ServerSet, Long> storedBytes = new LinkedHashMap<>();
     for (Upload upload : uploads) {
       List<PackId> deferredIds =
@@ -148,10 +150,7 @@ public final class SegmentWriter {
         storedBytes.merge(upload.getHolders(), byteCount, Long::sum);
       }
     }
-    return storedBytes.entrySet().stream()
-        .max(Map.Entry.comparingByValue())
-        .map(Map.Entry::getKey)
-        .orElse(ServerSet.EMPTY);
+    return storedBytes.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
   }
 
   /** The steps from a segment's records to its signed commit. */

@@ -139,7 +139,7 @@ class SegmentCodecTest {
   void roundTripsMovesAndTouchesOfOneHomePath() throws FormatException {
     Lineage lineage = new Lineage(new Dot(-4, 9), "b/c");
     DotSet dots = DotSet.ofRange(3, 1, 2);
-    Item move = new Item.Location("d", 2, 1);
+    Item move = new Item.Location("d", 2, 1, dots);
     Item touch = new Item.ModifiedTime(new Dot(5, 6), -7);
     Segment segment =
         new Segment(
@@ -159,7 +159,9 @@ class SegmentCodecTest {
         () -> VersionCodec.fromProto(VersionCodec.toProto(new Lineage(null, path))),
         "written path");
     assertRejected(
-        () -> VersionCodec.fromProto(VersionCodec.toProto(new Item.Location(path, 0, 0))),
+        () ->
+            VersionCodec.fromProto(
+                VersionCodec.toProto(new Item.Location(path, 0, 0, DotSet.EMPTY))),
         "source path");
   }
 

@@ -6,7 +6,7 @@ import java.util.List;
  * The actions, faults and scripts that are off until the product keeps the rules that they test.
  */
 final class PendingChecks {
-  private static final List<String> NAME_PATTERNS = List.of("RACES");
+  private static final List<String> NAME_PATTERNS = List.of();
 
   private PendingChecks() {}
 

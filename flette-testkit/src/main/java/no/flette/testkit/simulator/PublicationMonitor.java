@@ -87,12 +87,19 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
       PreparedSegment segment = preparedById.get(commit.getSegmentId());
       if (segment != null && committedIds.add(commit.getSegmentId())) {
         for (LogRecord record : decodeRecords(segment, commit)) {
-          if (!record.isCollection()) {
+          if (record.isCollection()) {
+            recordReaction(segment.author());
+          } else {
             checkRecord(segment, record);
           }
         }
       }
     }
+  }
+
+  /** A wait need not cover what a device publishes in reaction to a later merge. */
+  private void recordReaction(Workstation author) {
+    author.lastActionSequence = context.history.advanceSequence();
   }
 
   private void countShares(SimulatedNode server, List<Share> shares) {
@@ -123,6 +130,13 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
     PublicationOracle oracle =
         new PublicationOracle(
             context.history, author.name, segment.sequence(), author.removedDirectories);
+    if (switch (item) {
+      case Item.Location move -> move.shownDots().isEmpty();
+      case Item.Directory _ -> record.lineage().writtenPath() != null;
+      case null, default -> oracle.mayBeRepublished(contentIds);
+    }) {
+      recordReaction(author);
+    }
     if (item == null) {
       oracle.checkDelete(path);
     } else if (item instanceof Item.File || item instanceof Item.Symlink) {

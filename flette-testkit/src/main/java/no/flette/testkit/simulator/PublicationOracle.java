@@ -37,6 +37,11 @@ record PublicationOracle(
     }
   }
 
+  boolean mayBeRepublished(List<Integer> contentIds) {
+    return history.getWrites().stream()
+        .anyMatch(write -> contentIds.contains(write.contentId) && isRenameAgainstDelete(write));
+  }
+
   private void requireExplanation(String change, String path, Predicate<Write> isExplanation) {
     if (WorkingCopyReader.isRecorded(path)
         && history.getWrites().stream().noneMatch(isExplanation)) {

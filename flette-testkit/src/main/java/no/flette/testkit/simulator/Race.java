@@ -80,6 +80,11 @@ record Race(String setupSteps, String steps, List<String> acceptedTrees) {
           createRace("0 rm-copies D/c.dwg; 1 rm-copies D/c.dwg", "D/a.dwg=a D/b.dwg=b D/c.dwg=x|y")
               .withSetup(CONFLICT_STEPS));
 
+  /** Returns whether actor 0 may rename and edit a file between two scans. */
+  boolean needsInodeNumbers() {
+    return steps.startsWith("0 mv D/a.dwg c.dwg; 0 write c.dwg");
+  }
+
   /** Checks the final tree of one device, and the paths that it flags there. */
   void checkOutcome(String machine, ShownTree tree, List<String> flaggedPaths) {
     if (!acceptedTrees.contains(tree.toString())

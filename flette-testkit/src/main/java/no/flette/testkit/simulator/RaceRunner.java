@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import no.flette.device.DeviceApi;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.Violation.Invariant;
@@ -31,7 +32,8 @@ final class RaceRunner {
   void runRaces() throws IOException {
     for (int index = context.random.nextInt(MAX_RACE_COUNT); index >= 0; index--) {
       Race race = context.chooseElement(Race.ALL);
-      if (PendingChecks.isPending("race " + race.steps())) {
+      if (PendingChecks.isPending("race " + race.steps())
+          || (race.needsInodeNumbers() && !hasInodeNumbers(phase.actors.getFirst()))) {
         continue;
       }
       String directory = ScriptedPhase.getPath("race-" + index);
@@ -121,6 +123,10 @@ final class RaceRunner {
     }
   }
 
+  private static boolean hasInodeNumbers(Workstation actor) throws IOException {
+    return Objects.requireNonNull(actor.disk.statPath("")).inode() != 0;
+  }
+
   private void checkFlags() {
     for (Workstation actor : phase.actors) {
       if (actor.device.isRunning()) {
@@ -137,7 +143,8 @@ final class RaceRunner {
         String directory = race.getKey();
         ShownTree tree = ShownTree.readTree(actor.device, directory);
         race.getValue().checkOutcome(actor.name, tree, listFlaggedPaths(actor, directory));
-        if (!tree.equals(ShownTree.readTree(phase.actors.getFirst().device, directory))) {
+        if (!tree.toString()
+            .equals(ShownTree.readTree(phase.actors.getFirst().device, directory).toString())) {
           throw new Violation(Invariant.P5_VISIBLE, "the devices disagree on " + directory);
         }
       }

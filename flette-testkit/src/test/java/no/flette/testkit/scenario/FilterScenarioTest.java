@@ -43,12 +43,12 @@ class FilterScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void renameOfAParentKeepsTheExcludedFiles() throws IOException {
+  void renameOfAParentMovesTheExcludedFiles() throws IOException {
     selectPaths(List.of(), List.of("P/Scans"));
     beta.getDisk().renamePath("P", "R");
     cluster.awaitSynced();
     assertThat(alpha.readAllTexts())
-        .isEqualTo(Map.of("top", "top", "R/plan", "plan", "P/Scans/s1", "s1", "Q/q", "q"));
+        .isEqualTo(Map.of("top", "top", "R/plan", "plan", "R/Scans/s1", "s1", "Q/q", "q"));
   }
 
   @Test

@@ -101,7 +101,7 @@ class LocklessEditorScenarioTest extends BaseScenarioTest {
 
   @Test
   void configuredTypesReplaceTheDefaults() throws IOException {
-    beta.setConfig(new DeviceConfig(Map.of(), LocklessTypes.parseList(".kra")));
+    beta.setConfig(new DeviceConfig(Map.of(), LocklessTypes.parseList(".kra"), (_, _) -> {}));
     beta.restartProcess();
     installAfterLoad(PATH);
     assertSaveReplaces(PATH);

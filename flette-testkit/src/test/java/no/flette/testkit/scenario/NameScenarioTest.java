@@ -23,7 +23,7 @@ class NameScenarioTest extends BaseHistoryScenarioTest {
     alpha.getDisk().renamePath("PLAN.dwg", "plan.dwg");
     assertEverywhere(Map.of("plan.dwg", "drawing"));
     runFor(5);
-    assertThat(listVersions(gamma, "")).hasSize(3).allMatch(entry -> entry.device().equals("d000"));
+    assertThat(listVersions(gamma, "")).hasSize(2).allMatch(entry -> entry.device().equals("d000"));
 
     beta.getDisk().renamePath("plan.dwg", "Plan.dwg");
     assertEverywhere(Map.of("Plan.dwg", "drawing"));

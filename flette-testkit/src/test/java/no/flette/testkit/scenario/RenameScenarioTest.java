@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import no.flette.device.DeviceConfig;
+import no.flette.device.filter.LocklessTypes;
+import no.flette.device.filter.Selection;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem.OpenMode;
@@ -16,6 +20,7 @@ import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.SimulatedDisk;
+import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,12 +83,12 @@ class RenameScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void saveThatRacesWithTheMoveStaysAtTheOldPath() throws IOException {
+  void saveThatRacesWithTheMoveFollowsIt() throws IOException {
     writeAndSync(alpha, "old", "original");
     runBeforeRename(beta, "old", () -> beta.writeText("old", "racing save"));
     alpha.getDisk().renamePath("old", "new");
     runFor(10);
-    assertEverywhere(Map.of("old", "racing save", "new", "original"));
+    assertEverywhere(Map.of("new", "racing save"));
   }
 
   @Test
@@ -99,7 +104,7 @@ class RenameScenarioTest extends BaseScenarioTest {
       file.writeBytes(0, ByteBuffer.wrap("from beta".getBytes(UTF_8)));
     }
     runFor(20);
-    assertEverywhere(Map.of("old", "from beta", "new", "original"));
+    assertEverywhere(Map.of("new", "from beta"));
   }
 
   @Test
@@ -143,6 +148,143 @@ class RenameScenarioTest extends BaseScenarioTest {
       cluster.startAll();
       assertEverywhere(Map.of("new/kept", "kept", "new/edited", "second"));
     }
+  }
+
+  @Test
+  void saveOfAnOpenDocumentFollowsTheRename() throws IOException {
+    writeAndSync(alpha, "old/plan.dwg", "original");
+    beta.writeText("old/plan.dwl", "lock");
+    alpha.getDisk().renamePath("old", "new");
+    runFor(5);
+
+    beta.writeText("old/plan.dwg", "saved");
+    runFor(5);
+    assertThat(alpha.readAllTexts()).isEqualTo(Map.of("new/plan.dwg", "saved"));
+    beta.getDisk().deleteFile("old/plan.dwl");
+    assertEverywhere(Map.of("new/plan.dwg", "saved"));
+  }
+
+  @Test
+  void deleteOfADocumentThatRemainedAtItsOldPathDeletesNothing() throws IOException {
+    writeAndSync(alpha, "old/plan.dwg", "original");
+    beta.writeText("old/plan.dwl", "lock");
+    alpha.getDisk().renamePath("old", "new");
+    runFor(5);
+
+    beta.getDisk().deleteFile("old/plan.dwg");
+    beta.getDisk().deleteFile("old/plan.dwl");
+    assertEverywhere(Map.of("new/plan.dwg", "original"));
+  }
+
+  @Test
+  void otherDevicesFinishTheRenameOfAWriterThatIsGone() throws IOException {
+    int fileCount = 2500;
+    for (int index = 0; index < fileCount; index++) {
+      alpha.writeText("old/d" + index / 100 + "/f" + index, "");
+    }
+    cluster.awaitSynced();
+    List<Long> inodes = listFileInodes(beta);
+
+    alpha.getDisk().renamePath("old", "new");
+    waitUntil(() -> beta.getFolderStatus().downloadCount() > 0);
+    alpha.getNode().crashNode();
+    runFor(8);
+    assertThat(beta.listEntries()).containsKeys("old", "new");
+    assertThat(listFileInodes(beta)).hasSize(fileCount);
+    runFor(20);
+    assertThat(beta.listEntries()).doesNotContainKey("old");
+    assertThat(listFileInodes(beta)).isEqualTo(inodes);
+    cluster.startAll();
+    assertEverywhere(beta.readAllTexts());
+  }
+
+  @Test
+  void powerLossAtEveryStepOfTheWriterKeepsTheRenameAMove() throws IOException {
+    boolean hasCrashed = true;
+    for (int step = 1; hasCrashed; step++) {
+      startCluster(step, 10, FileSystemProfile.LINUX);
+      writeAndSync(alpha, "old/sub/f", "first");
+      setPaused(beta, true);
+      beta.writeText("old/sub/f", "second");
+      runFor(5);
+      alpha.getDisk().renamePath("old", "new");
+      alpha.getDisk().syncPaths(List.of(""));
+      losePowerAtStep(alpha, step);
+      runFor(5);
+      hasCrashed = !alpha.isRunning();
+      alpha.getNode().setOperationHook(OperationHook.NONE);
+      cluster.startAll();
+      setPaused(beta, false);
+      assertEverywhere(Map.of("new/sub/f", "second"));
+    }
+  }
+
+  @Test
+  void selectionFollowsRenames() throws IOException {
+    alpha.writeText("other/f", "other");
+    alpha.writeText("old/Scans/s", "scan");
+    writeAndSync(alpha, "old/plan", "plan");
+    List<Selection> written = new ArrayList<>();
+    Selection selection = new Selection(List.of("OLD"), List.of("old/scans"));
+    beta.getNode().crashNode();
+    beta.setConfig(
+        new DeviceConfig(
+            Map.of(SimulatedCluster.FOLDER, selection),
+            LocklessTypes.DEFAULT,
+            (_, changed) -> written.add(changed)));
+    cluster.startAll();
+    cluster.awaitSynced();
+    List<Long> inodes = listFileInodes(beta);
+
+    alpha.getDisk().renamePath("old", "new");
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts()).containsOnlyKeys("new/plan");
+    beta.getDisk().renamePath("new", "final");
+    cluster.awaitSynced();
+
+    assertThat(beta.readAllTexts()).containsOnlyKeys("final/plan");
+    assertThat(listFileInodes(beta)).isEqualTo(inodes);
+    assertThat(alpha.readAllTexts()).containsOnlyKeys("other/f", "final/plan", "final/Scans/s");
+    assertThat(written.getLast())
+        .isEqualTo(new Selection(List.of("final"), List.of("final/scans")));
+  }
+
+  @Test
+  void deviceWithoutAnyStateMatchesAFileThatMovedTwice() throws IOException {
+    writeAndSync(alpha, "a/f", "first");
+    alpha.getDisk().renamePath("a", "b");
+    cluster.awaitSynced();
+    beta.getNode().crashNode();
+    beta.getNode().wipeDisks();
+    beta.writeText("b/f", "first");
+    alpha.getDisk().renamePath("b", "c");
+    alpha.writeText("c/f", "second");
+    alpha.awaitAcknowledged();
+
+    cluster.startAll();
+    assertEverywhere(Map.of("c/f", "second"));
+  }
+
+  @Test
+  void movesSurviveTheTruncationOfTheLog() throws IOException {
+    startCluster(new SimulatedCluster(1, 10, 3, Duration.ofSeconds(8)), FileSystemProfile.LINUX);
+    alpha.writeText("old/deleted", "deleted");
+    alpha.writeText("old/kept", "kept");
+    writeAndSync(alpha, "old/edited", "first");
+    setPaused(beta, true);
+    beta.writeText("old/edited", "second");
+    beta.writeText("old/created", "created");
+    beta.getDisk().deleteFile("old/deleted");
+    long inode = listFileInodes(beta).getLast();
+    alpha.getDisk().renamePath("old", "new");
+    runFor(90);
+    assertThat(alpha.awaitResult(() -> alpha.createInspector().readStatus()).servers())
+        .allMatch(server -> server.commitCount() == 0);
+
+    setPaused(beta, false);
+    runFor(90);
+    assertEverywhere(Map.of("new/created", "created", "new/edited", "second", "new/kept", "kept"));
+    assertThat(listFileInodes(beta)).endsWith(inode);
   }
 
   /** Returns the inode numbers of the device's files, in the order of their paths. */

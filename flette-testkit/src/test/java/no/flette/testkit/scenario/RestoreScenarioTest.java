@@ -80,7 +80,8 @@ class RestoreScenarioTest extends BaseHistoryScenarioTest {
     RestoreStatus status = restorePath(gamma, "site", time);
 
     assertThat(status.skipped()).isEmpty();
-    assertThat(status.restoredCount()).isEqualTo(6);
+    assertThat(status.restoredCount()).isEqualTo(4);
+    expected.remove("site/sub/renamed");
     expected.putAll(
         Map.of("site/created", "later", "site2", "later", "site/moved/renamed", "old sub/renamed"));
     assertEverywhere(expected);

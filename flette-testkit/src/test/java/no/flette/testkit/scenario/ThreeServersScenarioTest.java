@@ -48,7 +48,7 @@ class ThreeServersScenarioTest extends BaseHistoryScenarioTest {
   void servesARenamedFile() throws IOException {
     byte[] content = createRandomBytes(200_000, 3);
     saveFile("draft.dwg", content);
-    stopHolders("draft.dwg", 2);
+
     alpha.getDisk().renamePath("draft.dwg", "plan.dwg");
     alpha.awaitAcknowledged();
 

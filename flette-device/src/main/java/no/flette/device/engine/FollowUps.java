@@ -1,0 +1,193 @@
+package no.flette.device.engine;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import no.flette.core.FileMove;
+import no.flette.core.FileState;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.core.MoveRules;
+import no.flette.core.PathKeys;
+import no.flette.core.Segment;
+import no.flette.device.index.Counter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.PathSet;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.AsyncLoop;
+import no.flette.platform.Futures;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cleans up after concurrent moves: moves the entries that a renamed directory has left behind, and
+ * deletes the attributes of deleted files. Every writable device does so; duplicates are harmless.
+ */
+final class FollowUps {
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
+
+  /** The author of a rename is still publishing it, or may reuse the name, within this time. */
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(10);
+
+  /** Spreads the devices, so that most merge another's follow-up before they start their own. */
+  private static final Duration MAX_JITTER = Duration.ofSeconds(5);
+
+  /**
+   * Until this age an orphan is left to its author, which may have to publish its content again.
+   */
+  private static final Duration FOREIGN_ORPHAN_AGE = Duration.ofDays(30);
+
+  private static final int PAGE_SIZE = 256;
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final MovePublisher publisher;
+
+  /** By vacated directory, when its follow-up is due. */
+  private Map<String, Long> deadlinesNanos = Map.of();
+
+  private boolean isRunning;
+  private boolean isRequested;
+
+  FollowUps(FolderContext context, MovePublisher publisher) {
+    this.context = context;
+    this.index = context.index();
+    this.publisher = publisher;
+  }
+
+  /** Postpones the follow-ups in the directories that {@code segment} moves files out of. */
+  void observeSegment(Segment segment) {
+    for (LogRecord record : deadlinesNanos.isEmpty() ? List.<LogRecord>of() : segment.records()) {
+      String directory =
+          record.item() instanceof Item.Location move
+              ? PathKeys.findAncestor(move.sourcePath(), deadlinesNanos::containsKey)
+              : null;
+      if (directory != null) {
+        deadlinesNanos.put(directory, chooseDeadline());
+      }
+    }
+  }
+
+  /** Reports a change of the merged state or of the connectivity. */
+  void requestCheck() {
+    isRequested = true;
+    if (!isRunning) {
+      isRunning = true;
+      context.getScheduler().scheduleTask(CHECK_INTERVAL, this::runCheck);
+    }
+  }
+
+  private void runCheck() {
+    isRequested = index.getMetadata().isRebuilding() || index.isMergingCheckpoint();
+    Map<String, Long> previous = deadlinesNanos;
+    deadlinesNanos = new LinkedHashMap<>();
+    if (isRequested || context.log().findWriteProblem().isPresent()) {
+      finishCheck();
+      return;
+    }
+    context
+        .getScheduler()
+        .observeFuture(
+            visitPaths(
+                    after -> index.listPaths(PathSet.ORPHANS, after, PAGE_SIZE),
+                    this::collectOrphans)
+                .thenCompose(_ ->
+                    visitPaths(
+                        after -> index.listPaths(PathSet.IMPLIED_DIRECTORIES, after, PAGE_SIZE),
+                        path -> addDirectory(path, previous)))
+                .thenCompose(_ -> moveDueEntries()),
+            _ -> finishCheck());
+  }
+
+  private void finishCheck() {
+    isRunning = false;
+    if (isRequested || !deadlinesNanos.isEmpty()) {
+      requestCheck();
+    }
+  }
+
+  private void addDirectory(String path, Map<String, Long> previousDeadlines) {
+    if (PathKeys.findAncestor(path, deadlinesNanos::containsKey) == null
+        && planFollowUp(PathKeys.joinPath(path, "_")) != null) {
+      deadlinesNanos.put(
+          path, Objects.requireNonNullElseGet(previousDeadlines.get(path), this::chooseDeadline));
+    }
+  }
+
+  /** The rest of a rename, or a new directory with the old name, may be in the unmerged backlog. */
+  private CompletableFuture<Void> moveDueEntries() {
+    return Futures.awaitAll(
+        deadlinesNanos.entrySet().stream()
+            .filter(deadline ->
+                deadline.getValue() <= context.getMonotonicNanos()
+                    && context.log().getUnmergedRecordCount() == 0)
+            .map(deadline ->
+                visitPaths(
+                    after ->
+                        index.listDescendants(deadline.getKey(), after, PAGE_SIZE).stream()
+                            .map(Entry::path)
+                            .toList(),
+                    this::moveEntry))
+            .toList());
+  }
+
+  private void moveEntry(String path) {
+    FileMove move = index.getEntry(path).hasGap() ? null : planFollowUp(path);
+    for (FileState file : index.listFiles(path)) {
+      if (move != null && !file.isOrphan()) {
+        publisher.addMove(file.id(), move, context.getGeneration());
+      }
+    }
+  }
+
+  private @Nullable FileMove planFollowUp(String path) {
+    LocalFile parent = index.getEntry(PathKeys.getParent(path)).local();
+    return parent != null && parent.isUnpublished()
+        ? null
+        : MoveRules.planFollowUp(index, path, index.getMoves().vacatedPaths()::findDirectory);
+  }
+
+  private void collectOrphans(String path) {
+    Entry entry = index.getEntry(path);
+    long maxForeignMillis =
+        context.environment().clock().getWallMillis() - FOREIGN_ORPHAN_AGE.toMillis();
+    for (FileState file : index.listFiles(path)) {
+      if (file.isOrphan()
+          && entry.local() == null
+          && file.findUnpublishedLocation() == null
+          && index.getCount(Counter.PENDING) == 0
+          && file.versions().stream()
+              .allMatch(version ->
+                  version.author().equals(context.deviceName())
+                      || version.timeMillis() < maxForeignMillis)) {
+        publisher.addOrphan(file.id());
+      }
+    }
+  }
+
+  /** Visits one page per loop task. {@code listPage} returns the paths that follow its argument. */
+  private CompletableFuture<Void> visitPaths(
+      Function<String, List<String>> listPage, Consumer<String> visitor) {
+    AtomicReference<String> cursor = new AtomicReference<>("");
+    return AsyncLoop.repeatStep(
+        context.getScheduler(),
+        () -> {
+          List<String> paths = listPage.apply(cursor.get());
+          paths.forEach(visitor.andThen(cursor::set));
+          return CompletableFuture.completedFuture(paths.size() == PAGE_SIZE);
+        });
+  }
+
+  private long chooseDeadline() {
+    return context.getMonotonicNanos()
+        + QUIET_PERIOD.toNanos()
+        + context.environment().random().nextLong(MAX_JITTER.toNanos());
+  }
+}

@@ -1,0 +1,173 @@
+package no.flette.device.engine;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.FileId;
+import no.flette.core.FileMove;
+import no.flette.core.FileState;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.core.MoveRules;
+import no.flette.core.RecordSealer;
+import no.flette.core.ServerSet;
+import no.flette.core.Version;
+import no.flette.device.index.Counter;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.MergedMoves;
+import no.flette.device.index.PathSet;
+import no.flette.device.work.Backoff;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
+import no.flette.grid.log.FolderLog;
+import no.flette.platform.Lane;
+
+/**
+ * Publishes the unpublished locations of the index, parents first, and the deletes of orphans. They
+ * need no disk access and no content, so they bypass the tasks of their paths.
+ */
+final class MovePublisher {
+  private static final int MAX_PATH_COUNT = 1024;
+
+  private final EngineState state;
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final SealSteps seals;
+  private final IndexSweep sweep;
+  private final Set<FileId> orphanIds = new LinkedHashSet<>();
+  private long generation = Generations.NONE;
+  private boolean isRunning;
+  private int failureCount;
+
+  MovePublisher(EngineState state, SealSteps seals, IndexSweep sweep) {
+    this.state = state;
+    this.context = state.context();
+    this.index = context.index();
+    this.seals = seals;
+    this.sweep = sweep;
+  }
+
+  /** Shows the file {@code id} at its target from now on, and publishes that. */
+  void addMove(FileId id, FileMove move, long moveGeneration) {
+    Version location =
+        MoveRules.createUnpublishedLocation(
+            index, id, move, context.deviceName(), context.environment().clock().getWallMillis());
+    index.setUnpublishedLocation(id, location, path -> requestInstall(path, moveGeneration));
+    resumePublishing(moveGeneration);
+  }
+
+  void addOrphan(FileId id) {
+    if (orphanIds.size() < MAX_PATH_COUNT) {
+      orphanIds.add(id);
+      resumePublishing(context.getGeneration());
+    }
+  }
+
+  void requestInstall(String path, long installGeneration) {
+    sweep.requestInstall(path, Lane.BULK, installGeneration);
+  }
+
+  /** Starts the next segment, if there is work and the folder is writable. */
+  void resumePublishing(long workGeneration) {
+    boolean hasMoves = index.getCount(Counter.UNPUBLISHED_MOVES) > 0;
+    generation =
+        context
+            .generations()
+            .moveWork(
+                Generations.Kind.PUBLICATION,
+                generation,
+                hasMoves ? Math.min(generation, workGeneration) : Generations.NONE);
+    if (!isRunning
+        && (hasMoves || !orphanIds.isEmpty())
+        && context.log().findWriteProblem().isEmpty()
+        && !state.catchUp().isRunning()) {
+      isRunning = true;
+      context
+          .getScheduler()
+          .executeDeferred(() -> {
+            Lane lane =
+                index.getCount(Counter.UNPUBLISHED_MOVES) <= FolderLog.MAX_SAVE_RECORD_COUNT
+                    ? Lane.INTERACTIVE
+                    : Lane.BULK;
+            seals.addSegment(lane, () -> sealSegment(lane));
+          });
+    }
+  }
+
+  private CompletableFuture<Void> sealSegment(Lane lane) {
+    List<FileState> files =
+        index.listPaths(PathSet.UNPUBLISHED_MOVES, "", MAX_PATH_COUNT).stream()
+            .flatMap(path -> index.listFiles(path).stream())
+            .filter(file -> file.findUnpublishedLocation() != null)
+            .limit(MAX_PATH_COUNT)
+            .toList();
+    RecordSealer sealer = new RecordSealer(index);
+    List<LogRecord> records = new ArrayList<>();
+    files.forEach(file -> sealer.sealUnpublishedMove(file).ifPresent(records::add));
+    for (FileId id : orphanIds) {
+      FileState file = index.findFile(id);
+      if (file != null && file.isOrphan()) {
+        records.add(sealer.sealCollection(file, context.environment().clock().getWallMillis()));
+      }
+    }
+    orphanIds.clear();
+    if (records.isEmpty()) {
+      finishSegment(files);
+      return CompletableFuture.completedFuture(null);
+    }
+    return FolderContext.recoverFromFailure(
+        context
+            .log()
+            .prepareSegment(
+                lane, index.getKnowledge(), records, List.of(), findContentHolders(files))
+            .thenAccept(prepared -> {
+              index.mergeSegment(prepared.segment(), _ -> {});
+              state.outbox().addCommit(prepared, List.of());
+              failureCount = 0;
+              finishSegment(files);
+            }),
+        error -> {
+          state.outbox().setLastFailure(error);
+          context
+              .getScheduler()
+              .scheduleTask(Backoff.getDelay(failureCount++), () -> finishSegment(List.of()));
+        });
+  }
+
+  /** A file that was moved again during the commit keeps its newer unpublished location. */
+  private void finishSegment(List<FileState> sealed) {
+    for (FileState file : sealed) {
+      FileState current = Objects.requireNonNull(index.findFile(file.id()));
+      if (Objects.equals(current.findUnpublishedLocation(), file.findUnpublishedLocation())) {
+        index.setUnpublishedLocation(file.id(), null, path -> requestInstall(path, generation));
+        republishIfDeleted(file.getPath());
+      }
+    }
+    isRunning = false;
+    resumePublishing(context.getGeneration());
+  }
+
+  /** The path's task would do the same, but after the end of a wait for the move. */
+  private void republishIfDeleted(String path) {
+    FileState deleted =
+        index.getEntry(path).hasOrphan()
+            ? new MergedMoves(index).findFileToRepublish(path, context.deviceName())
+            : null;
+    if (deleted != null && !state.table().isSwapping(path) && !index.hasPendingDots(deleted)) {
+      state.republishFile(path, Lane.BULK, generation);
+    }
+  }
+
+  /** A device that reaches only the holders of a renamed file then finds it under its new name. */
+  private static ServerSet findContentHolders(List<FileState> files) {
+    return files.stream()
+        .flatMap(file -> file.versions().stream())
+        .filter(version -> version.item() instanceof Item.File)
+        .map(Version::holders)
+        .findFirst()
+        .orElse(ServerSet.EMPTY);
+  }
+}

@@ -1,0 +1,149 @@
+package no.flette.device.engine;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.MoveJournal;
+import no.flette.device.index.Snapshot;
+import no.flette.device.install.MoveExecutor;
+import no.flette.device.install.OpenDocuments;
+import no.flette.device.reconcile.Step;
+import no.flette.device.work.BatchQueue;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
+import no.flette.device.work.Slices;
+import no.flette.platform.Lane;
+import no.flette.platform.Permits;
+import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs {@link Step.Move} in batches. A move is journaled before it starts, so that its source is
+ * never taken for a delete after a crash.
+ */
+final class MoveSteps {
+  private static final int CONCURRENT_BATCH_COUNT = 2;
+  private static final int MAX_BATCH_SIZE = 1024;
+
+  private record Move(PathTask source, PathTask target) {
+    MoveJournal.Move toJournalRow() {
+      return new MoveJournal.Move(source.path, target.path);
+    }
+  }
+
+  private final EngineState state;
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final PathTable table;
+  private final Map<Lane, BatchQueue<Move>> queues = new EnumMap<>(Lane.class);
+
+  MoveSteps(EngineState state) {
+    this.state = state;
+    this.context = state.context();
+    this.index = context.index();
+    this.table = state.table();
+  }
+
+  void startMove(PathTask target, String sourcePath) {
+    Move move = reservePaths(table.requestPrerequisite(sourcePath, target), target);
+    index.getMoves().fileMoves().addMove(move.toJournalRow());
+    queues.computeIfAbsent(target.lane, this::createQueue).addValue(move);
+  }
+
+  /** Reserves the paths of the previous run's moves, and finds out what became of them. */
+  void recoverMoves() {
+    List<Move> moves = new ArrayList<>();
+    for (MoveJournal.Move row : index.getMoves().fileMoves().listMoves()) {
+      PathTask source = table.requestInstall(row.sourcePath(), Lane.BULK, Generations.OLDEST);
+      PathTask target = table.requestInstall(row.targetPath(), Lane.BULK, Generations.OLDEST);
+      source.rescanGeneration = Generations.OLDEST;
+      target.rescanGeneration = Generations.OLDEST;
+      moves.add(reservePaths(source, target));
+    }
+    if (!moves.isEmpty()) {
+      context.getScheduler().observeFuture(executeMoves(Lane.BULK, moves, true), _ -> {});
+    }
+  }
+
+  private Move reservePaths(PathTask source, PathTask target) {
+    for (PathTask task : List.of(source, target)) {
+      table.endWait(task);
+      table.startStep(task, PathTask.Status.SWAPPING);
+    }
+    return new Move(source, target);
+  }
+
+  private BatchQueue<Move> createQueue(Lane lane) {
+    Scheduler scheduler = context.getScheduler();
+    return new BatchQueue<>(
+        scheduler,
+        new Permits(scheduler, CONCURRENT_BATCH_COUNT),
+        MAX_BATCH_SIZE,
+        moves ->
+            index
+                .getTransactions()
+                .syncStore(lane)
+                .thenCompose(_ -> executeMoves(lane, moves, false)));
+  }
+
+  private CompletableFuture<Void> executeMoves(Lane lane, List<Move> moves, boolean isRecovery) {
+    List<MoveExecutor.Request> requests =
+        moves.stream()
+            .map(move ->
+                new MoveExecutor.Request(
+                    index.getDiskPath(move.source().path),
+                    index.getDiskPath(move.target().path),
+                    getRow(move).snapshot()))
+            .toList();
+    MoveExecutor executor =
+        new MoveExecutor(
+            context.workingCopy(),
+            new OpenDocuments(context.getFileSystem(), context.filter(), context.lockNames()));
+    return context
+        .retryOnWorker(
+            lane, retryCount -> () -> executor.executeMoves(requests, isRecovery || retryCount > 0))
+        .thenCompose(results -> {
+          CompletableFuture<Void> done = new CompletableFuture<>();
+          Iterator<Optional<Snapshot>> remaining = results.iterator();
+          Slices.runLoop(
+              context.environment(),
+              lane,
+              new ArrayDeque<>(moves),
+              move -> recordResult(move, remaining.next().orElse(null)),
+              () -> done.complete(null));
+          return done;
+        });
+  }
+
+  private void recordResult(Move move, @Nullable Snapshot moved) {
+    PathTask source = move.source();
+    PathTask target = move.target();
+    index.getMoves().fileMoves().removeMove(move.toJournalRow());
+    target.install.hasMoveFailed = moved == null;
+    if (moved != null) {
+      LocalFile file =
+          getRow(move).changePath(source.path, target.path).withSnapshot(moved).withDiskName(null);
+      table.setRow(source, null);
+      table.setRow(target, file);
+      if (moved.isRacy()) {
+        state.scans().scanAfterTick(target.path, target.lane, moved);
+      }
+    }
+    for (PathTask task : List.of(source, target)) {
+      table.repeatScan(task);
+      table.finishStep(task);
+    }
+  }
+
+  private LocalFile getRow(Move move) {
+    return Objects.requireNonNull(index.getEntry(move.source().path).local());
+  }
+}

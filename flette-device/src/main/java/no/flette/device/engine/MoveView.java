@@ -1,0 +1,80 @@
+package no.flette.device.engine;
+
+import no.flette.core.FileState;
+import no.flette.core.PathKeys;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.MergedMoves;
+import no.flette.device.reconcile.InstallFacts.Move;
+import no.flette.device.reconcile.LocalState;
+import no.flette.device.reconcile.Operation;
+
+/** Reads the {@link Move} fact of one task. */
+record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry) {
+  /** Returns the part in a move of {@code operation}, which is from the path's own plan. */
+  Move getMove(Operation operation) {
+    LocalFile main = entry.getMain();
+    if (main == null) {
+      return operation.previous() == null
+              && operation.target() != null
+              && !operation.target().isDirectory()
+          ? getIncoming()
+          : new Move.None();
+    }
+    FileState file = new MergedMoves(index).findShownFile(task.path);
+    if (file == null) {
+      return new Move.None();
+    } else if (file.isOrphan()
+        && new MergedMoves(index).findFileToRepublish(task.path, state.context().deviceName())
+            != null) {
+      return new Move.Deleted(
+          file.findUnpublishedLocation() == null && !index.hasPendingDots(file));
+    }
+    return !file.isOrphan() && !main.isDirectory() && canTakeFile(file.getPath())
+        ? new Move.Outgoing(file.getPath())
+        : new Move.None();
+  }
+
+  private Move getIncoming() {
+    String sourcePath =
+        task.install.hasMoveFailed || task.install.fetched != null
+            ? null
+            : new MergedMoves(index).findSource(entry);
+    if (sourcePath == null
+        || index.isLocalDirectory(sourcePath)
+        || state.context().filter().classifyEntry(index.getEntry(sourcePath))
+            == PathFilter.Verdict.IGNORED) {
+      return new Move.None();
+    }
+    PathTask source = state.table().findTask(sourcePath);
+    LocalState local = state.getLocalState(index.getEntry(sourcePath));
+    boolean isIdle =
+        (local instanceof LocalState.Clean || local instanceof LocalState.Committed)
+            && state.spool().findOldest(sourcePath) == null
+            && !state.suspensions().containsPath(sourcePath)
+            && (source == null
+                || (source.status == PathTask.Status.IDLE
+                    && source.change == null
+                    && source.install.command == null));
+    return new Move.Incoming(sourcePath, !isIdle);
+  }
+
+  /** A target that waits for the removal of any file could be waiting for this one. */
+  private boolean canTakeFile(String targetPath) {
+    String nearest =
+        PathKeys.findAncestor(
+            targetPath, path -> path.isEmpty() || index.getEntry(path).local() != null);
+    if (nearest == null || nearest.equals(targetPath) || !index.isLocalDirectory(nearest)) {
+      return false;
+    }
+    PathTask target = state.table().findTask(targetPath);
+    return target == null
+        ? !targetPath.equals(task.install.lastAwaitedPath)
+        : target.change == null
+            && !target.isStalled()
+            && target.install.failure == null
+            && target.install.staged == null;
+  }
+}

@@ -1,0 +1,312 @@
+package no.flette.device.engine;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.DirectoryInodes;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.MoveJournal;
+import no.flette.device.index.Snapshot;
+import no.flette.device.install.OpenDocuments;
+import no.flette.device.publish.RenameProbe;
+import no.flette.device.reconcile.DeleteRules;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.RebuildPhase;
+import no.flette.device.work.BatchQueue;
+import no.flette.device.work.FolderContext;
+import no.flette.device.work.Generations;
+import no.flette.platform.Lane;
+import no.flette.platform.Permits;
+import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a user's rename into a move of the index rows, after which the new paths have no change or
+ * an ordinary edit. Until that is decided, both paths and their descendants are suspended.
+ */
+final class RenameDetector {
+  private static final int MAX_BATCH_SIZE = 256;
+
+  /** A save is found sooner than this after its last write. */
+  private static final Duration MIN_RENAMED_FILE_AGE = Duration.ofMillis(250);
+
+  private static final Duration BUSY_POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** One possible rename. It has a single source once the first probe has identified it. */
+  private final class Rename {
+    final String targetPath;
+    final @Nullable String diskName;
+    final boolean isDirectory;
+    final Suspensions.Suspension suspension;
+    List<RenameProbe.Source> sources;
+    boolean hasSettled;
+    boolean isTargetAbsent;
+    RenameProbe.@Nullable Successor successor;
+
+    Rename(
+        String targetPath,
+        @Nullable String diskName,
+        List<RenameProbe.Source> sources,
+        long generation) {
+      this.targetPath = targetPath;
+      this.diskName = diskName;
+      this.isDirectory = sources.getFirst().stat().type() == FileStat.Type.DIRECTORY;
+      this.sources = sources;
+      List<String> roots =
+          Stream.concat(sources.stream().map(RenameProbe.Source::path), Stream.of(targetPath))
+              .toList();
+      this.suspension = state.suspensions().suspendRoots(roots, isDirectory, generation);
+    }
+  }
+
+  private final EngineState state;
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final PathTable table;
+  private final RowMover rowMover;
+  private final BatchQueue<Rename> probes;
+
+  /** New directories that are no rename, until their next scan. */
+  private final Set<String> rejectedDirectories = new HashSet<>();
+
+  RenameDetector(EngineState state, RowMover rowMover) {
+    this.state = state;
+    this.context = state.context();
+    this.index = context.index();
+    this.table = state.table();
+    this.rowMover = rowMover;
+    Scheduler scheduler = context.getScheduler();
+    this.probes =
+        new BatchQueue<>(scheduler, new Permits(scheduler, 2), MAX_BATCH_SIZE, this::probeBatch);
+  }
+
+  /** Finishes the row moves of the previous run. */
+  void resumeMoves() {
+    for (MoveJournal.Move move : index.getMoves().rowMoves().listMoves()) {
+      FileStat stat = Snapshot.ofDirectory(Permissions.DEFAULT).stat();
+      RenameProbe.Source source =
+          new RenameProbe.Source(
+              move.sourcePath(), move.sourcePath(), stat, Snapshot.DIRECTORY_HASH, Map.of());
+      Rename rename = new Rename(move.targetPath(), null, List.of(source), Generations.OLDEST);
+
+      awaitIdlePaths(rename, () -> moveRows(rename));
+    }
+  }
+
+  /** Records the inode of an indexed directory. */
+  void observeDirectory(String path, FileStat stat) {
+    DirectoryInodes inodes = index.getMoves().inodes();
+    DirectoryInodes.Directory known = inodes.findDirectory(stat.inode());
+    if (stat.inode() != 0
+        && (known == null || !known.path().equals(path) || known.changeNanos() < stat.changeNanos())
+        && inodes.putDirectory(
+            stat.inode(), new DirectoryInodes.Directory(path, stat.changeNanos()))) {
+      state.scans().startRenameSearch();
+    }
+  }
+
+  /** Reports that a scan found {@code stat}, or nothing, where that differs from the index. */
+  void observeChange(PathTask task, Entry entry, @Nullable FileStat stat) {
+    long generation = task.getChange().generation;
+    task.getChange().mayBeRenamed =
+        stat != null && !context.workingCopy().isRecent(stat.modifiedNanos(), MIN_RENAMED_FILE_AGE);
+    RenameCandidates candidates = state.renameCandidates();
+    for (String path : candidates.addChange(entry, stat, context.getMonotonicNanos())) {
+      List<String> sourcePaths = candidates.listFileSources(path);
+      PathTask target = table.findTask(path);
+      if (target != null
+          && target.change != null
+          && !target.change.probedSourcePaths.containsAll(sourcePaths)) {
+        List<RenameProbe.Source> sources =
+            sourcePaths.stream()
+                .flatMap(source -> candidates.findSource(source, null).stream())
+                .toList();
+        if (startRename(path, target.change.diskName, sources, generation)) {
+          target.change.probedSourcePaths = sourcePaths;
+        }
+      }
+    }
+  }
+
+  /** Returns true, and scans {@code path} again later, if the new directory may be a rename. */
+  boolean claimDirectory(String path, FileStat stat, @Nullable String diskName, long generation) {
+    return !rejectedDirectories.remove(path)
+        && startRename(
+            path,
+            diskName,
+            state.renameCandidates().listDirectorySources(path, stat, context.getMonotonicNanos()),
+            generation);
+  }
+
+  private boolean startRename(
+      String targetPath,
+      @Nullable String diskName,
+      List<RenameProbe.Source> candidates,
+      long generation) {
+    List<RenameProbe.Source> sources =
+        candidates.stream()
+            .filter(
+                source -> canMove(source.path()) && !PathKeys.isWithin(targetPath, source.path()))
+            .toList();
+    if (sources.isEmpty()
+        || state.suspensions().containsPath(targetPath)
+        || !isRebuilt(targetPath)
+        || context.filter().getProblem().isPresent()
+        || !context.writeAccess().isContinuousSince(generation)) {
+      return false;
+    }
+    Rename rename = new Rename(targetPath, diskName, sources, generation);
+
+    probes.addValue(rename);
+    return true;
+  }
+
+  private boolean canMove(String path) {
+    return isRebuilt(path)
+        && context.filter().classifyEntry(index.getEntry(path)) == PathFilter.Verdict.SYNCED;
+  }
+
+  private boolean isRebuilt(String path) {
+    return state.rebuild().scope().getPhase(path) == RebuildPhase.DONE;
+  }
+
+  private CompletableFuture<Void> probeBatch(List<Rename> renames) {
+    List<String> diskPaths =
+        renames.stream()
+            .map(rename -> index.getDiskPath(rename.targetPath, rename.diskName))
+            .toList();
+    RenameProbe probe =
+        new RenameProbe(
+            context.workingCopy(),
+            new OpenDocuments(context.getFileSystem(), context.filter(), context.lockNames()));
+    return FolderContext.recoverFromFailure(
+        context
+            .getScheduler()
+            .offloadWork(Lane.INTERACTIVE, () -> findSources(probe, renames, diskPaths))
+            .thenAccept(
+                sources -> renames.forEach(rename -> recordProbe(rename, sources.get(rename)))),
+        _ -> renames.forEach(rename -> recordProbe(rename, null)));
+  }
+
+  /** Blocking. Makes the settled renames durable, so that a power loss cannot undo them. */
+  private Map<Rename, RenameProbe.Source> findSources(
+      RenameProbe probe, List<Rename> renames, List<String> diskPaths) throws IOException {
+    Map<Rename, RenameProbe.Source> found = new HashMap<>();
+    Set<String> directories = new LinkedHashSet<>();
+    for (int position = 0; position < renames.size(); position++) {
+      Rename rename = renames.get(position);
+      String diskPath = diskPaths.get(position);
+      RenameProbe.Source source = probe.findSource(rename.sources, diskPath, rename.hasSettled);
+      if (source != null) {
+        found.put(rename, source);
+        rename.successor = rename.isDirectory ? probe.findSuccessor(source) : null;
+      } else if (rename.isDirectory) {
+        rename.isTargetAbsent = context.getFileSystem().statPath(diskPath) == null;
+      }
+      if (source != null && rename.hasSettled) {
+        directories.addAll(
+            List.of(PathKeys.getParent(source.diskPath()), PathKeys.getParent(diskPath)));
+      }
+    }
+    context.getFileSystem().syncPaths(directories);
+    context.workingCopy().verifyRoot();
+    return found;
+  }
+
+  private void recordProbe(Rename rename, RenameProbe.@Nullable Source source) {
+    if (source == null) {
+      if (rename.isDirectory && !rename.isTargetAbsent) {
+        rejectedDirectories.add(rename.targetPath);
+      }
+      resumePaths(rename);
+    } else if (!rename.hasSettled) {
+      rename.sources = List.of(source);
+      rename.hasSettled = true;
+      context.getScheduler().scheduleTask(DeleteRules.SETTLE_DELAY, () -> probes.addValue(rename));
+    } else {
+      awaitIdlePaths(
+          rename,
+          () -> {
+            if (index.getEntry(source.path()).getMain() != null
+                && index.isLocalDirectory(source.path()) == rename.isDirectory
+                && index.getEntry(rename.targetPath).local() == null
+                && index.isLocalDirectory(PathKeys.getParent(rename.targetPath))) {
+              moveRows(rename);
+            } else {
+              resumePaths(rename);
+            }
+          });
+    }
+  }
+
+  /** A step that began before the suspension still owns its row, and so does another row move. */
+  private void awaitIdlePaths(Rename rename, Runnable action) {
+    if (rowMover.isBusy()
+        || streamTasks(rename)
+            .anyMatch(task ->
+                task.status == PathTask.Status.RUNNING
+                    || task.status == PathTask.Status.SWAPPING)) {
+      context.getScheduler().scheduleTask(BUSY_POLL_INTERVAL, () -> awaitIdlePaths(rename, action));
+    } else {
+      action.run();
+    }
+  }
+
+  private void moveRows(Rename rename) {
+    MoveJournal.Move move =
+        new MoveJournal.Move(rename.sources.getFirst().path(), rename.targetPath);
+    rowMover.moveRows(
+        new RowMover.Request(
+            move,
+            rename.diskName,
+            rename.isDirectory,
+            rename.successor,
+            rename.suspension.generation),
+        () -> {
+          for (PathTask task : streamTasks(rename).filter(task -> task.change != null).toList()) {
+            state.renamePairs().splitPair(task);
+            state.renameCandidates().removePath(task.path);
+            task.getChange().renamedFrom = null;
+            task.getChange().setHint(new DiskState.Suspected(), context.getMonotonicNanos());
+          }
+
+          resumePaths(rename);
+        });
+  }
+
+  private Stream<PathTask> streamTasks(Rename rename) {
+    return rename.isDirectory
+        ? table
+            .streamTasks()
+            .filter(task ->
+                rename.suspension.roots.stream()
+                    .anyMatch(root -> PathKeys.isWithin(task.path, root)))
+        : rename.suspension.roots.stream().map(table::findTask).filter(Objects::nonNull);
+  }
+
+  private void resumePaths(Rename rename) {
+    for (PathTask task : streamTasks(rename).toList()) {
+      // The scan finds the task's change again under its new path.
+      state
+          .suspensions()
+          .addWork(
+              rename.suspension,
+              task.change == null ? task.rescanGeneration : task.change.generation);
+      table.wakeTask(task);
+    }
+    state.suspensions().resumeRoots(rename.suspension);
+  }
+}

@@ -1,0 +1,175 @@
+package no.flette.device.engine;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import no.flette.core.DotSet;
+import no.flette.core.FileId;
+import no.flette.core.FileMove;
+import no.flette.core.FileState;
+import no.flette.core.PathKeys;
+import no.flette.core.RecordSealer;
+import no.flette.core.Version;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.MoveJournal;
+import no.flette.device.index.Snapshot;
+import no.flette.device.publish.RenameProbe;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the index follow a rename on disk, without reading the disk. Each local row gets its new
+ * path, and each file an unpublished location, also if it is outside the selection.
+ */
+final class RowMover {
+  private static final int SLICE_ENTRY_COUNT = 128;
+
+  /**
+   * A rename that has happened on disk.
+   *
+   * @param diskName the new name on disk, if it is not in NFC
+   */
+  record Request(
+      MoveJournal.Move move,
+      @Nullable String diskName,
+      boolean isDirectory,
+      RenameProbe.@Nullable Successor successor,
+      long generation) {
+    /**
+     * Returns the new path of a row. One in the successor was written after the rename, and stays.
+     */
+    String mapPath(String path) {
+      String source = move.sourcePath();
+      int depth = PathKeys.countLevels(path) - PathKeys.countLevels(source);
+      boolean isInSuccessor =
+          successor != null
+              && depth > 0
+              && successor
+                  .childNames()
+                  .contains(PathKeys.getName(PathKeys.getAncestor(path, depth - 1)));
+      return PathKeys.isWithin(path, source) && !isInSuccessor
+          ? PathKeys.replacePrefix(path, source, move.targetPath())
+          : path;
+    }
+  }
+
+  private final EngineState state;
+  private final FolderIndex index;
+  private final MovePublisher publisher;
+  private boolean isBusy;
+
+  RowMover(EngineState state, MovePublisher publisher) {
+    this.state = state;
+    this.index = state.context().index();
+    this.publisher = publisher;
+  }
+
+  boolean isBusy() {
+    return isBusy;
+  }
+
+  /** Moves the rows at and below the source. After a crash it may be repeated for the remainder. */
+  void moveRows(Request request, Runnable onDone) {
+    MoveJournal.Move move = request.move();
+    if (index.getEntry(move.targetPath()).local() == null) {
+      moveRoot(request, move.sourcePath(), move.targetPath());
+    }
+    if (request.isDirectory()) {
+      isBusy = true;
+      index.getMoves().rowMoves().addMove(move);
+      moveDescendants(request, "", onDone);
+    } else {
+      // A rename changes the only metadata that would reveal some edits.
+      index.markRacy(move.targetPath());
+      onDone.run();
+    }
+  }
+
+  private void moveRoot(Request request, String sourcePath, String targetPath) {
+    Entry root = index.getEntry(sourcePath);
+    state.spool().movePaths(request::mapPath);
+    state.outbox().addMovedPaths(request::mapPath);
+    moveEntry(root, targetPath, 0, request.generation());
+    LocalFile moved =
+        Objects.requireNonNull(index.getEntry(targetPath).local())
+            .withDiskName(request.diskName())
+            .markPresent();
+    // A directory that its descendants only imply has no version that could move.
+    index.setLocal(
+        targetPath, moved.base().isEmpty() ? moved.markUnpublished(DotSet.EMPTY) : moved);
+    if (request.successor() != null) {
+      Snapshot snapshot = Snapshot.ofDirectory(request.successor().permissions());
+      index.setLocal(
+          sourcePath,
+          LocalFile.ofUnpublished(snapshot, Objects.requireNonNull(root.local()).diskName()));
+    }
+  }
+
+  private void moveDescendants(Request request, String afterPath, Runnable onDone) {
+    MoveJournal.Move move = request.move();
+    List<Entry> entries = index.listDescendants(move.sourcePath(), afterPath, SLICE_ENTRY_COUNT);
+    index.cacheEntries(entries);
+    int rootLevel =
+        PathKeys.countLevels(move.sourcePath())
+            + (index.listFiles(move.targetPath()).isEmpty() ? 1 : 0);
+    for (Entry entry : entries) {
+      String targetPath = request.mapPath(entry.path());
+      if (PathKeys.findProblem(targetPath).isPresent()) {
+        // The file stays at its old path on the grid, and is downloaded there again.
+        index.setLocal(entry.path(), null);
+        publisher.requestInstall(entry.path(), request.generation());
+      } else if (!targetPath.equals(entry.path())) {
+        int depth = PathKeys.countLevels(entry.path()) - rootLevel;
+        moveEntry(index.getEntry(entry.path()), targetPath, depth, request.generation());
+      }
+    }
+    if (entries.size() == SLICE_ENTRY_COUNT) {
+      state
+          .context()
+          .getScheduler()
+          .executeDeferred(() -> moveDescendants(request, entries.getLast().path(), onDone));
+    } else {
+      index.getMoves().rowMoves().removeMove(move);
+      isBusy = false;
+      onDone.run();
+    }
+  }
+
+  private void moveEntry(Entry entry, String targetPath, int depth, long generation) {
+    LocalFile file = entry.local();
+    DotSet shownDots = getShownDots(entry, index.getEntry(targetPath));
+    boolean isSynced = state.context().filter().classifyEntry(entry) == PathFilter.Verdict.SYNCED;
+    Version shown = file == null || file.copy() != null ? null : file.version();
+    Set<FileId> ids = new RecordSealer(index).listBaseIds(entry.path(), shownDots, shown);
+    for (FileState other : index.listFiles(entry.path())) {
+      // A synced file that the user has not seen is concurrent with the rename: see FollowUps.
+      if (!other.isOrphan() && (!isSynced || (other.isDirectory() && entry.isLocalDirectory()))) {
+        ids.add(other.id());
+      }
+    }
+    if (entry.isLocalDirectory()) {
+      index.getMoves().inodes().movePath(entry.path(), targetPath);
+      state.scans().scanMissingTree(entry.path(), generation);
+    }
+    if (file != null) {
+      index.setLocal(entry.path(), null);
+      index.setLocal(targetPath, file.changePath(entry.path(), targetPath));
+    }
+    ids.forEach(id ->
+        publisher.addMove(
+            id, new FileMove(entry.path(), targetPath, depth, shownDots), generation));
+  }
+
+  /** Includes the copies, whose rows may already belong to {@code target}. */
+  private DotSet getShownDots(Entry source, Entry target) {
+    Stream<LocalFile> copies =
+        Stream.concat(source.copyPaths().stream(), target.copyPaths().stream())
+            .map(path -> Objects.requireNonNull(index.getEntry(path).local()));
+    return Stream.concat(Stream.ofNullable(source.getMain()), copies)
+        .map(LocalFile::base)
+        .reduce(DotSet.EMPTY, DotSet::computeUnion);
+  }
+}

@@ -1,0 +1,42 @@
+package no.flette.device.filter;
+
+import java.io.IOException;
+import no.flette.platform.Errors;
+import org.slf4j.LoggerFactory;
+
+/** The selection of one folder, which follows the renames of the directories that it names. */
+public final class SelectionSetting {
+  /** Stores a selection in the device's configuration. */
+  public interface Writer {
+    void writeSelection(String folderName, Selection selection) throws IOException;
+  }
+
+  private final String folderName;
+  private final Writer writer;
+  private Selection selection;
+
+  public SelectionSetting(String folderName, Selection selection, Writer writer) {
+    this.folderName = folderName;
+    this.selection = selection;
+    this.writer = writer;
+  }
+
+  Selection getSelection() {
+    return selection;
+  }
+
+  /** Blocks the loop for a small write, so that the configuration changes before the index does. */
+  void setSelection(Selection changed) {
+    selection = changed;
+    try {
+      writer.writeSelection(folderName, changed);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(SelectionSetting.class)
+          .warn(
+              "folder {}: the selection ({}) lasts only until a restart: {}",
+              folderName,
+              changed,
+              Errors.describeError(e));
+    }
+  }
+}

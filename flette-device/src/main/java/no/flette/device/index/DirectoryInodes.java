@@ -1,0 +1,93 @@
+package no.flette.device.index;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import no.flette.core.Hash;
+import no.flette.platform.store.KeyValueStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a local directory by its inode number, so that a rename is recognized before the tree is
+ * scanned. A path also keeps its previous inode, because a scan may see its reuse first.
+ */
+public final class DirectoryInodes {
+  /** The directory at {@code path} had the inode when its change time was {@code changeNanos}. */
+  public record Directory(String path, long changeNanos) {}
+
+  private final KeyValueStore store;
+  private final Transactions transactions;
+
+  DirectoryInodes(KeyValueStore store, Transactions transactions) {
+    this.store = store;
+    this.transactions = transactions;
+  }
+
+  public @Nullable Directory findDirectory(long inode) {
+    byte[] value = store.getValue(Table.DIRECTORY_PATHS.getKey(inode));
+    if (value == null) {
+      return null;
+    }
+    RowReader row = new RowReader(value);
+    return RowCodec.parseRow(() -> new Directory(row.readText(), row.readLong()));
+  }
+
+  /** Returns whether the path had another inode before. */
+  public boolean putDirectory(long inode, Directory directory) {
+    List<Long> previous = new ArrayList<>(listInodes(directory.path()));
+    boolean isKnown = previous.remove(Long.valueOf(inode));
+    previous.stream().skip(1).forEach(this::removeInode);
+    RowWriter pathRow = new RowWriter();
+    pathRow.writeText(directory.path());
+    pathRow.writeLong(directory.changeNanos());
+    store.putValue(Table.DIRECTORY_PATHS.getKey(inode), pathRow.toBytes());
+    RowWriter inodeRow = new RowWriter();
+    inodeRow.writeNumber(inode);
+    inodeRow.writeNumber(previous.isEmpty() ? 0 : previous.getFirst());
+    store.putValue(getKey(directory.path()), inodeRow.toBytes());
+    transactions.markDirty();
+    return !isKnown && !previous.isEmpty();
+  }
+
+  public boolean containsPath(String path) {
+    return !listInodes(path).isEmpty();
+  }
+
+  private void removeInode(long inode) {
+    store.deleteKey(Table.DIRECTORY_PATHS.getKey(inode));
+    transactions.markDirty();
+  }
+
+  public void movePath(String sourcePath, String targetPath) {
+    for (long inode : listInodes(sourcePath).reversed()) {
+      putDirectory(
+          inode,
+          new Directory(targetPath, Objects.requireNonNull(findDirectory(inode)).changeNanos()));
+    }
+  }
+
+  void removePath(String path) {
+    listInodes(path).forEach(this::removeInode);
+    store.deleteKey(getKey(path));
+  }
+
+  /** Returns the inodes that refer to {@code path}, newest first. */
+  private List<Long> listInodes(String path) {
+    byte[] value = store.getValue(getKey(path));
+    if (value == null) {
+      return List.of();
+    }
+    RowReader row = new RowReader(value);
+    return RowCodec.parseRow(() -> List.of(row.readNumber(), row.readNumber())).stream()
+        .filter(inode ->
+            findDirectory(inode) instanceof Directory(String other, _) && other.equals(path))
+        .toList();
+  }
+
+  /** A hash keeps the row small. A collision can only make a rename be detected file by file. */
+  private static byte[] getKey(String path) {
+    return Table.DIRECTORY_INODES.getKey(
+        Hash.computeHash(path.getBytes(StandardCharsets.UTF_8)).word0());
+  }
+}

@@ -1,0 +1,75 @@
+package no.flette.device.index;
+
+import java.util.Objects;
+import no.flette.core.DotSet;
+import no.flette.core.FileId;
+import no.flette.core.FileState;
+import no.flette.core.MoveRules;
+import no.flette.core.Version;
+import org.jspecify.annotations.Nullable;
+
+/** Relates the working copy to the merged moves that it has not applied. */
+public record MergedMoves(FolderIndex index) {
+  /** Returns the file whose version the main file at {@code path} shows. */
+  public @Nullable FileState findShownFile(String path) {
+    FileId id = findShownId(path);
+    return id == null ? null : index.findFile(id);
+  }
+
+  /** Returns the path to which the main file at {@code path} has moved, if it has. */
+  public @Nullable String findTarget(String path) {
+    FileState file = findShownFile(path);
+    return file == null || file.isOrphan() || file.getPath().equals(path) ? null : file.getPath();
+  }
+
+  /** Returns the path whose main file has moved to {@code target}, if there is one. */
+  public @Nullable String findSource(Entry target) {
+    for (String path : target.placement().sourcePaths()) {
+      if (target.path().equals(findTarget(path))) {
+        return path;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether the main file at {@code path} has moved, and its new path has a copy of it. */
+  public boolean isShownAtTarget(String path) {
+    String target = findTarget(path);
+    return target != null && Objects.equals(findShownId(target), findShownId(path));
+  }
+
+  /** Returns whether the removal of the main file at {@code path} must not be published. */
+  public boolean survivesDelete(String path, DotSet base) {
+    FileState file = findShownFile(path);
+    return file != null
+        && !file.getPath().equals(path)
+        && (isShownAtTarget(path)
+            || MoveRules.survivesLocalDelete(
+                file, path, base, root -> root.equals(path) || isRemoved(root)));
+  }
+
+  /** Returns the file at {@code path} if a merged delete of it loses to a move by this device. */
+  public @Nullable FileState findFileToRepublish(String path, String deviceName) {
+    FileState file = findShownFile(path);
+    LocalFile main = index.getEntry(path).getMain();
+    return file != null
+            && main != null
+            && main.version() != null
+            && MoveRules.needsRepublishing(index, file, main.version(), deviceName)
+        ? file
+        : null;
+  }
+
+  private boolean isRemoved(String path) {
+    LocalFile file = index.getEntry(path).local();
+    return file == null || file.isRemoved();
+  }
+
+  private @Nullable FileId findShownId(String path) {
+    LocalFile main = index.getEntry(path).getMain();
+    Version version = main == null ? null : main.version();
+    return main == null || version == null || !main.base().containsDot(version.dot())
+        ? null
+        : version.getFileId(path);
+  }
+}

@@ -1,0 +1,23 @@
+package no.flette.device.index;
+
+import no.flette.platform.store.KeyValueStore;
+
+/**
+ * The local tables for moves.
+ *
+ * @param rowMoves the renamed directories whose rows are being moved
+ * @param fileMoves the merged moves that are being applied to the disk
+ */
+public record MoveTables(
+    VacatedPaths vacatedPaths,
+    DirectoryInodes inodes,
+    MoveJournal rowMoves,
+    MoveJournal fileMoves) {
+  MoveTables(KeyValueStore store, Transactions transactions) {
+    this(
+        new VacatedPaths(store, transactions),
+        new DirectoryInodes(store, transactions),
+        new MoveJournal(store, transactions, Table.ROW_MOVES),
+        new MoveJournal(store, transactions, Table.FILE_MOVES));
+  }
+}

@@ -1,0 +1,93 @@
+package no.flette.device.install;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import no.flette.core.PathKeys;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.index.Snapshot;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+
+/**
+ * Applies merged moves to the disk, each with one rename, and finds out what became of interrupted
+ * ones. A save that races with a move follows it, and is then an edit at the new path. Blocking.
+ */
+public final class MoveExecutor {
+  /** The move of the file that was last seen as {@code snapshot}. */
+  public record Request(String sourceDiskPath, String targetDiskPath, Snapshot snapshot) {}
+
+  private final WorkingCopy workingCopy;
+  private final FileSystem fileSystem;
+  private final OpenDocuments openDocuments;
+
+  public MoveExecutor(WorkingCopy workingCopy, OpenDocuments openDocuments) {
+    this.workingCopy = workingCopy;
+    this.fileSystem = workingCopy.fileSystem();
+    this.openDocuments = openDocuments;
+  }
+
+  /**
+   * Applies or, if {@code isRecovery}, examines the moves. Returns the file at each target, or
+   * nothing if it has not moved. The results are durable on return.
+   *
+   * @throws IOException if no outcome is known
+   */
+  public List<Optional<Snapshot>> executeMoves(List<Request> requests, boolean isRecovery)
+      throws IOException {
+    workingCopy.verifyRoot();
+    List<Optional<Snapshot>> results = new ArrayList<>(requests.size());
+    Set<String> directories = new LinkedHashSet<>();
+    for (Request request : requests) {
+      results.add(isRecovery ? recoverMove(request) : applyMove(request));
+      if (results.getLast().isPresent()) {
+        directories.add(PathKeys.getParent(request.sourceDiskPath()));
+        directories.add(PathKeys.getParent(request.targetDiskPath()));
+      }
+    }
+    fileSystem.syncPaths(directories);
+    workingCopy.verifyRoot();
+    return results;
+  }
+
+  private Optional<Snapshot> applyMove(Request request) throws IOException {
+    Snapshot expected = request.snapshot();
+    try {
+      FileStat stat = fileSystem.statPath(request.sourceDiskPath());
+      // An application saves an open document to the path at which it has opened it.
+      if (stat == null
+          || !expected.matchesStat(stat)
+          || (expected.isFile() && openDocuments.findHold(request.sourceDiskPath()).isPresent())) {
+        return Optional.empty();
+      }
+      fileSystem.renamePath(request.sourceDiskPath(), request.targetDiskPath());
+    } catch (FileAlreadyExistsException _) {
+      return Optional.empty();
+    } catch (IOException _) {
+      return recoverMove(request);
+    }
+    return Optional.of(
+        expected.isRacy()
+            ? expected
+            : workingCopy.observeRenamedFile(request.targetDiskPath(), expected));
+  }
+
+  /** An unreadable path is no evidence of a move. A later scan recognizes it as a rename. */
+  private Optional<Snapshot> recoverMove(Request request) {
+    try {
+      FileStat target = fileSystem.statPath(request.targetDiskPath());
+      boolean isMoved =
+          target != null
+              && target.type() == request.snapshot().stat().type()
+              && ((target.inode() != 0 && target.inode() == request.snapshot().stat().inode())
+                  || fileSystem.statPath(request.sourceDiskPath()) == null);
+      return isMoved ? Optional.of(request.snapshot().markRacy()) : Optional.empty();
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package no.flette.device.publish;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import no.flette.core.Content;
+import no.flette.core.Hash;
+import no.flette.core.PathKeys;
+import no.flette.core.Permissions;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.index.Snapshot;
+import no.flette.device.install.OpenDocuments;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out from the disk whether a new entry is an indexed one under a new name. Blocking. */
+public final class RenameProbe {
+  /** Without an inode number, only its age tells a renamed empty directory from a new one. */
+  private static final Duration MIN_EMPTY_DIRECTORY_AGE = Duration.ofSeconds(2);
+
+  /**
+   * An indexed entry that may have been renamed.
+   *
+   * @param stat what is known of its metadata
+   * @param children some published children of a directory, by their names on disk
+   */
+  public record Source(
+      String path, String diskPath, FileStat stat, Hash hash, Map<String, Snapshot> children) {}
+
+  /** A new directory under the old name of a renamed one, with the NFC names of its children. */
+  public record Successor(Permissions permissions, Set<String> childNames) {}
+
+  private final WorkingCopy workingCopy;
+  private final FileSystem fileSystem;
+  private final OpenDocuments openDocuments;
+
+  public RenameProbe(WorkingCopy workingCopy, OpenDocuments openDocuments) {
+    this.workingCopy = workingCopy;
+    this.fileSystem = workingCopy.fileSystem();
+    this.openDocuments = openDocuments;
+  }
+
+  /**
+   * Returns the one of {@code sources} that has moved to {@code targetDiskPath}, if any.
+   *
+   * @param isIdentified whether an earlier probe found it there; a save may have replaced it since
+   */
+  public @Nullable Source findSource(
+      List<Source> sources, String targetDiskPath, boolean isIdentified) {
+    try {
+      for (Source source : sources) {
+        if ((isIdentified || isSameEntry(source, targetDiskPath))
+            && isMove(source, targetDiskPath)) {
+          return source;
+        }
+      }
+      return null;
+    } catch (IOException _) {
+      return null; // The task of the unreadable path reports it.
+    }
+  }
+
+  public @Nullable Successor findSuccessor(Source source) throws IOException {
+    FileStat stat = fileSystem.statPath(source.diskPath());
+    return stat == null || stat.type() != FileStat.Type.DIRECTORY
+        ? null
+        : new Successor(
+            stat.permissions(),
+            fileSystem.listNames(source.diskPath()).stream()
+                .map(PathKeys::normalizePath)
+                .collect(Collectors.toSet()));
+  }
+
+  private boolean isSameEntry(Source source, String targetDiskPath) throws IOException {
+    FileStat before = source.stat();
+    FileStat after = fileSystem.statPath(targetDiskPath);
+    if (after == null || after.type() != before.type()) {
+      return false;
+    }
+    boolean isDirectory = after.type() == FileStat.Type.DIRECTORY;
+    if (!isDirectory
+        && after.size() == before.size()
+        && after.modifiedNanos() == before.modifiedNanos()) {
+      // Small files that were written together often have the same size and time.
+      return after.inode() == before.inode()
+          && (after.inode() != 0
+              || after.size() > Content.MAX_CHUNK_BYTES
+              || (workingCopy.takeSnapshot(targetDiskPath) instanceof Snapshot(_, Hash hash, _)
+                  && hash.equals(source.hash())));
+    }
+    boolean hasSameInode = after.inode() != 0 && after.inode() == before.inode();
+    long birthNanos = hasSameInode ? fileSystem.readBirthNanos(targetDiskPath) : 0;
+    if (birthNanos != 0) {
+      // File systems give the number of a deleted inode to the next new one.
+      return birthNanos <= before.changeNanos();
+    }
+    return isDirectory && hasSameChildren(source, targetDiskPath);
+  }
+
+  /**
+   * Returns whether the old name is unused and the new one is in use. A name that exists before and
+   * after keeps its identity, because applications save files and bundles by renaming them away.
+   */
+  private boolean isMove(Source source, String targetDiskPath) throws IOException {
+    FileStat target = fileSystem.statPath(targetDiskPath);
+    if (target == null || target.type() != source.stat().type()) {
+      return false;
+    }
+    FileStat successor = fileSystem.statPath(source.diskPath());
+    if (target.type() != FileStat.Type.DIRECTORY) {
+      return successor == null
+          && (fileSystem.statPath(PathKeys.getParent(source.diskPath())) == null
+              || openDocuments.findLockName(source.diskPath()).isEmpty());
+    }
+    if (successor == null) {
+      return true;
+    }
+    for (String name : source.children().keySet()) {
+      if (fileSystem.statPath(PathKeys.joinPath(source.diskPath(), name)) != null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean hasSameChildren(Source source, String targetDiskPath) throws IOException {
+    int matchCount = 0;
+
+    for (Map.Entry<String, Snapshot> child : source.children().entrySet()) {
+      Snapshot expected = child.getValue();
+      FileStat stat = fileSystem.statPath(PathKeys.joinPath(targetDiskPath, child.getKey()));
+      if (stat != null
+          && stat.type() == expected.stat().type()
+          && (expected.isDirectory() || expected.hasSizeAndTimeOf(stat))) {
+        matchCount++;
+      }
+    }
+    if (source.children().isEmpty()) {
+      return PathKeys.getParent(source.diskPath()).equals(PathKeys.getParent(targetDiskPath))
+          && fileSystem.listNames(targetDiskPath).isEmpty()
+          && !workingCopy.isRecent(
+              fileSystem.readBirthNanos(targetDiskPath), MIN_EMPTY_DIRECTORY_AGE);
+    }
+    return 2 * matchCount >= source.children().size();
+  }
+}

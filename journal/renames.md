@@ -1,0 +1,64 @@
+# Renames
+
+## Problem
+
+In 0.1.0 a rename was a delete and a create. With three devices, one of them paused, that gave these results:
+
+| Concurrent changes | Result in 0.1.0 |
+|---|---|
+| A directory rename and two edits of a file in it | Two directories, each with one edit, and no conflict |
+| A directory rename and a delete of a file in it | The file returned |
+| A directory rename and an existing conflict | The conflict became two ordinary files |
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A file ID in each version, and a rename as a new version | The rename replaces V with V', and a concurrent delete covers only V. Without tombstones a checkpoint cannot show that the delete happened. |
+| Parent IDs, as in a tree CRDT | Rekeys the index, needs tombstones for deleted parents, and needs a coordinator or an unbounded undo log for cycles. |
+| A rename as an attribute that leaves the content version live | Chosen. A change of the modification time alone is a second attribute, for the same reason. |
+
+## What changed from the first design
+
+| First design | Built | Reason |
+|---|---|---|
+| Two registers per file ID, and a second table to join for checkpoints | Attributes are versions in the state of the file's home path | The merge, the checkpoint order and the checkpoint verification did not change. An index of version 7 is a valid index of version 8. |
+| The home path is always the creation path | A reused name gets a generated home path | A scanner that always writes `scan.pdf` would have put every document in one state, and in the survivors of each new record. |
+| A move replaces its writer's whole context | It names the locations that it replaces | With a gap, a move that overtook an edit removed the old content and had none to show. |
+| Old versions of one path share an ID | Each is its own file | No special case remains. A rename that races with an edit by 0.1.0 keeps both files, as before. |
+| Pair the changes of each file | Recognize the directory by its inode, and move its index rows | The deletes of a large tree used up the change budget before the scan reached the new name. Moved rows also pair files that a save has given a new inode. |
+| Publish, then show | An unpublished location is part of the index at once | Remote edits that arrive before the move is published go to the new path, and the reconciler needs no state for it. |
+
+## A rename against a delete
+
+A rename must survive a concurrent delete of the renamed entry, while a delete of one file inside a renamed directory must
+succeed. The merge cannot tell these apart per file: it would need a tombstone that says how much was deleted. So devices
+decide. A deleter that has merged the move publishes nothing. Otherwise the renamer publishes its bytes again.
+
+That needed three supports, each found by a failing case:
+
+- A directory's delete is sealed with the first delete below it. Otherwise the renamer removes the files before it learns
+  that their directory was deleted too.
+- A move with a directory keeps the file's locations of a smaller depth. Otherwise `mv P/x Q/x; mv Q R` lost `x` to `rm -r P`.
+- Moves and deletes wait for the log after a reconnect. A laptop had its rename acknowledged and stopped before it merged
+  the delete, which left the file under neither name until the laptop's next start.
+
+## A reused name under a gap
+
+If a creation arrives before the move or delete that freed its name, two files share the path. Their home paths differ, so
+the creation cannot replace the old one. Hiding every lower-ranked file during a gap would also hide real conflicts. The
+path instead keeps the writer's context, minus what the writer showed there, until the gap closes.
+
+## Wrong guesses
+
+- Two records of one home path in a segment seemed harmless. The first dropped the second's dot from the pending set, so
+  the merge depended on order. The random comparison in `HomeStatesTest` found it.
+- Moving everything that the index has below a renamed directory seemed right. A device that was stopped merges the log
+  before its scan ends, and so moved entries that its user had never seen; crossed moves ended as `E/D/E`.
+- An inode number alone does not identify a file, because ext4 gives it to the next new file. The birth time decides.
+
+## Cost
+
+A move references no content, so its 10 servers need not be the content's. The writer prefers the holders of the
+segment's first file. Both survive the loss of any 7 servers, but a device that reaches only 3 servers may show a renamed
+file under its old name, or not yet at all.
