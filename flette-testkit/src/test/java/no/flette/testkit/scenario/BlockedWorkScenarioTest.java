@@ -109,6 +109,19 @@ class BlockedWorkScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void listedPathsDoNotHideAFullDisk() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
+    for (int index = 0; index < 1100; index++) {
+      alpha.writeText("illegal:" + index, "");
+    }
+    cluster.awaitSynced();
+    beta.getDisk().setUsableBytes(1 << 20);
+    alpha.writeText("scan", "scan");
+    alpha.awaitAcknowledged();
+    assertThatIOException().isThrownBy(beta::awaitSynced).withMessageContaining("scan");
+  }
+
+  @Test
   void exclusionEndsTheFailureOnAFullDisk() throws IOException {
     writeAndSync(alpha, "Scans/old", "old");
     beta.getDisk().setUsableBytes(1 << 20);

@@ -182,6 +182,20 @@ class OpenFileScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void saveThroughAnUndetectedDescriptorSurvivesARenameOfItsDirectory() throws IOException {
+    writeAndSync(alpha, "P/site.dwg", "original");
+    beta.getDisk().setWritersUnknown(true);
+    try (FileHandle file = beta.getDisk().openFile("P/site.dwg", OpenMode.READ_WRITE)) {
+      writeAndSync(alpha, "P/site.dwg", "second");
+      alpha.getDisk().renamePath("P", "Q");
+      syncAfterDelay();
+      saveText(file, "from beta");
+    }
+    cluster.awaitSynced();
+    assertThat(alpha.readAllTexts()).containsValues("second", "from beta");
+  }
+
+  @Test
   void displacedFileIsDeletedWhenTheDiskIsNearlyFull() throws IOException {
     openUndetected().close();
     writeAndSync(alpha, PATH, "second");
