@@ -17,14 +17,14 @@ import no.flette.core.Version;
 import no.flette.device.index.DeletedPath;
 
 /** Tells what the delete records of a segment remove. Pure. */
-final class SegmentDeletes {
+public final class SegmentDeletes {
   private SegmentDeletes() {}
 
   /**
    * Returns the deletes that are no half of a rename, as a change of extension has one. Where
    * {@code folder} does not have the deleted version, the segment's other paths decide.
    */
-  static List<DeletedPath> listDeletes(CommittedSegment committed, FolderState folder) {
+  public static List<DeletedPath> listDeletes(CommittedSegment committed, FolderState folder) {
     Segment segment = committed.segment();
     if (segment.records().stream().noneMatch(LogRecord::isDelete)) {
       return List.of();

@@ -1,5 +1,9 @@
 package no.flette.testkit.process;
 
+import no.flette.device.index.DeletedPath;
+import no.flette.device.history.SegmentDeletes;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import no.flette.cli.api.LoopBridge;
 import no.flette.core.ChunkRef;
 import no.flette.core.CommittedSegment;
@@ -46,19 +51,15 @@ public final class PageBenchmark {
   private static final int REQUEST_COUNT = 21;
   private static final ServerSet HOLDERS = new ServerSet(List.of(0, 1, 2, 3, 4, 5, 6, 7, 8, 9));
 
-  private PageBenchmark() {}
+  /** A replica whose ID is its {@code fileCount}. It deletes if {@code deletedDots} has any. */
+record Writer(int fileCount, IntFunction<String> formatPath, DotSet deletedDots) {}
+
+private PageBenchmark() {}
 
   public static void main(String[] arguments) throws IOException {
     try (ProcessCluster cluster = ProcessCluster.createCluster(Path.of(arguments[0]), 10, 1, "a")) {
       ClusterDevice device = cluster.getDevice(0);
-      device.startDaemon();
-      device.getClient().setPaused(true);
-      cluster.waitUntil(
-          "the folder is open",
-          Duration.ofMinutes(1),
-          () -> Files.exists(device.getRoot("a").resolve(".flette")));
-      device.stopDaemon();
-      generateIndex(device);
+      generateIndex(cluster, List.of(new Writer(FILE_COUNT, PageBenchmark::formatPath, DotSet.EMPTY), new Writer(CONFLICT_COUNT, index -> formatPath(index * (FILE_COUNT / CONFLICT_COUNT)), DotSet.EMPTY)));
       for (int index = 0; index < QUEUED_COUNT; index++) {
         Files.writeString(device.getRoot("a").resolve("local-" + index), "queued");
       }
@@ -92,7 +93,13 @@ public final class PageBenchmark {
             .requireSuccess());
   }
 
-  private static void generateIndex(ClusterDevice device) throws IOException {
+  /** Leaves the first device paused and stopped. */
+static void generateIndex(ProcessCluster cluster, List<Writer> writers) throws IOException {
+ClusterDevice device = cluster.getDevice(0);
+device.startDaemon();
+device.getClient().setPaused(true);
+cluster.waitUntil("the folder is open", Duration.ofMinutes(1), () -> Files.exists(device.getRoot("a").resolve(".flette")));
+device.stopDaemon();
     FolderId folderId =
         MembershipStore.loadMembership(FileSystems.openRoot(device.getHome().directory()))
             .listFolders()
@@ -107,11 +114,13 @@ public final class PageBenchmark {
                   SqliteStore.createFactory(device.getStorageDirectory())
                       .openStore(Device.getStoreName(folderId)),
                   QueueBudgets.createDefault().cachedEntries()));
-      for (int fileCount : List.of(FILE_COUNT, CONFLICT_COUNT)) {
-        for (int first = 0; first < fileCount; first += SEGMENT_RECORD_COUNT) {
-          CommittedSegment segment = createSegment(fileCount, first);
+      for (Writer writer : writers) {
+        for (int first = 0; first < writer.fileCount(); first += SEGMENT_RECORD_COUNT) {
+          CommittedSegment segment = createSegment(writer, first);
           loop.runAsyncOperation(() -> {
-            index.mergeSegment(segment, _ -> {});
+            List<DeletedPath> deletes = SegmentDeletes.listDeletes(segment, index);
+if (!deletes.isEmpty()) {index.getDeleteTable().addDeletes(deletes);}
+index.mergeSegment(segment, _ -> {});
             return index.getTransactions().syncStore(Lane.BULK);
           });
         }
@@ -123,8 +132,8 @@ public final class PageBenchmark {
     }
   }
 
-  /** Returns a segment of a replica that writes {@code fileCount} evenly spread paths. */
-  private static CommittedSegment createSegment(int fileCount, int first) {
+  private static CommittedSegment createSegment(Writer writer, int first) {
+int fileCount = writer.fileCount();
     List<LogRecord> records = new ArrayList<>();
     for (int index = first; index < first + SEGMENT_RECORD_COUNT; index++) {
       Hash hash = new Hash(fileCount, index, 0, 0);
@@ -133,15 +142,14 @@ public final class PageBenchmark {
       Item item = new Item.File(new Content(4096, hash, List.of(chunk), List.of()), 0, false);
       records.add(
           new LogRecord(
-              formatPath(index * (FILE_COUNT / fileCount)),
-              item,
+              writer.formatPath().apply(index), writer.deletedDots().isEmpty() ? item : null,
               System.currentTimeMillis(),
               1,
               DotSet.EMPTY,
               DotSet.EMPTY));
     }
     return new CommittedSegment(
-        new Segment(new Dot(fileCount, first + 1L), DotSet.EMPTY, records),
+        new Segment(new Dot(fileCount, first + 1L), writer.deletedDots(), records),
         "writer-" + fileCount,
         HOLDERS);
   }
@@ -150,7 +158,7 @@ public final class PageBenchmark {
     return "project-%02d/drawing-%07d.dwg".formatted(index / DIRECTORY_FILE_COUNT, index);
   }
 
-  private static void timeRequest(
+  static void timeRequest(
       ClusterDevice device, String route, Map<String, String> parameters) throws IOException {
     double[] millis = new double[REQUEST_COUNT];
     for (int index = 0; index < REQUEST_COUNT; index++) {
@@ -158,9 +166,10 @@ public final class PageBenchmark {
       device.getClient().sendRequest("GET", route, parameters, Object.class);
       millis[index] = (System.nanoTime() - startNanos) / 1e6;
     }
-    Arrays.sort(millis);
+    double firstMillis = millis[0];
+Arrays.sort(millis);
     System.out.printf(
-        "%-18s median %.1f ms, max %.1f ms%n",
-        route, millis[REQUEST_COUNT / 2], millis[REQUEST_COUNT - 1]);
+        "%-22s first %.1f ms, median %.1f ms, max %.1f ms%n",
+        route, firstMillis, millis[REQUEST_COUNT / 2], millis[REQUEST_COUNT - 1]);
   }
 }
