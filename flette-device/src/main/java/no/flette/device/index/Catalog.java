@@ -31,8 +31,10 @@ public final class Catalog {
   private static final String SUMMARY = "s";
   private static final String TOTAL = "t";
   private static final int ROW_NAME_COUNT = 256;
-  private static final int SLICE_ROW_COUNT = 32;
-  private static final int SLICE_STEP_COUNT = 4;
+  private static final int SLICE_ROW_COUNT = 1024;
+
+/** The lookups of one step cost about as much as reading this many rows. */
+private static final int STEP_ROW_COUNT = 16;
 
   /** The size of a directory's own files, and the names of its non-empty subdirectories. */
   private record Summary(long fileBytes, List<String> subdirectories) {}
@@ -44,6 +46,7 @@ public final class Catalog {
   private final Map<String, SummaryBuilder> buildersByDirectory = new HashMap<>();
   private boolean isUsed;
   private long changeCount;
+private long readRowCount;
 
   /** The directory whose rows were deleted last, unless a row was written since. */
   private @Nullable String invalidDirectory;
@@ -65,7 +68,9 @@ public final class Catalog {
     return TaskLoop.repeatStep(
             scheduler,
             () -> {
-              for (int count = 0; count < SLICE_STEP_COUNT && !stack.isEmpty(); count++) {
+              long endCount = readRowCount + SLICE_ROW_COUNT;
+while (readRowCount < endCount && !stack.isEmpty()) {
+readRowCount += STEP_ROW_COUNT;
                 stack.element().runStep(stack);
               }
               return !stack.isEmpty();
@@ -93,7 +98,6 @@ public final class Catalog {
             store,
             getKey(NAMES, directory),
             toKey,
-            SLICE_ROW_COUNT,
             row -> {
               String key = Table.readText(row.key(), 1 + NAMES.length());
               String parent = key.substring(0, key.indexOf(SEPARATOR));
@@ -204,7 +208,8 @@ public final class Catalog {
 
     @Nullable Summary readPage() {
       List<Entry> page = entries.listChildren(directory, afterName, ROW_NAME_COUNT);
-      List<String> names = new ArrayList<>();
+      readRowCount += page.size();
+List<String> names = new ArrayList<>();
       String name = afterName;
       for (Entry entry : page) {
         name = PathKeys.getName(entry.path());

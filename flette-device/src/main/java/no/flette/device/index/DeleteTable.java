@@ -20,7 +20,7 @@ import no.flette.platform.store.KeyValueStore;
  * notices read it; it has no part in a merge.
  */
 public final class DeleteTable {
-  private static final int SLICE_ROW_COUNT = 16;
+  
 
   private final Scheduler scheduler;
   private final KeyValueStore store;
@@ -65,7 +65,7 @@ public final class DeleteTable {
         store,
         Table.DELETES.getStartKey(),
         getKey(firstMillis - 1),
-        SLICE_ROW_COUNT,
+        
         row ->
             RowCodec.parseRow(() -> readDeletes(new RowReader(row.value()))).stream()
                 .filter(delete -> delete.timeMillis() >= firstMillis)
@@ -79,7 +79,7 @@ public final class DeleteTable {
         store,
         getKey(firstMillis - 1),
         Table.DELETES.getEndKey(),
-        SLICE_ROW_COUNT,
+        
         row -> {
           store.deleteKey(row.key());
           transactions.markDirty();

@@ -10,7 +10,10 @@ import no.flette.platform.store.KeyValueStore;
 
 /** Runs a long read of the index in deferred tasks, between which saves can proceed. */
 final class TaskLoop {
-  private TaskLoop() {}
+  private static final int SCAN_ROW_COUNT = 32;
+private static final int SLICE_BYTES = 256 << 10;
+
+private TaskLoop() {}
 
   /** Calls {@code step} in one task after another, until it returns false. */
   static CompletableFuture<Void> repeatStep(Scheduler scheduler, BooleanSupplier step) {
@@ -35,7 +38,7 @@ final class TaskLoop {
       KeyValueStore store,
       byte[] fromKey,
       byte[] toKey,
-      int sliceRowCount,
+      
       Predicate<KeyValueStore.Row> visitor) {
     return repeatStep(
         scheduler,
@@ -44,14 +47,18 @@ final class TaskLoop {
 
           @Override
           public boolean getAsBoolean() {
-            List<KeyValueStore.Row> rows = store.scanRows(nextKey, toKey, sliceRowCount);
+            for (int byteCount = 0; byteCount < SLICE_BYTES; ) {
+List<KeyValueStore.Row> rows = store.scanRows(nextKey, toKey, SCAN_ROW_COUNT);
             for (KeyValueStore.Row row : rows) {
               if (!visitor.test(row)) {
                 return false;
               }
               nextKey = Arrays.copyOf(row.key(), row.key().length + 1);
+byteCount += row.key().length + row.value().length;
             }
-            return rows.size() == sliceRowCount;
+            if (rows.size() < SCAN_ROW_COUNT) {return false;}
+}
+return true;
           }
         });
   }

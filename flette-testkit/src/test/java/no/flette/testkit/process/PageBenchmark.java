@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import no.flette.cli.api.LocalApiClient;
 import no.flette.cli.api.LoopBridge;
 import no.flette.core.ChunkRef;
 import no.flette.core.CommittedSegment;
@@ -160,10 +161,11 @@ int fileCount = writer.fileCount();
 
   static void timeRequest(
       ClusterDevice device, String route, Map<String, String> parameters) throws IOException {
-    double[] millis = new double[REQUEST_COUNT];
+    LocalApiClient client = LocalApiClient.findInHome(device.getHome());
+double[] millis = new double[REQUEST_COUNT];
     for (int index = 0; index < REQUEST_COUNT; index++) {
       long startNanos = System.nanoTime();
-      device.getClient().sendRequest("GET", route, parameters, Object.class);
+      client.sendRequest("GET", route, parameters, Duration.ofMinutes(5), Object.class);
       millis[index] = (System.nanoTime() - startNanos) / 1e6;
     }
     double firstMillis = millis[0];

@@ -1,5 +1,6 @@
 package no.flette.testkit.process;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ IntFunction<String> formatPath = index -> "project-%d/phase-%d/Plan 2. etasje ø
 try (ProcessCluster cluster = ProcessCluster.createCluster(Path.of(arguments[0]), 10, 1, "a")) {
 PageBenchmark.generateIndex(cluster, List.of(new PageBenchmark.Writer(createCount, formatPath, DotSet.EMPTY), new PageBenchmark.Writer(deleteCount, index -> formatPath.apply(11 * index), DotSet.ofRange(createCount, 1, createCount))));
 ClusterDevice device = cluster.getDevice(0);
+device.runFlette("folder", "selection", "add", "a", "--include", "project-0/phase-1").requireSuccess();
 // A query without a match reads every name.
 Map<String, String> root = Map.of("folder", "a", "path", "", "after", "", "query", "plan vest");
 for (String phase : List.of("without a catalog", "after a restart")) {
@@ -32,6 +34,7 @@ try (Stream<Path> files = Files.walk(device.getStorageDirectory())) {
 System.out.printf("%s: %d bytes of state%n", phase, files.mapToLong(file -> file.toFile().length()).sum());
 }
 device.startDaemon();
+cluster.waitUntil("the sweep at the start has ended", Duration.ofMinutes(3), () -> device.getClient().getStatus().folders().get("a").downloadCount() < 2L * directoryFileCount);
 for (String route : List.of("folder/sizes", "folder/search", "folder/search-deleted")) {
 PageBenchmark.timeRequest(device, route, root);
 }
