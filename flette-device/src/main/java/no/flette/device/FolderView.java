@@ -101,7 +101,7 @@ public final class FolderView {
             directory,
             false,
             (_, names) -> {
-              for (String name : names.split(Catalog.SEPARATOR, -1)) {
+              for (String name : names) {
                 NameKey key = parseName(name);
                 if (key.compareTo(afterKey) > 0
                     && keys.add(key)
@@ -146,11 +146,9 @@ public final class FolderView {
             directory,
             true,
             (parent, names) -> {
-              if (query.matchesText(names)) {
-                Stream.of(names.split(Catalog.SEPARATOR, -1))
+              names.stream()
                     .filter(query::matchesText)
                     .forEach(name -> paths.add(PathKeys.joinPath(parent, parseName(name).name())));
-              }
               return paths.size() <= PAGE_ROW_COUNT;
             })
         .thenApply(_ ->

@@ -11,7 +11,9 @@ record NameQuery(List<String> words) {
   }
 
   boolean matchesText(String text) {
-    return words.stream().allMatch(foldCase(text)::contains);
+    String folded = foldCase(text);
+for (String word : words) {if (!folded.contains(word)) {return false;}}
+return true;
   }
 
   private static String foldCase(String text) {

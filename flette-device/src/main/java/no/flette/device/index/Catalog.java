@@ -2,6 +2,7 @@ package no.flette.device.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import no.flette.grid.format.FormatException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,11 +22,10 @@ import org.jspecify.annotations.Nullable;
  * deletes rows, so a save reads nothing. See journal/web-page.md.
  *
  * <p>A directory's name rows are current if its summary row exists. Its total row exists only if
- * the summary and total rows of its whole subtree do.
+ * the summary rows of its whole subtree do.
  */
 public final class Catalog {
-  /** Separates the names of a name row. A directory's name ends with a slash. */
-  public static final String SEPARATOR = "\0";
+  private static final String SEPARATOR = "\0";
 
   private static final String NAMES = "n";
   private static final String SUMMARY = "s";
@@ -83,7 +83,7 @@ readRowCount += STEP_ROW_COUNT;
    * {@code visitor}, until it returns false. Concurrent changes can cause repeated or stale names.
    */
   public CompletableFuture<Void> visitNames(
-      String directory, boolean isRecursive, BiPredicate<String, String> visitor) {
+      String directory, boolean isRecursive, BiPredicate<String, List<String>> visitor) {
     CompletableFuture<?> isCurrent =
         isRecursive
             ? computeSize(directory)
@@ -102,7 +102,7 @@ readRowCount += STEP_ROW_COUNT;
               String key = Table.readText(row.key(), 1 + NAMES.length());
               String parent = key.substring(0, key.indexOf(SEPARATOR));
               return !PathKeys.isWithin(parent, directory)
-                  || visitor.test(parent, Table.readText(row.value(), 0));
+                  || visitor.test(parent, RowCodec.parseRow(() -> readNames(new RowReader(row.value(), key.substring(parent.length() + 1)))));
             }));
   }
 
@@ -146,15 +146,20 @@ readRowCount += STEP_ROW_COUNT;
       return buildersByDirectory.computeIfAbsent(directory, SummaryBuilder::new).readPage();
     }
     RowReader row = new RowReader(value);
-    return RowCodec.parseRow(() -> {
-      long fileBytes = row.readNumber();
-      List<String> subdirectories = new ArrayList<>();
-      for (int count = row.readCount(); count > 0; count--) {
-        subdirectories.add(row.readText());
-      }
-      return new Summary(fileBytes, subdirectories);
-    });
-  }
+    return RowCodec.parseRow(() -> new Summary(row.readNumber(), readNames(row)));
+}
+
+private static List<String> readNames(RowReader row) throws FormatException {
+List<String> names = new ArrayList<>();
+for (int count = row.readCount(); count > 0; count--) {names.add(row.readPath());}
+return names;
+}
+
+private static byte[] appendNames(RowWriter row, List<String> names) {
+row.writeNumber(names.size());
+names.forEach(row::writePath);
+return row.toBytes();
+}
 
   /**
    * Deletes the rows after {@code afterName} up to {@code lastName}, or to the end if it is null.
@@ -225,7 +230,7 @@ List<String> names = new ArrayList<>();
       deleteNameRows(directory, afterName, isLast ? null : name);
       if (!names.isEmpty()) {
         putRow(
-            directory, getNameKey(directory, name), String.join(SEPARATOR, names).getBytes(UTF_8));
+            directory, getNameKey(directory, name), appendNames(new RowWriter(name), names));
       }
       afterName = name;
       return isLast ? finishSummary() : null;
@@ -239,9 +244,8 @@ List<String> names = new ArrayList<>();
       } else {
         RowWriter row = new RowWriter();
         row.writeNumber(fileBytes);
-        row.writeNumber(subdirectories.size());
-        subdirectories.forEach(row::writeText);
-        putRow(directory, getKey(SUMMARY, directory), row.toBytes());
+        
+        putRow(directory, getKey(SUMMARY, directory), appendNames(row, subdirectories));
       }
       return new Summary(fileBytes, subdirectories);
     }
@@ -275,7 +279,7 @@ List<String> names = new ArrayList<>();
           return;
         }
         totalBytes += summary.fileBytes();
-        if (changeCount == startChangeCount) {
+        if (changeCount == startChangeCount && !summary.subdirectories().isEmpty()) {
           putRow(
               directory,
               getKey(TOTAL, directory),
