@@ -8,13 +8,14 @@
 | A cookie | Cookies are not private to a port, so any other server on 127.0.0.1 would receive it. |
 | A single-use code as the browser's argument | Another user can read the argument and redeem the code first. |
 
-Chosen: a single-use code in the fragment, handed over in a redirect file with mode 0600, and the token in session
-storage. The cost is that a bookmark does not work, and that a sandboxed browser may be unable to read the file.
+Chosen: a single-use code in the fragment, handed over in a redirect file with mode 0600, and the token in local
+storage (session storage logged out every new tab). The listener outlives a restart of the node inside its process; binding the
+same port again would let another process receive the token in between. The cost is that a bookmark does not work, and that a sandboxed browser may be unable to read the file.
 
 ## Staying fast in a large folder
 
 The status query walked the whole change queue twice and the install queue once, to find blocked paths, and the page polls
-it every second. Blocked paths are now kept in their own maps. Listings use the index's keys as cursors, 100 rows per loop
+it every second. Blocked paths are now kept in their own maps. Conflict listings use the index's keys as cursors, 100 rows per loop
 task. Two walks remain: over the directories that have a blocked name, and over the segments that wait to be merged.
 
 `PageBenchmark` generates an index of 2 million files (100,000 per directory) and 10,000 conflicts on a paused device, with
@@ -44,6 +45,28 @@ single-page request took 611 ms (one run, load average 35). A single listing is 
 History is not in these figures. It reads from the servers and its cost grows with the log ([history.md](history.md)), so
 the page loads a directory's history only on request.
 
+## Search, sizes and natural order
+
+All three need every name of a subtree, and the index has them only in 2 million rows of about 230 bytes.
+
+| Option | Why not |
+|---|---|
+| Scan the entries per query | It takes as long as filling the cache below, every time. |
+| A copy in memory | The same scan after each start, and more memory than an idle device may use. |
+| Totals updated by each write | A read per ancestor on the save path, and a migration that reads everything. |
+| A trigram index | Several rows per name; the index has about 50 bytes per file to spare. |
+
+These were judged, not built. Chosen: `Catalog`, a cache in the index. A change deletes the rows of its ancestors without
+reading, and a device that never opens Files has no rows. The cost is one slow first query; docs/performance.md has the times.
+
+- Slices of 4 steps were about 2 small directories. Beside a sweep, at a load average of 98, the first query exceeded 60 s.
+  Slices now count rows. The next run also had less load and no sweep, so this change was not measured by itself.
+- Rows of plain names took 48 bytes per file, and a search 0.36 s, because one comparison rejected a whole row. That left no
+  margin below 300 bytes, so names now omit what they share with the row's last name.
+
+The index keeps no tombstones, and reading a large log takes 20 s. A device therefore copies the deletes of each segment that
+it merges, and reads the segments that a checkpoint skipped at the first search.
+
 ## Resolving with one click
 
 `resolve` replaces whatever the working copy shows when the request arrives, which can be more than the page showed. The
@@ -55,6 +78,11 @@ move while the list changes; a notice offers a refresh.
 The browser test deleted one file, created 150, and deleted those a few seconds later. All deletes formed one burst, and the
 undo restored the state before the first, which had none of the 150. The notice then disappeared. Ending a burst at every
 save would split it in any busy folder. The undo now merges the whole log except the burst's deletes.
+
+A burst was a time range with gaps of 30 s, so its undo also restored a file deleted 10 s earlier. Its count subtracted the new
+versions in each segment, and only a writer's latest burst could grow. A group is now a set of dots, and groups merge in any
+order. No record says that a delete was undone: each device looks up the deleted paths when files appear in the directory, and
+stops after 100 missing ones. That also covers a restore by command or from the recycle bin.
 
 ## Metrics
 

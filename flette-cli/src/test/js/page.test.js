@@ -247,6 +247,33 @@ test("a document that is open on another device is listed", async () => {
   await page.getByRole("row", { name: "Møtereferat.odt d001" }).waitFor();
 });
 
+test("a warning names the file and its cause", async () => {
+  fs.symlinkSync("../../Bibliotek", getPath("d000", "Bibliotek"));
+  await page
+    .getByRole("row", { name: /Bibliotek .*link/ })
+    .first()
+    .waitFor();
+  await page.getByText("Warnings (1)").waitFor();
+});
+
+test("withheld files are explained and can be published", async () => {
+  // A real one needs a truncated history, which the simulated scenarios cover.
+  await page.route("**/status?", async (route) => {
+    const json = await (await route.fetch()).json();
+    Object.assign(json.folders.Maler, {
+      blocked_count: 1,
+      blocked: [{ path: "Brev 2019.ott", reason: "", kind: "WITHHELD" }],
+    });
+    await route.fulfill({ json });
+  });
+  await page.getByRole("row", { name: "Brev 2019.ott Withheld" }).waitFor();
+  await saveScreenshot("warnings");
+  const response = page.waitForResponse("**/withheld/publish?folder=Maler");
+  await page.getByRole("button", { name: "Publish withheld files" }).click();
+  assert.equal((await response).status(), 200);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
 test("one click resolves a conflict on every device", async () => {
   createConflicts("Skole/Plan 1. etasje.dwg", "Skole/Snitt A-A.dwg");
   await page.getByText("2 files with conflicting versions").waitFor();

@@ -81,6 +81,7 @@ readRowCount += STEP_ROW_COUNT;
   /**
    * Passes each name row of {@code directory}, or of its subtree, with the row's directory to
    * {@code visitor}, until it returns false. Concurrent changes can cause repeated or stale names.
+   * A directory's name ends with a slash.
    */
   public CompletableFuture<Void> visitNames(
       String directory, boolean isRecursive, BiPredicate<String, List<String>> visitor) {
