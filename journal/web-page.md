@@ -62,7 +62,8 @@ reading, and a device that never opens Files has no rows. The cost is one slow f
 - Slices of 4 steps were about 2 small directories. Beside a sweep, at a load average of 98, the first query exceeded 60 s.
   Slices now count rows. The next run also had less load and no sweep, so this change was not measured by itself.
 - Rows of plain names took 48 bytes per file, and a search 0.36 s, because one comparison rejected a whole row. That left no
-  margin below 300 bytes, so names now omit what they share with the row's last name.
+  margin below 300 bytes, so names now omit what they share with the row's last name. That takes 11 bytes per file at
+  20,000 generated names, which are more alike than real ones, and a search 0.57 s.
 
 The index keeps no tombstones, and reading a large log takes 20 s. A device therefore copies the deletes of each segment that
 it merges, and reads the segments that a checkpoint skipped at the first search.

@@ -412,13 +412,18 @@ test("a mass delete is in the status and the metrics until it is dismissed", asy
   writeFile("d001", "Skole/Ny søknad.pdf", "application 2");
   syncDevices();
   fs.rmSync(getPath("d000", "Skole/Gammel SØKNAD.pdf"));
+  runOnDevice("d001", "pause");
+  fs.rmSync(getPath("d001", "Foto/100.jpg"));
+  // This gap makes the first delete a separate action.
+  await setTimeout(10_000);
   fs.rmSync(getPath("d001", "Foto"), { recursive: true });
+  runOnDevice("d001", "resume");
   syncDevices();
-  assert.match(runOnDevice("d000", "status"), /d001 deleted 150 files in Prosjekter\/Foto/);
-  assert.match(runOnDevice("d000", "metrics"), /mass_deleted_files\{folder="Prosjekter"\} 150/);
+  assert.match(runOnDevice("d000", "status"), /d001 deleted 149 files in Prosjekter\/Foto/);
+  assert.match(runOnDevice("d000", "metrics"), /mass_deleted_files\{folder="Prosjekter"\} 149/);
   await openTab("Overview");
   await page.getByRole("button", { name: "Dismiss" }).click();
-  await page.getByText("deleted 150 files").waitFor({ state: "detached" });
+  await page.getByText("deleted 149 files").waitFor({ state: "detached" });
   assert.doesNotMatch(runOnDevice("d000", "status"), /deleted/);
 });
 
@@ -450,6 +455,30 @@ test("a directory shows its size, and its syncing is turned off and on", async (
   await page.getByRole("row", { name: "Arkiv 3.5 kB" }).waitFor();
   syncDevices();
   DEVICES.forEach((device) => assert.equal(readFile(device, "Arkiv/liste.txt").length, 500));
+});
+
+test("a conflict in an excluded directory is resolved by the page and by a command", async () => {
+  await page.getByLabel("Sync Arkiv").uncheck();
+  await page.getByRole("row", { name: "Arkiv Not on this computer" }).waitFor();
+  createConflicts("Arkiv/a.dwg", "Arkiv/b.dwg");
+  await page.getByRole("row", { name: "Arkiv Not on this computer" }).waitFor();
+  await openTab("Conflicts");
+  await page.getByRole("button", { name: "from d001" }).first().click();
+  await page.getByText("Kept", { exact: true }).waitFor();
+  runOnDevice("d000", "resolve", `${FOLDER}/Arkiv/b.dwg`, "--keep", "b.dwg");
+  await page.getByRole("button", { name: "from d001" }).click();
+  await page.getByText("This conflict is already resolved").waitFor();
+  await saveScreenshot("excluded-conflict");
+  syncDevices();
+  assert.deepEqual(fs.readdirSync(getPath("d001", "Arkiv")).toSorted(), [
+    "2019",
+    "a.dwg",
+    "b.dwg",
+    "liste.txt",
+  ]);
+  assert.equal(readFile("d001", "Arkiv/a.dwg"), "d001");
+  assert.equal(readFile("d001", "Arkiv/b.dwg"), "d000");
+  assert.ok(!fs.existsSync(getPath("d000", "Arkiv")));
 });
 
 test("a large transfer shows its progress, rate and time left", async () => {

@@ -22,7 +22,6 @@ import no.flette.device.DeviceApi.Conflict;
 import no.flette.device.DeviceApi.ConflictVersion;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.history.DeleteLog;
-import no.flette.device.index.Catalog;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
@@ -147,8 +146,8 @@ public final class FolderView {
             true,
             (parent, names) -> {
               names.stream()
-                    .filter(query::matchesText)
-                    .forEach(name -> paths.add(PathKeys.joinPath(parent, parseName(name).name())));
+                  .filter(query::matchesText)
+                  .forEach(name -> paths.add(PathKeys.joinPath(parent, parseName(name).name())));
               return paths.size() <= PAGE_ROW_COUNT;
             })
         .thenApply(_ ->

@@ -12,8 +12,12 @@ record NameQuery(List<String> words) {
 
   boolean matchesText(String text) {
     String folded = foldCase(text);
-for (String word : words) {if (!folded.contains(word)) {return false;}}
-return true;
+    for (String word : words) {
+      if (!folded.contains(word)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static String foldCase(String text) {

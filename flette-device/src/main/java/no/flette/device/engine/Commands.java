@@ -4,9 +4,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.CopyNames;
 import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
+import no.flette.core.Projection;
+import no.flette.core.Version;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.reconcile.DiskState;
@@ -21,8 +26,10 @@ public final class Commands {
   private final EngineState state;
   private final FolderContext context;
   private final PathTable table;
+  private final VersionPublisher publisher;
 
-  Commands(EngineState state) {
+  Commands(EngineState state, VersionPublisher publisher) {
+    this.publisher = publisher;
     this.state = state;
     this.context = state.context();
     this.table = state.table();
@@ -34,6 +41,12 @@ public final class Commands {
 
   /** See {@code DeviceApi.resolveConflict}. */
   public CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
+    Entry entry = context.index().getEntry(path);
+    if (entry.isConflict()
+        && entry.copyPaths().isEmpty()
+        && context.filter().classifyEntry(entry) != PathFilter.Verdict.SYNCED) {
+      return resolveUnsyncedConflict(entry, keepPath);
+    }
     Resolution resolution = Resolution.createResolution(context.index(), path, keepPath);
     LocalFile main = Objects.requireNonNull(context.index().getEntry(path).getMain());
     PathTask task = table.findTask(path);
@@ -119,6 +132,39 @@ public final class Commands {
     if (kind != null) {
       task.install.recordOutcome(Outcome.of(kind), state.context().getScheduler());
     }
+  }
+
+  /** {@code keepPath} is the name that the version would have if the device synced the path. */
+  private CompletableFuture<Void> resolveUnsyncedConflict(Entry entry, String keepPath)
+      throws IOException {
+    String path = entry.path();
+    Optional<String> problem = context.log().findWriteProblem();
+    if (problem.isPresent()) {
+      throw new IOException(
+          "%s is not on this device, so it can be resolved only while saving works: %s"
+              .formatted(path, problem.get()));
+    }
+    Projection projection =
+        Projection.projectVersions(entry.getLive(), context.deviceName(), entry.childCount() > 0);
+    Version kept = projection.main() == null ? null : projection.main().version();
+    if (!keepPath.equals(path)) {
+      if (projection.isDirectory()) {
+        throw new IOException(
+            path + " is a directory; sync it, and rename the file or delete the directory");
+      }
+      kept =
+          entry.getLive().stream()
+              .filter(version -> CopyNames.getConflictPath(path, version).equals(keepPath))
+              .findFirst()
+              .orElseThrow(() ->
+                  new IOException(
+                      "%s is not a version of %s; 'flette conflicts' lists them"
+                          .formatted(keepPath, path)));
+    }
+    return publisher
+        .publishVersion(
+            path, kept, DotSet.ofDots(entry.getLive().stream().map(Version::dot).toList()))
+        .thenCompose(_ -> context.index().getTransactions().syncStore(Lane.INTERACTIVE));
   }
 
   private static boolean isModified(EngineState state, String path) {

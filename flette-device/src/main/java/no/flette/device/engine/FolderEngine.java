@@ -80,7 +80,7 @@ public final class FolderEngine {
   }
 
   public Commands getCommands() {
-    return new Commands(state);
+    return new Commands(state, runner.getMovePublisher().getVersionPublisher());
   }
 
   public DisplacedFileRecovery createDisplacedFileRecovery() {

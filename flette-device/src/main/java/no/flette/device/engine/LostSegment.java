@@ -7,6 +7,7 @@ import no.flette.core.FileMove;
 import no.flette.core.FileState;
 import no.flette.core.Hash;
 import no.flette.core.Version;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.OutboxCommit;
@@ -87,6 +88,12 @@ record LostSegment(
     } else {
       spool.deleteFiles(
           spool.listCommitted(commit).stream().filter(file -> file.path().equals(path)).toList());
+      if (entry.local() == null
+          && context.filter().classifyEntry(entry) != PathFilter.Verdict.SYNCED) {
+        entry.getLive().stream()
+            .filter(version -> dots.containsDot(version.dot()))
+            .forEach(version -> publisher.getVersionPublisher().republishVersion(path, version, 0));
+      }
     }
     PathTask task = table.findTask(path);
     if (main != null && isInMain) {

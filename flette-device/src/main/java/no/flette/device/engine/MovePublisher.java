@@ -59,6 +59,10 @@ final class MovePublisher {
     resumePublishing(moveGeneration);
   }
 
+  VersionPublisher getVersionPublisher() {
+    return new VersionPublisher(state, seals);
+  }
+
   void addOrphan(FileId id) {
     if (orphanIds.size() < MAX_PATH_COUNT) {
       orphanIds.add(id);

@@ -1,8 +1,5 @@
 package no.flette.device.index;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import no.flette.grid.format.FormatException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import no.flette.core.PathKeys;
+import no.flette.grid.format.FormatException;
 import no.flette.platform.Scheduler;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +31,8 @@ public final class Catalog {
   private static final int ROW_NAME_COUNT = 256;
   private static final int SLICE_ROW_COUNT = 1024;
 
-/** The lookups of one step cost about as much as reading this many rows. */
-private static final int STEP_ROW_COUNT = 16;
+  /** The lookups of one step cost about as much as reading this many rows. */
+  private static final int STEP_ROW_COUNT = 16;
 
   /** The size of a directory's own files, and the names of its non-empty subdirectories. */
   private record Summary(long fileBytes, List<String> subdirectories) {}
@@ -46,7 +44,7 @@ private static final int STEP_ROW_COUNT = 16;
   private final Map<String, SummaryBuilder> buildersByDirectory = new HashMap<>();
   private boolean isUsed;
   private long changeCount;
-private long readRowCount;
+  private long readRowCount;
 
   /** The directory whose rows were deleted last, unless a row was written since. */
   private @Nullable String invalidDirectory;
@@ -69,8 +67,8 @@ private long readRowCount;
             scheduler,
             () -> {
               long endCount = readRowCount + SLICE_ROW_COUNT;
-while (readRowCount < endCount && !stack.isEmpty()) {
-readRowCount += STEP_ROW_COUNT;
+              while (readRowCount < endCount && !stack.isEmpty()) {
+                readRowCount += STEP_ROW_COUNT;
                 stack.element().runStep(stack);
               }
               return !stack.isEmpty();
@@ -103,7 +101,11 @@ readRowCount += STEP_ROW_COUNT;
               String key = Table.readText(row.key(), 1 + NAMES.length());
               String parent = key.substring(0, key.indexOf(SEPARATOR));
               return !PathKeys.isWithin(parent, directory)
-                  || visitor.test(parent, RowCodec.parseRow(() -> readNames(new RowReader(row.value(), key.substring(parent.length() + 1)))));
+                  || visitor.test(
+                      parent,
+                      RowCodec.parseRow(() ->
+                          readNames(
+                              new RowReader(row.value(), key.substring(parent.length() + 1)))));
             }));
   }
 
@@ -148,19 +150,21 @@ readRowCount += STEP_ROW_COUNT;
     }
     RowReader row = new RowReader(value);
     return RowCodec.parseRow(() -> new Summary(row.readNumber(), readNames(row)));
-}
+  }
 
-private static List<String> readNames(RowReader row) throws FormatException {
-List<String> names = new ArrayList<>();
-for (int count = row.readCount(); count > 0; count--) {names.add(row.readPath());}
-return names;
-}
+  private static List<String> readNames(RowReader row) throws FormatException {
+    List<String> names = new ArrayList<>();
+    for (int count = row.readCount(); count > 0; count--) {
+      names.add(row.readPath());
+    }
+    return names;
+  }
 
-private static byte[] appendNames(RowWriter row, List<String> names) {
-row.writeNumber(names.size());
-names.forEach(row::writePath);
-return row.toBytes();
-}
+  private static byte[] appendNames(RowWriter row, List<String> names) {
+    row.writeNumber(names.size());
+    names.forEach(row::writePath);
+    return row.toBytes();
+  }
 
   /**
    * Deletes the rows after {@code afterName} up to {@code lastName}, or to the end if it is null.
@@ -215,7 +219,7 @@ return row.toBytes();
     @Nullable Summary readPage() {
       List<Entry> page = entries.listChildren(directory, afterName, ROW_NAME_COUNT);
       readRowCount += page.size();
-List<String> names = new ArrayList<>();
+      List<String> names = new ArrayList<>();
       String name = afterName;
       for (Entry entry : page) {
         name = PathKeys.getName(entry.path());
@@ -230,8 +234,7 @@ List<String> names = new ArrayList<>();
       boolean isLast = page.size() < ROW_NAME_COUNT;
       deleteNameRows(directory, afterName, isLast ? null : name);
       if (!names.isEmpty()) {
-        putRow(
-            directory, getNameKey(directory, name), appendNames(new RowWriter(name), names));
+        putRow(directory, getNameKey(directory, name), appendNames(new RowWriter(name), names));
       }
       afterName = name;
       return isLast ? finishSummary() : null;
@@ -245,7 +248,7 @@ List<String> names = new ArrayList<>();
       } else {
         RowWriter row = new RowWriter();
         row.writeNumber(fileBytes);
-        
+
         putRow(directory, getKey(SUMMARY, directory), appendNames(row, subdirectories));
       }
       return new Summary(fileBytes, subdirectories);

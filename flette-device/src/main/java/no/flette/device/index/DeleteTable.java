@@ -20,7 +20,6 @@ import no.flette.platform.store.KeyValueStore;
  * notices read it; it has no part in a merge.
  */
 public final class DeleteTable {
-  
 
   private final Scheduler scheduler;
   private final KeyValueStore store;
@@ -65,7 +64,6 @@ public final class DeleteTable {
         store,
         Table.DELETES.getStartKey(),
         getKey(firstMillis - 1),
-        
         row ->
             RowCodec.parseRow(() -> readDeletes(new RowReader(row.value()))).stream()
                 .filter(delete -> delete.timeMillis() >= firstMillis)
@@ -79,7 +77,6 @@ public final class DeleteTable {
         store,
         getKey(firstMillis - 1),
         Table.DELETES.getEndKey(),
-        
         row -> {
           store.deleteKey(row.key());
           transactions.markDirty();

@@ -11,9 +11,9 @@ import no.flette.platform.store.KeyValueStore;
 /** Runs a long read of the index in deferred tasks, between which saves can proceed. */
 final class TaskLoop {
   private static final int SCAN_ROW_COUNT = 32;
-private static final int SLICE_BYTES = 256 << 10;
+  private static final int SLICE_BYTES = 256 << 10;
 
-private TaskLoop() {}
+  private TaskLoop() {}
 
   /** Calls {@code step} in one task after another, until it returns false. */
   static CompletableFuture<Void> repeatStep(Scheduler scheduler, BooleanSupplier step) {
@@ -38,7 +38,6 @@ private TaskLoop() {}
       KeyValueStore store,
       byte[] fromKey,
       byte[] toKey,
-      
       Predicate<KeyValueStore.Row> visitor) {
     return repeatStep(
         scheduler,
@@ -48,17 +47,19 @@ private TaskLoop() {}
           @Override
           public boolean getAsBoolean() {
             for (int byteCount = 0; byteCount < SLICE_BYTES; ) {
-List<KeyValueStore.Row> rows = store.scanRows(nextKey, toKey, SCAN_ROW_COUNT);
-            for (KeyValueStore.Row row : rows) {
-              if (!visitor.test(row)) {
+              List<KeyValueStore.Row> rows = store.scanRows(nextKey, toKey, SCAN_ROW_COUNT);
+              for (KeyValueStore.Row row : rows) {
+                if (!visitor.test(row)) {
+                  return false;
+                }
+                nextKey = Arrays.copyOf(row.key(), row.key().length + 1);
+                byteCount += row.key().length + row.value().length;
+              }
+              if (rows.size() < SCAN_ROW_COUNT) {
                 return false;
               }
-              nextKey = Arrays.copyOf(row.key(), row.key().length + 1);
-byteCount += row.key().length + row.value().length;
             }
-            if (rows.size() < SCAN_ROW_COUNT) {return false;}
-}
-return true;
+            return true;
           }
         });
   }

@@ -1,9 +1,5 @@
 package no.flette.testkit.process;
 
-import no.flette.device.index.DeletedPath;
-import no.flette.device.history.SegmentDeletes;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +24,8 @@ import no.flette.core.PackRange;
 import no.flette.core.Segment;
 import no.flette.core.ServerSet;
 import no.flette.device.Device;
+import no.flette.device.history.SegmentDeletes;
+import no.flette.device.index.DeletedPath;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.work.QueueBudgets;
 import no.flette.grid.FolderId;
@@ -53,14 +51,21 @@ public final class PageBenchmark {
   private static final ServerSet HOLDERS = new ServerSet(List.of(0, 1, 2, 3, 4, 5, 6, 7, 8, 9));
 
   /** A replica whose ID is its {@code fileCount}. It deletes if {@code deletedDots} has any. */
-record Writer(int fileCount, IntFunction<String> formatPath, DotSet deletedDots) {}
+  record Writer(int fileCount, IntFunction<String> formatPath, DotSet deletedDots) {}
 
-private PageBenchmark() {}
+  private PageBenchmark() {}
 
   public static void main(String[] arguments) throws IOException {
     try (ProcessCluster cluster = ProcessCluster.createCluster(Path.of(arguments[0]), 10, 1, "a")) {
       ClusterDevice device = cluster.getDevice(0);
-      generateIndex(cluster, List.of(new Writer(FILE_COUNT, PageBenchmark::formatPath, DotSet.EMPTY), new Writer(CONFLICT_COUNT, index -> formatPath(index * (FILE_COUNT / CONFLICT_COUNT)), DotSet.EMPTY)));
+      generateIndex(
+          cluster,
+          List.of(
+              new Writer(FILE_COUNT, PageBenchmark::formatPath, DotSet.EMPTY),
+              new Writer(
+                  CONFLICT_COUNT,
+                  index -> formatPath(index * (FILE_COUNT / CONFLICT_COUNT)),
+                  DotSet.EMPTY)));
       for (int index = 0; index < QUEUED_COUNT; index++) {
         Files.writeString(device.getRoot("a").resolve("local-" + index), "queued");
       }
@@ -95,12 +100,15 @@ private PageBenchmark() {}
   }
 
   /** Leaves the first device paused and stopped. */
-static void generateIndex(ProcessCluster cluster, List<Writer> writers) throws IOException {
-ClusterDevice device = cluster.getDevice(0);
-device.startDaemon();
-device.getClient().setPaused(true);
-cluster.waitUntil("the folder is open", Duration.ofMinutes(1), () -> Files.exists(device.getRoot("a").resolve(".flette")));
-device.stopDaemon();
+  static void generateIndex(ProcessCluster cluster, List<Writer> writers) throws IOException {
+    ClusterDevice device = cluster.getDevice(0);
+    device.startDaemon();
+    device.getClient().setPaused(true);
+    cluster.waitUntil(
+        "the folder is open",
+        Duration.ofMinutes(1),
+        () -> Files.exists(device.getRoot("a").resolve(".flette")));
+    device.stopDaemon();
     FolderId folderId =
         MembershipStore.loadMembership(FileSystems.openRoot(device.getHome().directory()))
             .listFolders()
@@ -120,8 +128,10 @@ device.stopDaemon();
           CommittedSegment segment = createSegment(writer, first);
           loop.runAsyncOperation(() -> {
             List<DeletedPath> deletes = SegmentDeletes.listDeletes(segment, index);
-if (!deletes.isEmpty()) {index.getDeleteTable().addDeletes(deletes);}
-index.mergeSegment(segment, _ -> {});
+            if (!deletes.isEmpty()) {
+              index.getDeleteTable().addDeletes(deletes);
+            }
+            index.mergeSegment(segment, _ -> {});
             return index.getTransactions().syncStore(Lane.BULK);
           });
         }
@@ -134,7 +144,7 @@ index.mergeSegment(segment, _ -> {});
   }
 
   private static CommittedSegment createSegment(Writer writer, int first) {
-int fileCount = writer.fileCount();
+    int fileCount = writer.fileCount();
     List<LogRecord> records = new ArrayList<>();
     for (int index = first; index < first + SEGMENT_RECORD_COUNT; index++) {
       Hash hash = new Hash(fileCount, index, 0, 0);
@@ -143,7 +153,8 @@ int fileCount = writer.fileCount();
       Item item = new Item.File(new Content(4096, hash, List.of(chunk), List.of()), 0, false);
       records.add(
           new LogRecord(
-              writer.formatPath().apply(index), writer.deletedDots().isEmpty() ? item : null,
+              writer.formatPath().apply(index),
+              writer.deletedDots().isEmpty() ? item : null,
               System.currentTimeMillis(),
               1,
               DotSet.EMPTY,
@@ -159,17 +170,17 @@ int fileCount = writer.fileCount();
     return "project-%02d/drawing-%07d.dwg".formatted(index / DIRECTORY_FILE_COUNT, index);
   }
 
-  static void timeRequest(
-      ClusterDevice device, String route, Map<String, String> parameters) throws IOException {
+  static void timeRequest(ClusterDevice device, String route, Map<String, String> parameters)
+      throws IOException {
     LocalApiClient client = LocalApiClient.findInHome(device.getHome());
-double[] millis = new double[REQUEST_COUNT];
+    double[] millis = new double[REQUEST_COUNT];
     for (int index = 0; index < REQUEST_COUNT; index++) {
       long startNanos = System.nanoTime();
       client.sendRequest("GET", route, parameters, Duration.ofMinutes(5), Object.class);
       millis[index] = (System.nanoTime() - startNanos) / 1e6;
     }
     double firstMillis = millis[0];
-Arrays.sort(millis);
+    Arrays.sort(millis);
     System.out.printf(
         "%-22s first %.1f ms, median %.1f ms, max %.1f ms%n",
         route, firstMillis, millis[REQUEST_COUNT / 2], millis[REQUEST_COUNT - 1]);

@@ -1,0 +1,83 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import no.flette.device.DeviceConfig;
+import no.flette.device.filter.Selection;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ExcludedConflictScenarioTest extends BaseScenarioTest {
+  private static final String PATH = "archive/plan";
+
+  @BeforeEach
+  void createExcludedConflict() throws IOException {
+    writeAndSync(alpha, PATH, "base");
+    createConflict(PATH);
+    gamma.setConfig(
+        new DeviceConfig(
+            Map.of(SimulatedCluster.FOLDER, new Selection(List.of(), List.of("archive")))));
+    gamma.restartProcess();
+    cluster.awaitSynced();
+    assertThat(gamma.listEntries()).isEmpty();
+  }
+
+  @Test
+  void resolvesWithoutAFile() throws IOException {
+    String expected = beta.readText(PATH);
+
+    keepVersion(gamma, beta);
+
+    cluster.awaitSynced();
+    assertThat(alpha.readAllTexts()).isEqualTo(Map.of(PATH, expected));
+    assertThat(gamma.listConflicts()).isEmpty();
+    assertThat(gamma.listEntries()).isEmpty();
+  }
+
+  @Test
+  void oppositeChoicesKeepBothVersions() throws IOException {
+    List<String> expected = List.copyOf(beta.readAllTexts().values());
+    setPaused(alpha, true);
+
+    keepVersion(alpha, alpha);
+    keepVersion(gamma, beta);
+
+    setPaused(alpha, false);
+    cluster.awaitSynced();
+    assertThat(beta.readAllTexts().values()).hasSize(2).containsAll(expected);
+  }
+
+  @Test
+  void resolutionIsPublishedAgainIfItsSegmentIsLost() throws IOException {
+    String expected = beta.readText(PATH);
+    var _ =
+        gamma
+            .getProgram()
+            .resolveConflict(SimulatedCluster.FOLDER, PATH, findPath(alpha, expected));
+    crashAlphaAtNextCommit();
+    wipeServersSequentially();
+    assertThat(alpha.listConflicts()).hasSize(1);
+
+    gamma.startProcess();
+
+    cluster.awaitSynced();
+    assertThat(alpha.readAllTexts()).isEqualTo(Map.of(PATH, expected));
+  }
+
+  private static void keepVersion(SimulatedDevice device, SimulatedDevice author)
+      throws IOException {
+    String file =
+        device.listConflicts().getFirst().versions().stream()
+            .filter(version -> version.device().equals(author.getDeviceName()))
+            .findFirst()
+            .orElseThrow()
+            .file();
+    device.awaitResult(
+        () -> device.getProgram().resolveConflict(SimulatedCluster.FOLDER, PATH, file));
+  }
+}
