@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import no.flette.device.filter.PathFilter;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -34,7 +35,8 @@ final class PathPlans {
   }
 
   /** Returns whether the working copy may differ from what this device is to show. */
-  boolean needsTask(Entry entry) {
+  boolean needsTask(Entry indexed) {
+ Entry entry = hideFilteredChildren(indexed);
     return switch (context.filter().classifyEntry(entry)) {
       case SYNCED ->
           !entry.isSettled()
@@ -57,7 +59,7 @@ final class PathPlans {
     Entry entry =
         context.filter().canEvict(indexed)
             ? new Entry(indexed.path(), PathState.EMPTY, 0, indexed.local(), indexed.copyPaths())
-            : rebuild.replay().hideVersions(indexed);
+            : rebuild.replay().hideVersions(hideFilteredChildren(indexed));
     Map<String, LocalFile> copies = new LinkedHashMap<>();
     entry
         .copyPaths()
@@ -85,7 +87,15 @@ final class PathPlans {
     return task != null && task.change != null;
   }
 
-  /** An unmatched file under a copy's name is probably that copy. */
+  /** A deleted directory does not stay for descendants that this device does not sync. */
+ private Entry hideFilteredChildren(Entry entry) {
+ return entry.isLocalDirectory() && entry.childCount() > 0 && entry.getLive().isEmpty() && index.getDirectoryDigest(entry.path()) == 0 && !hasSyncedDescendant(entry.path())
+   ? new Entry(entry.path(), entry.state(), 0, entry.local(), entry.copyPaths()) : entry; }
+
+ private boolean hasSyncedDescendant(String directory) {
+ return index.listChildren(directory).stream().filter(child -> child.isLive() && context.filter().classifyEntry(child) == PathFilter.Verdict.SYNCED).anyMatch(child -> !child.getLive().isEmpty() || hasSyncedDescendant(child.path())); }
+
+ /** An unmatched file under a copy's name is probably that copy. */
   private boolean isTaken(Entry entry) {
     LocalFile file = entry.local();
     return entry.isLive()

@@ -39,110 +39,110 @@ class ReconcilerTest {
       delimiter = '|',
       textBlock =
           """
-              clean | Done
-              unpublished | Observe
-              unpublished ignored | Done
-              removed | Observe
-              suspected | Observe
-              same | UpdateRow
-              edited | Upload
-              edited stale | Observe
-              edited unselected | Upload
-              no-row edited unselected | Upload
-              edited ignored | UpdateRow
-              unknown-base edited ignored | UpdateRow null
-              edited burst | Wait SETTLING
-              edited offline | Spool
-              edited offline bulk | Wait WRITABLE_FOLDER
-              edited offline partner | Wait WRITABLE_FOLDER
-              edited invalid-rules | Upload
-              no-row edited invalid-rules | Wait IGNORE_RULES UNSAVED
-              no-row edited pending-rules | Wait IGNORE_RULES
-              directory edited changed-children | Wait CHILD_CHANGES
-              open-for-writing | Wait SETTLING
-              unreadable | Wait READ_RETRY
-              unreadable many-failures | Wait READ_RETRY UNSAVED
-              root-missing | Wait READ_RETRY
-              rejected | Wait UPLOAD_RETRY
-              queued offline | Wait WRITABLE_FOLDER
-              queued has-spool | Observe
-              spooled | Upload
-              no-row spooled ignored | DiscardSpooled
-              stored | Seal
-              stored partner | Wait RENAME_PARTNER
-              stored stored-partner | Seal
-              no-row absent | UpdateRow null
-              absent | MarkRemoved
-              removed absent young | Wait SETTLING
-              removed absent stale | Observe
-              removed absent | Upload
-              removed absent offline | Wait WRITABLE_FOLDER
-              removed absent catching-up | Wait CATCH_UP
-              removed absent suspended | Wait SETTLING
-              no-row suspected young full-scan | Observe
-              no-row suspected young full-scan old-content | Wait SETTLING
-              no-row update moved-here | Move
-              no-row update moved-here pending-parent | Wait OTHER_PATH
-              no-row update busy-source young | Wait OWNER_CHANGE
-              no-row update busy-source | Fetch
-              removal moved-away | Wait OTHER_PATH
-              removal lost-delete | Republish
-              removed absent burst | Wait SETTLING
-              removed absent burst stored-partner | Upload
-              removed absent partner | Wait RENAME_PARTNER
-              removed absent blocked-partner | Wait RENAME_PARTNER UNSAVED
-              removed absent blocked-target | Wait MOVE_TARGET UNSAVED
-              removed absent no-access | UpdateRow null
-              removed absent no-access has-spool offline | Wait WRITABLE_FOLDER
-              removed absent unselected | Upload
-              absent unselected | UpdateRow null
-              removed absent ignored | UpdateRow null
-              directory removed absent changed-children | Wait CHILD_CHANGES
-              directory removed absent blocked-children | Wait CHILD_CHANGES UNSAVED
-              directory removed absent indexed-children | ObserveChildren
-              copy removed absent | Resolve
-              copy removed absent owner-removed | Upload
-              copy removed absent owner-swapping | Wait SETTLING
-              no-row hashing edited | UpdateRow
-              no-row hashing suspected bulk replaying | Wait LOG_REPLAY
-              no-row hashing suspected replaying | Observe
-              unknown-base hashing match | Match
-              unknown-base hashing update | Done
-              unknown-base searching same | UpdateRow
+          clean | Done
+          unpublished | Observe
+          unpublished ignored | Done
+          removed | Observe
+          suspected | Observe
+          same | UpdateRow
+          edited | Upload
+          edited stale | Observe
+          edited unselected | Upload
+          no-row edited unselected | Upload
+          edited ignored | UpdateRow
+          unknown-base edited ignored | UpdateRow null
+          edited burst | Wait SETTLING
+          edited offline | Spool
+          edited offline bulk | Wait WRITABLE_FOLDER
+          edited offline partner | Wait WRITABLE_FOLDER
+          edited invalid-rules | Upload
+          no-row edited invalid-rules | Wait IGNORE_RULES UNSAVED
+          no-row edited pending-rules | Wait IGNORE_RULES
+          directory edited changed-children | Wait CHILD_CHANGES
+          open-for-writing | Wait SETTLING
+          unreadable | Wait READ_RETRY
+          unreadable many-failures | Wait READ_RETRY UNSAVED
+          root-missing | Wait READ_RETRY
+          rejected | Wait UPLOAD_RETRY
+          queued offline | Wait WRITABLE_FOLDER
+          queued has-spool | Observe
+          spooled | Upload
+          no-row spooled ignored | DiscardSpooled
+          stored | Seal
+          stored partner | Wait RENAME_PARTNER
+          stored stored-partner | Seal
+          no-row absent | UpdateRow null
+          absent | MarkRemoved
+          removed absent young | Wait SETTLING
+          removed absent stale | Observe
+          removed absent | Upload
+          removed absent offline | Wait WRITABLE_FOLDER
+          removed absent catching-up | Wait CATCH_UP
+          removed absent suspended | Wait SETTLING
+          no-row suspected young full-scan | Observe
+          no-row suspected young full-scan old-content | Wait SETTLING
+          no-row update moved-here | Move
+          no-row update moved-here pending-parent | Wait OTHER_PATH
+          no-row update busy-source young | Wait OWNER_CHANGE
+          no-row update busy-source | Fetch
+          removal moved-away | Wait OTHER_PATH
+          removal lost-delete | Republish
+          removed absent burst | Wait SETTLING
+          removed absent burst stored-partner | Upload
+          removed absent partner | Wait RENAME_PARTNER
+          removed absent blocked-partner | Wait RENAME_PARTNER UNSAVED
+          removed absent blocked-target | Wait MOVE_TARGET UNSAVED
+          removed absent no-access | UpdateRow null
+          removed absent no-access has-spool offline | Wait WRITABLE_FOLDER
+          removed absent unselected | Upload
+          absent unselected | UpdateRow null
+          removed absent ignored | UpdateRow null
+          directory removed absent changed-children | Wait CHILD_CHANGES
+          directory removed absent blocked-children | Wait CHILD_CHANGES UNSAVED
+          directory removed absent indexed-children | ObserveChildren
+          copy removed absent | Resolve
+          copy removed absent owner-removed | Upload
+          copy removed absent owner-swapping | Wait SETTLING
+          no-row hashing edited | UpdateRow
+          no-row hashing suspected bulk replaying | Wait LOG_REPLAY
+          no-row hashing suspected replaying | Observe
+          unknown-base hashing match | Match
+          unknown-base hashing update | Done
+          unknown-base searching same | UpdateRow
           unknown-base searching edited | Wait HISTORY_SEARCH
-              unknown-base searching removed absent | UpdateRow null
-              unknown-base | Observe
-              withheld | Wait USER_DECISION WITHHELD
-              withheld edited | Upload
-              no-row hashing update | ProbeName
-              no-row hashing update name-free | Fetch
-              no-row hashing update name-taken | Observe
-              no-row hashing update name-taken bulk | Done
-              update | Fetch
-              update prerequisite | Wait OTHER_PATH
-              update downloading | Wait DOWNLOAD
-              update downloading edited | Upload
-              update staged | Swap
-              update staged prerequisite | Wait OTHER_PATH
-              update OPEN | Wait CLOSED_FILE NOTICE
-              update OPEN stale | ProbeHold
-              update FAILED | Wait INSTALL_RETRY
-              update FAILED stale | Fetch
-              update NO_SPACE many-failures | Wait INSTALL_RETRY NO_SPACE
-              update UNAVAILABLE many-failures | Wait DOWNLOAD_RETRY NOTICE
-              no-row update changing-owner young | Wait OWNER_CHANGE
-              no-row update changing-owner | Fetch
-              no-row update illegal-name | Fail
-              no-row update pending-parent | Wait OTHER_PATH
-              no-row update blocked-parent | Skip
-              no-row implied-directory | Done
-              no-row implied-directory required | Swap
-              removal | Swap
-              removal unselected unacknowledged | Wait ACKNOWLEDGEMENT
-              removal unselected young | Wait SETTLING
-              directory removal pending-children | Wait OTHER_PATH
-              directory removal retained-children | Fail
-              directory removal NOT_EMPTY | Wait EMPTY_DIRECTORY
+          unknown-base searching removed absent | UpdateRow null
+          unknown-base | Observe
+          withheld | Wait USER_DECISION WITHHELD
+          withheld edited | Upload
+          no-row hashing update | ProbeName
+          no-row hashing update name-free | Fetch
+          no-row hashing update name-taken | Observe
+          no-row hashing update name-taken bulk | Done
+          update | Fetch
+          update prerequisite | Wait OTHER_PATH
+          update downloading | Wait DOWNLOAD
+          update downloading edited | Upload
+          update staged | Swap
+          update staged prerequisite | Wait OTHER_PATH
+          update OPEN | Wait CLOSED_FILE NOTICE
+          update OPEN stale | ProbeHold
+          update FAILED | Wait INSTALL_RETRY
+          update FAILED stale | Fetch
+          update NO_SPACE many-failures | Wait INSTALL_RETRY NO_SPACE
+          update UNAVAILABLE many-failures | Wait DOWNLOAD_RETRY NOTICE
+          no-row update changing-owner young | Wait OWNER_CHANGE
+          no-row update changing-owner | Fetch
+          no-row update illegal-name | Fail
+          no-row update pending-parent | Wait OTHER_PATH
+          no-row update blocked-parent | Skip
+          no-row implied-directory | Done
+          no-row implied-directory required | Swap
+          removal | Swap
+          removal unselected unacknowledged | Wait ACKNOWLEDGEMENT
+          removal unselected young | Wait SETTLING
+          directory removal pending-children | Wait OTHER_PATH
+          directory removal retained-children | Fail
+          directory removal NOT_EMPTY | Wait EMPTY_DIRECTORY
           """)
   void decidesStep(String factNames, String expected) {
     assertThat(describeStep(decideStep(factNames))).isEqualTo(expected);

@@ -1,5 +1,7 @@
 package no.flette.testkit.scenario;
 
+import no.flette.simulation.FileSystemProfile;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -35,8 +37,10 @@ class IgnoredChildScenarioTest extends BaseScenarioTest {
     assertThat(alpha.listEntries()).doesNotContainKey("P");
   }
 
-  @Test
-  void newDeviceDoesNotCreateTheRemovedDirectory() throws IOException {
+  /** With some seeds, the device creates the directory before it has the rules. */
+ @ParameterizedTest @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+ void newDeviceDoesNotKeepTheRemovedDirectory(long seed) throws IOException {
+ startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX); createFiles();
     writeAndSync(alpha, ".fletteignore", "*.bak");
     for (SimulatedDevice device : cluster.getDevices()) {
       device.getDisk().deleteRecursively("P");
