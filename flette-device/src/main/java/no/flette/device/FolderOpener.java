@@ -67,6 +67,9 @@ final class FolderOpener {
           LoggerFactory.getLogger(FolderOpener.class)
               .warn(
                   "folder {}: rebuilding the index after a restore: {}", folder.name(), sign.get());
+          if (evidence.isNewerThan(metadata.getRootMarkers(), metadata.getRootIdentity())) {
+            return attachRoot(evidence, true);
+          }
           onDelay.accept("a backup was restored; syncing resumes when its files stop changing");
           return RestoreCompletion.awaitCompletion(environment, root)
               .thenCompose(_ -> readEvidence())

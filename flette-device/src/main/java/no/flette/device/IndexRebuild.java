@@ -39,6 +39,9 @@ final class IndexRebuild {
   /** How long a device that reaches too few servers for a barrier delays its installs (P5). */
   private static final Duration PARTIAL_VIEW_DELAY = Duration.ofSeconds(10);
 
+  /** How long missing files may delay the hashing, which this device's new files wait for. */
+  private static final Duration MAX_HASHING_DELAY = Duration.ofSeconds(40);
+
   private static final Duration UNREADABLE_POLL_INTERVAL = Duration.ofSeconds(2);
   private static final int PAGE_ENTRY_COUNT = 256;
 
@@ -249,6 +252,13 @@ final class IndexRebuild {
 
   private void showVersions() {
     engine.requestSweep(Generations.OLDEST);
+    scheduler.observeFuture(
+        context.generations().awaitWork(Generations.Kind.INSTALLATION), _ -> resumeHashing());
+    scheduler.scheduleTask(MAX_HASHING_DELAY, this::resumeHashing);
+  }
+
+  private void resumeHashing() {
+    rebuild.replay().resumeHashing();
     engine.endWaits(WaitCondition.LOG_REPLAY);
   }
 }

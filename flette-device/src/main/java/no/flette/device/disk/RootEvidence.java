@@ -43,4 +43,13 @@ public record RootEvidence(
         && markerNames.getFirst().compareTo(expectedNames.getFirst()) < 0
         && markerNames.getLast().compareTo(expectedNames.getLast()) <= 0;
   }
+
+  /** Returns whether only the index was set back, so that no restore is writing to the root. */
+  public boolean isNewerThan(List<String> expectedNames, @Nullable RootIdentity expectedIdentity) {
+    return markerNames.size() == 1
+        && markerNames.getFirst().compareTo(expectedNames.getLast()) > 0
+        && identity != null
+        && expectedIdentity != null
+        && !identity.isCopyOf(expectedIdentity);
+  }
 }

@@ -45,6 +45,9 @@ final class IndexSweep {
   }
 
   void requestSweep(long generation) {
+    if (state.rebuild().replay().isRunning()) {
+      return; // It would find only hidden versions, and the end of the replay requests another.
+    }
     nextGeneration = moveWork(nextGeneration, Math.min(nextGeneration, generation));
     scheduleSlice();
   }
@@ -88,7 +91,10 @@ final class IndexSweep {
       runningGeneration = nextGeneration;
       nextGeneration = Generations.NONE;
     }
-    List<Entry> unsettled = cursor.readPage().stream().filter(state.plans()::needsTask).toList();
+    List<Entry> unsettled =
+        cursor.readPage().stream()
+            .filter(entry -> state.plans().needsTask(entry) && !state.plans().awaitsHash(entry))
+            .toList();
     boolean isExhausted = cursor.isExhausted();
     context.index().cacheEntries(unsettled);
     unsettled.forEach(

@@ -1,11 +1,12 @@
 package no.flette.device.engine;
 
-import no.flette.device.filter.PathFilter;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import no.flette.core.Hash;
 import no.flette.core.PathState;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
@@ -36,7 +37,7 @@ final class PathPlans {
 
   /** Returns whether the working copy may differ from what this device is to show. */
   boolean needsTask(Entry indexed) {
- Entry entry = hideFilteredChildren(indexed);
+    Entry entry = hideFilteredChildren(indexed);
     return switch (context.filter().classifyEntry(entry)) {
       case SYNCED ->
           !entry.isSettled()
@@ -55,6 +56,9 @@ final class PathPlans {
   Plan planPath(Entry indexed) {
     if (!needsTask(indexed)) {
       return Plan.COMPLETE;
+    }
+    if (awaitsHash(indexed)) {
+      return new Plan(List.of(), false, false);
     }
     Entry entry =
         context.filter().canEvict(indexed)
@@ -77,6 +81,13 @@ final class PathPlans {
                     : index.getEntry(path).isLive()));
   }
 
+  /** Returns whether a scan has found a file at the path that the rebuild has yet to hash. */
+  boolean awaitsHash(Entry entry) {
+    return entry.local() == null
+        && rebuild.scope().getPhase(entry.path()) == RebuildPhase.HASHING
+        && isChanging(entry);
+  }
+
   /** Returns whether the main file is held by a local change that may turn out to be none. */
   boolean isChanging(Entry entry) {
     LocalFile main = entry.getMain();
@@ -88,14 +99,24 @@ final class PathPlans {
   }
 
   /** A deleted directory does not stay for descendants that this device does not sync. */
- private Entry hideFilteredChildren(Entry entry) {
- return entry.isLocalDirectory() && entry.childCount() > 0 && entry.getLive().isEmpty() && index.getDirectoryDigest(entry.path()) == 0 && !hasSyncedDescendant(entry.path())
-   ? new Entry(entry.path(), entry.state(), 0, entry.local(), entry.copyPaths()) : entry; }
+  private Entry hideFilteredChildren(Entry entry) {
+    return entry.isLocalDirectory()
+            && entry.childCount() > 0
+            && entry.getLive().isEmpty()
+            && index.getDirectoryDigest(entry.path()) == 0
+            && !hasSyncedDescendant(entry.path())
+        ? new Entry(entry.path(), entry.state(), 0, entry.local(), entry.copyPaths())
+        : entry;
+  }
 
- private boolean hasSyncedDescendant(String directory) {
- return index.listChildren(directory).stream().filter(child -> child.isLive() && context.filter().classifyEntry(child) == PathFilter.Verdict.SYNCED).anyMatch(child -> !child.getLive().isEmpty() || hasSyncedDescendant(child.path())); }
+  private boolean hasSyncedDescendant(String directory) {
+    return index.listChildren(directory).stream()
+        .filter(child ->
+            child.isLive() && context.filter().classifyEntry(child) == PathFilter.Verdict.SYNCED)
+        .anyMatch(child -> !child.getLive().isEmpty() || hasSyncedDescendant(child.path()));
+  }
 
- /** An unmatched file under a copy's name is probably that copy. */
+  /** An unmatched file under a copy's name is probably that copy. */
   private boolean isTaken(Entry entry) {
     LocalFile file = entry.local();
     return entry.isLive()

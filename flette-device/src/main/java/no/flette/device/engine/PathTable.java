@@ -234,9 +234,14 @@ final class PathTable {
     PathTask parent = file == null ? findTask(PathKeys.getParent(task.path)) : null;
     if (parent != null && previous != null && parent.install.hasFailed(Outcome.Kind.NOT_EMPTY)) {
       requestInstall(parent.path, parent.lane, task.installGeneration);
-    } else if (parent == null && file == null && previous != null && previous.isDirectory() && !PathKeys.getParent(task.path).isEmpty()) {
- // The parent may have existed only for this directory.
- requestInstall(PathKeys.getParent(task.path), task.lane, task.installGeneration); }
+    } else if (parent == null
+        && file == null
+        && previous != null
+        && previous.isDirectory()
+        && !PathKeys.getParent(task.path).isEmpty()) {
+      // The parent may have existed only for this directory.
+      requestInstall(PathKeys.getParent(task.path), task.lane, task.installGeneration);
+    }
     if (task.path.equals(PathFilter.IGNORE_FILE_PATH)) {
       context.filterLoader().reloadRules();
     }

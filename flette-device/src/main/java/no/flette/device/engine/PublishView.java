@@ -153,8 +153,8 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   }
 
   @Override
-  public boolean isReplayingLog() {
-    return state.rebuild().replay().isRunning();
+  public boolean isHashingPostponed() {
+    return state.rebuild().replay().postponesHashing();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
@@ -103,7 +104,19 @@ final class StepRunner {
   }
 
   /** A batch keeps its slot until the content that it read is stored, which bounds memory. */
-  private CompletableFuture<Void> readBatch(Priority priority, List<PathTask> tasks) {
+  private CompletableFuture<Void> readBatch(Priority priority, List<PathTask> admitted) {
+    List<PathTask> tasks = new ArrayList<>(admitted.size());
+    for (PathTask task : admitted) {
+      // The merge may have begun after the read was queued.
+      if (priority == Priority.IMPORT
+          && state.rebuild().replay().postponesHashing()
+          && task.getChange().getState() instanceof DiskState.Suspected
+          && state.plans().awaitsHash(context.index().getEntry(task.path))) {
+        table.finishStep(task);
+      } else {
+        tasks.add(task);
+      }
+    }
     return reads
         .readBatch(priority, tasks)
         .thenCompose(_ -> {

@@ -27,18 +27,27 @@ public final class LogReplay {
   private DotSet newDots = DotSet.EMPTY;
   private long visibleAfterMillis = Long.MAX_VALUE;
   private boolean isFinished;
+  private boolean isHashingResumed;
 
   public LogReplay(FolderIndex index, Clock clock) {
     this.index = index;
     this.minTimeMillis = clock.getWallMillis() - MAX_AGE_AT_START.toMillis();
     this.isFinished = !index.getMetadata().isRebuilding();
+    this.isHashingResumed = isFinished;
   }
 
   /** Returns whether the reachable part of the log is being merged. */
   public boolean isRunning() {
-    return !isFinished
-        && visibleAfterMillis == Long.MAX_VALUE
-        && (index.isMergingCheckpoint() || !index.getKnowledge().isEmpty());
+    return !isFinished && visibleAfterMillis == Long.MAX_VALUE && hasMerged();
+  }
+
+  /** Returns whether the merge, or the install of the files that it found missing, has priority. */
+  public boolean postponesHashing() {
+    return !isHashingResumed && hasMerged();
+  }
+
+  public void resumeHashing() {
+    isHashingResumed = true;
   }
 
   /** Reports a segment before its merge. The time excludes an old commit that is sent again. */
@@ -88,5 +97,9 @@ public final class LogReplay {
       return Entry.ofEmpty(entry.path());
     }
     return entry.withState(new PathState(visible, entry.state().pending()));
+  }
+
+  private boolean hasMerged() {
+    return index.isMergingCheckpoint() || !index.getKnowledge().isEmpty();
   }
 }

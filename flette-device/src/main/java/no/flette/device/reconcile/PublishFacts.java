@@ -94,7 +94,7 @@ public interface PublishFacts {
   /** Returns whether the path or an ancestor is part of a rename that is being examined. */
   boolean isSuspended();
 
-  boolean isReplayingLog();
+  boolean isHashingPostponed();
 
   /** Returns how long the current {@link DeleteBurst} lasts at least. */
   Duration getDeleteBurstDelay();

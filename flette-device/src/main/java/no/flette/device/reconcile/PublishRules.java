@@ -33,7 +33,7 @@ final class PublishRules {
     }
     return facts.getLocalState() instanceof LocalState.Unscanned
             && facts.getLane() == Lane.BULK
-            && facts.isReplayingLog()
+            && facts.isHashingPostponed()
         ? new Step.Wait(WaitCondition.LOG_REPLAY)
         : new Step.Observe();
   }

@@ -23,16 +23,29 @@ import org.jspecify.annotations.Nullable;
 public final class RestoreCompletion {
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(3);
 
-  /** Files that keep changing for this many periods, while no others do, belong to applications. */
-  private static final int MAX_REWRITE_PERIOD_COUNT = 8;
+  /** Changes that stay below the rates of a restore for this many periods are a user's work. */
+  private static final int MAX_SLOW_PERIOD_COUNT = 4;
+
+  private static final int MIN_PATHS_PER_PERIOD = 20;
+  private static final int MIN_BACKDATED_PATHS_PER_PERIOD = 3;
+  private static final long MIN_BYTES_PER_PERIOD = 8 << 20;
 
   /**
    * Sums over a tree.
    *
    * @param statSum changes with any write
-   * @param pathSum changes when a path appears, vanishes or is first written during the wait
+   * @param writtenCount the files that were written during the wait
+   * @param backdatedCount those of them whose modification time is older than the wait
    */
-  private record TreeDigest(long statSum, long pathSum) {}
+  private record TreeDigest(
+      long statSum, long pathCount, long byteCount, long writtenCount, long backdatedCount) {
+    boolean showsRestoreSince(TreeDigest previous) {
+      return Math.abs(pathCount - previous.pathCount) >= MIN_PATHS_PER_PERIOD
+          || writtenCount - previous.writtenCount >= MIN_PATHS_PER_PERIOD
+          || backdatedCount - previous.backdatedCount >= MIN_BACKDATED_PATHS_PER_PERIOD
+          || Math.abs(byteCount - previous.byteCount) >= MIN_BYTES_PER_PERIOD;
+    }
+  }
 
   private final Scheduler scheduler;
   private final FileSystem root;
@@ -51,24 +64,26 @@ public final class RestoreCompletion {
     return completion.completed;
   }
 
-  private void compareTree(@Nullable TreeDigest previous, int rewritePeriodCount) {
+  private void compareTree(@Nullable TreeDigest previous, int slowPeriodCount) {
     scheduler.observeFuture(
         scheduler.offloadWork(Lane.BULK, this::computeDigest),
         digest -> {
-          boolean hasSamePaths = previous != null && digest.pathSum() == previous.pathSum();
-          if (digest.equals(previous)
-              || (hasSamePaths && rewritePeriodCount == MAX_REWRITE_PERIOD_COUNT)) {
+          boolean isSlow = previous != null && !digest.showsRestoreSince(previous);
+          if (digest.equals(previous) || (isSlow && slowPeriodCount == MAX_SLOW_PERIOD_COUNT)) {
             completed.complete(null);
           } else {
             scheduler.scheduleTask(
-                QUIET_PERIOD, () -> compareTree(digest, hasSamePaths ? rewritePeriodCount + 1 : 0));
+                QUIET_PERIOD, () -> compareTree(digest, isSlow ? slowPeriodCount + 1 : 0));
           }
         });
   }
 
   private TreeDigest computeDigest() {
     long statSum = 0;
-    long pathSum = 0;
+    long pathCount = 0;
+    long byteCount = 0;
+    long writtenCount = 0;
+    long backdatedCount = 0;
     Deque<String> directories = new ArrayDeque<>(List.of(""));
     while (!directories.isEmpty()) {
       String directory = directories.pop();
@@ -83,10 +98,15 @@ public final class RestoreCompletion {
         }
         long writeNanos = stat.changeNanos() != 0 ? stat.changeNanos() : stat.modifiedNanos();
         statSum += stat.size() + writeNanos;
-        pathSum += path.hashCode() * (writeNanos >= startNanos ? 2L : 1L);
+        pathCount++;
+        byteCount += stat.size();
+        if (stat.type() == FileStat.Type.FILE && writeNanos >= startNanos) {
+          writtenCount++;
+          backdatedCount += stat.modifiedNanos() < startNanos ? 1 : 0;
+        }
       }
     }
-    return new TreeDigest(statSum, pathSum);
+    return new TreeDigest(statSum, pathCount, byteCount, writtenCount, backdatedCount);
   }
 
   private List<DirectoryEntry> listEntries(String directory) {

@@ -31,7 +31,7 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   boolean canWrite = true;
   boolean mayDelete = true;
   boolean isScanning;
-  boolean isReplayingLog;
+  boolean isHashingPostponed;
   boolean isSearchingRenames;
   boolean mayBeRenamed;
   boolean isSuspended;
@@ -185,8 +185,8 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   }
 
   @Override
-  public boolean isReplayingLog() {
-    return isReplayingLog;
+  public boolean isHashingPostponed() {
+    return isHashingPostponed;
   }
 
   @Override

@@ -260,7 +260,7 @@ class ReconcilerTest {
       case "catching-up" -> facts.isCatchingUp = true;
       case "full-scan" -> facts.isSearchingRenames = true;
       case "old-content" -> facts.mayBeRenamed = true;
-      case "replaying" -> facts.isReplayingLog = true;
+      case "replaying" -> facts.isHashingPostponed = true;
       case "burst" -> facts.burstDelay = Duration.ofSeconds(1);
       case "blocked-target" -> facts.blockedTarget = "target";
       case "partner", "stored-partner", "blocked-partner" ->

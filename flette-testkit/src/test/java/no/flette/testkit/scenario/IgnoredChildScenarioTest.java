@@ -1,16 +1,16 @@
 package no.flette.testkit.scenario;
 
-import no.flette.simulation.FileSystemProfile;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.Map;
+import no.flette.simulation.FileSystemProfile;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A removed directory stays removed although a file in it was synced before a rule ignored it. */
 class IgnoredChildScenarioTest extends BaseScenarioTest {
@@ -38,9 +38,11 @@ class IgnoredChildScenarioTest extends BaseScenarioTest {
   }
 
   /** With some seeds, the device creates the directory before it has the rules. */
- @ParameterizedTest @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
- void newDeviceDoesNotKeepTheRemovedDirectory(long seed) throws IOException {
- startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX); createFiles();
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void newDeviceDoesNotKeepTheRemovedDirectory(long seed) throws IOException {
+    startCluster(seed, SERVER_COUNT, FileSystemProfile.LINUX);
+    createFiles();
     writeAndSync(alpha, ".fletteignore", "*.bak");
     for (SimulatedDevice device : cluster.getDevices()) {
       device.getDisk().deleteRecursively("P");
