@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import no.flette.core.DotSet;
 import no.flette.core.Version;
 import no.flette.device.index.RetainedFile;
@@ -78,6 +79,16 @@ final class RetainedFiles {
                       .filter(version -> version.author().equals(context.deviceName()))
                       .map(Version::dot)
                       .toList())));
+    }
+  }
+
+  /** Lets later saves follow a rename. {@code mapPath} returns unaffected paths unchanged. */
+  void movePaths(UnaryOperator<String> mapPath) {
+    for (RetainedFile file : List.copyOf(filesByPrivatePath.values())) {
+      String path = mapPath.apply(file.path());
+      if (!path.equals(file.path())) {
+        putFile(file.withPath(path));
+      }
     }
   }
 

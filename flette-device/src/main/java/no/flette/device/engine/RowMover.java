@@ -91,6 +91,7 @@ final class RowMover {
   private void moveRoot(Request request, String sourcePath, String targetPath) {
     Entry root = index.getEntry(sourcePath);
     state.spool().movePaths(request::mapPath);
+    state.retainedFiles().movePaths(request::mapPath);
     state.outbox().addMovedPaths(request::mapPath);
     moveEntry(root, targetPath, 0, request.generation());
     LocalFile moved =

@@ -20,6 +20,10 @@ public record RetainedFile(
     return new RetainedFile(path, privatePath, newSnapshot, newBase, displacedMillis, isBulk);
   }
 
+  public RetainedFile withPath(String newPath) {
+    return new RetainedFile(newPath, privatePath, snapshot, base, displacedMillis, isBulk);
+  }
+
   public long getSize() {
     return snapshot.stat().size();
   }

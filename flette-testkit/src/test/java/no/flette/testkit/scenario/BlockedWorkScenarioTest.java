@@ -118,6 +118,9 @@ class BlockedWorkScenarioTest extends BaseScenarioTest {
     beta.getDisk().setUsableBytes(1 << 20);
     alpha.writeText("scan", "scan");
     alpha.awaitAcknowledged();
+    runFor(120);
+    assertThat(beta.getFolderStatus().blocked().getFirst().kind())
+        .isEqualTo(BlockedPath.Kind.NO_SPACE);
     assertThatIOException().isThrownBy(beta::awaitSynced).withMessageContaining("scan");
   }
 

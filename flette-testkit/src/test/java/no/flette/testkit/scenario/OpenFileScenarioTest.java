@@ -191,8 +191,7 @@ class OpenFileScenarioTest extends BaseScenarioTest {
       syncAfterDelay();
       saveText(file, "from beta");
     }
-    cluster.awaitSynced();
-    assertThat(alpha.readAllTexts()).containsValues("second", "from beta");
+    assertConflictEverywhere("Q/site.dwg", "first", "second", "from beta");
   }
 
   @Test
