@@ -32,7 +32,6 @@ record EngineState(
     RenameCandidates renameCandidates,
     Suspensions suspensions,
     CatchUp catchUp,
-    LocalMoves moves,
     DeleteBurst deleteBurst,
     RestoreBurst restoreBurst,
     BlockedTargets blockedTargets,

@@ -24,7 +24,8 @@ public final class EngineStatus {
   /** Returns the number of local changes that are neither acknowledged nor blocked. */
   public long getQueuedCount() {
     return (long) table.getCounts().getCount(TaskCounts.Group.QUEUED)
-        + state.outbox().getPathCount();
+        + state.outbox().getPathCount()
+        + state.context().index().getCount(Counter.UNPUBLISHED_MOVES);
   }
 
   /** Returns the number of merged changes that are on their way to the working copy. */

@@ -134,8 +134,8 @@ final class FetchSteps {
       paths.add(movedPath);
       paths.addAll(index.getEntry(movedPath).copyPaths());
     }
-    if (task.install.incomingMove != null) {
-      paths.add(task.install.incomingMove.sourcePath);
+    if (task.install.contentSourcePath != null) {
+      paths.add(task.install.contentSourcePath);
     }
     FileStager.LocalSource source = null;
     for (String path : paths) {

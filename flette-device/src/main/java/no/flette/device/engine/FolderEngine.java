@@ -233,9 +233,9 @@ public final class FolderEngine {
     return countInteractiveInstalls() < MAX_INTERACTIVE_INSTALL_COUNT / 2;
   }
 
-  /** Lets the files that a merged segment renames be moved instead of downloaded. */
+  /** Reports a merged segment, after the installs of its paths were requested. */
   public void linkRenames(Segment segment) {
-    state.moves().linkTasks(segment);
+    new ContentLinks(index, table).linkTasks(segment);
     followUps.observeSegment(segment);
   }
 

@@ -46,8 +46,9 @@ final class InstallProgress {
   /** Whether descendants were left in the index because this directory could not be created. */
   boolean hasSkippedChildren;
 
-  LocalMoves.@Nullable Link incomingMove;
-  LocalMoves.@Nullable Link outgoingMove;
+  // The other path of a pair of ContentLinks.
+  @Nullable String contentSourcePath;
+  @Nullable String contentTargetPath;
 
   /** Whether the file of a merged move could not be renamed to this path, and must be copied. */
   boolean hasMoveFailed;

@@ -198,27 +198,20 @@ final class InstallView implements InstallFacts {
 
   @Override
   public Optional<String> findFetchPrerequisite() {
-    return state
-        .moves()
-        .findAwaitedSource(task)
-        .or(() ->
-            findRelative(relative -> {
-              Operation fetched = relative.install.fetched;
-              return fetched != null
-                  && relative.install.isDownloading
-                  && (relative.install.hasContentOf(getOperation())
-                      || !owner.getLive().contains(fetched.getVersion()));
-            }));
+    return findRelative(relative -> {
+      Operation fetched = relative.install.fetched;
+      return fetched != null
+          && relative.install.isDownloading
+          && (relative.install.hasContentOf(getOperation())
+              || !owner.getLive().contains(fetched.getVersion()));
+    });
   }
 
   @Override
   public Optional<String> findSwapPrerequisite() {
     Operation.Target target = getOperation().target();
     return findRelative(relative -> relative.status == PathTask.Status.SWAPPING)
-        .or(() ->
-            target == null
-                ? state.moves().findAwaitedTarget(task)
-                : findChangedConflictCopy(target));
+        .or(() -> target == null ? Optional.empty() : findChangedConflictCopy(target));
   }
 
   /** Returns the main file's or a copy's task, other than this one, that {@code filter} accepts. */

@@ -137,6 +137,9 @@ final class MoveSteps {
       if (moved.isRacy()) {
         state.scans().scanAfterTick(target.path, target.lane, moved);
       }
+    } else {
+      // The user may have deleted the file, which then must not be downloaded.
+      table.requireChange(source, context.getGeneration());
     }
     for (PathTask task : List.of(source, target)) {
       table.repeatScan(task);

@@ -10,6 +10,7 @@ import no.flette.device.index.MergedMoves;
 import no.flette.device.reconcile.InstallFacts.Move;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.Operation;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link Move} fact of one task. */
 record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry) {
@@ -25,23 +26,24 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
     }
     FileState file = new MergedMoves(index).findShownFile(task.path);
     if (file == null) {
-      return new Move.None();
+      return getOutgoing(main, task.install.contentTargetPath);
     } else if (file.isOrphan()
         && new MergedMoves(index).findFileToRepublish(task.path, state.context().deviceName())
             != null) {
       return new Move.Deleted(
           file.findUnpublishedLocation() == null && !index.hasPendingDots(file));
     }
-    return !file.isOrphan() && !main.isDirectory() && canTakeFile(file.getPath())
-        ? new Move.Outgoing(file.getPath())
+    return getOutgoing(main, file.isOrphan() ? null : file.getPath());
+  }
+
+  private Move getOutgoing(LocalFile main, @Nullable String targetPath) {
+    return targetPath != null && !main.isDirectory() && canTakeFile(targetPath)
+        ? new Move.Outgoing(targetPath)
         : new Move.None();
   }
 
   private Move getIncoming() {
-    String sourcePath =
-        task.install.hasMoveFailed || task.install.fetched != null
-            ? null
-            : new MergedMoves(index).findSource(entry);
+    String sourcePath = new MergedMoves(index).findSource(entry);
     if (sourcePath == null
         || index.isLocalDirectory(sourcePath)
         || state.context().filter().classifyEntry(index.getEntry(sourcePath))
@@ -50,6 +52,9 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
     }
     PathTask source = state.table().findTask(sourcePath);
     LocalState local = state.getLocalState(index.getEntry(sourcePath));
+    if (local instanceof LocalState.Removed) {
+      return new Move.RemovedAtSource(sourcePath);
+    }
     boolean isIdle =
         (local instanceof LocalState.Clean || local instanceof LocalState.Committed)
             && state.spool().findOldest(sourcePath) == null
@@ -58,7 +63,9 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
                 || (source.status == PathTask.Status.IDLE
                     && source.change == null
                     && source.install.command == null));
-    return new Move.Incoming(sourcePath, !isIdle);
+    return task.install.fetched != null || (isIdle && task.install.hasMoveFailed)
+        ? new Move.None()
+        : new Move.Incoming(sourcePath, !isIdle);
   }
 
   /** A target that waits for the removal of any file could be waiting for this one. */

@@ -67,7 +67,6 @@ final class StepRunner {
             new RenameCandidates(context.index()),
             new Suspensions(scans),
             new CatchUp(context),
-            new LocalMoves(context.index(), table),
             new DeleteBurst(),
             new RestoreBurst(context.environment().clock()),
             new BlockedTargets(context.index().getJournal()),
@@ -145,7 +144,7 @@ final class StepRunner {
     } else if (task.status == PathTask.Status.IDLE) {
       Step step = Reconciler.decideStep(new PublishView(state, task, entry), install);
       SaveTrace.recordStep(context, task.path, step);
-      state.moves().observeStep(task, step);
+
       if (!(step instanceof Step.Match)) {
         probes.endProposal(task);
       }

@@ -46,7 +46,6 @@ final class SwapRecorder {
       table.wakeDependents(task.path);
       table.finishStep(task);
     }
-    state.moves().endMove(task);
   }
 
   /** Returns the conflict copies that {@code intent} depends on. */
@@ -133,8 +132,6 @@ final class SwapRecorder {
     boolean isSave = !displaced.snapshot().hasContentOf(previous.snapshot());
     if (isSave) {
       state.addDisplacedSave(task.path, displaced.path(), displaced.snapshot(), base);
-    } else if (state.moves().offerFile(task, previous, displaced)) {
-      return;
     }
     if (displaced.mayBeOpen()) {
       state.retainedFiles().retainFile(task, displaced, base);

@@ -45,6 +45,11 @@ public interface InstallFacts {
   sealed interface Move {
     record None() implements Move {}
 
+    /**
+     * The user has removed the path's file at {@code sourcePath}, and that is not published yet.
+     */
+    record RemovedAtSource(String sourcePath) implements Move {}
+
     /** The path's file is still at {@code sourcePath}, where another step may be in progress. */
     record Incoming(String sourcePath, boolean isSourceBusy) implements Move {}
 
@@ -105,7 +110,7 @@ public interface InstallFacts {
 
   Download getDownload();
 
-  /** Returns a path that is about to supply the content, or to download an earlier version. */
+  /** Returns a path that is downloading the same content or an earlier version. */
   Optional<String> findFetchPrerequisite();
 
   /** Returns a path whose step the swap must not overtake or overlap. */

@@ -54,6 +54,7 @@ final class InstallRules {
               isDecided
                   ? new Step.Republish()
                   : new Step.Wait(WaitCondition.OTHER_PATH, DeleteRules.SETTLE_DELAY);
+          case InstallFacts.Move.RemovedAtSource(String sourcePath) -> awaitPath(sourcePath);
           case InstallFacts.Move.Outgoing(String targetPath) -> awaitPath(targetPath);
           default -> decideDelay(facts);
         };

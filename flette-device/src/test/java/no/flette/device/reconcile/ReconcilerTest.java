@@ -85,6 +85,7 @@ class ReconcilerTest {
           no-row update moved-here pending-parent | Wait OTHER_PATH
           no-row update busy-source young | Wait OWNER_CHANGE
           no-row update busy-source | Fetch
+          no-row update removed-source | Wait OTHER_PATH
           removal moved-away | Wait OTHER_PATH
           removal lost-delete | Republish
           removed absent burst | Wait SETTLING
@@ -286,6 +287,7 @@ class ReconcilerTest {
       case "removal" -> setTarget(facts, null);
       case "moved-here", "busy-source" ->
           facts.move = new InstallFacts.Move.Incoming("source", name.startsWith("busy"));
+      case "removed-source" -> facts.move = new InstallFacts.Move.RemovedAtSource("source");
       case "moved-away" -> facts.move = new InstallFacts.Move.Outgoing("target");
       case "lost-delete" -> facts.move = new InstallFacts.Move.Deleted(true);
       case "name-free" -> facts.name = InstallFacts.Name.FREE;

@@ -287,6 +287,29 @@ class RenameScenarioTest extends BaseScenarioTest {
     assertThat(listFileInodes(beta)).endsWith(inode);
   }
 
+  @Test
+  void deleteThatRacesWithTheMoveIsPublished() throws IOException {
+    writeAndSync(alpha, "old/f", "original");
+    runBeforeRename(beta, "old/f", () -> beta.getDisk().deleteFile("old/f"));
+
+    alpha.getDisk().renamePath("old", "new");
+    runFor(10);
+    assertEverywhere(Map.of());
+  }
+
+  @Test
+  void fileThatIsOpenForWritingDelaysNoWaitAfterItsRename() throws IOException {
+    writeAndSync(alpha, "old", "original");
+    runFor(5);
+    try (FileHandle _ = beta.getDisk().openFile("old", OpenMode.READ_WRITE)) {
+      alpha.getDisk().renamePath("old", "new");
+      runFor(2);
+      assertThat(beta.readAllTexts()).containsOnlyKeys("old", "new");
+      assertThat(beta.getFolderStatus().queuedCount()).isZero();
+    }
+    assertEverywhere(Map.of("new", "original"));
+  }
+
   /** Returns the inode numbers of the device's files, in the order of their paths. */
   private static List<Long> listFileInodes(SimulatedDevice device) {
     return device.listEntries().values().stream()
