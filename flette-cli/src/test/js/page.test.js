@@ -509,7 +509,10 @@ test("names like markup or commands stay text in the page and in the terminal", 
     await page.getByRole("heading", { name, exact: true }).waitFor();
     await page.getByRole("row", { name: "d001" }).getByText(name, { exact: true }).waitFor();
     await clickLink(FOLDER);
-    await page.getByRole("row", { name: /Conflict/ }).getByText(name, { exact: true }).waitFor();
+    await page
+      .getByRole("row", { name: /Conflict/ })
+      .getByText(name, { exact: true })
+      .waitFor();
     assert.equal(await page.locator("main img").count(), 0);
   }
   await openTab("Conflicts");
