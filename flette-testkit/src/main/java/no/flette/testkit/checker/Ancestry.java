@@ -21,6 +21,16 @@ final class Ancestry {
   /** The allowed difference between the clocks of two machines. */
   static final long CLOCK_TOLERANCE_MILLIS = 250;
 
+  /** The operations that have one required outcome against a concurrent rename. */
+  private static final Set<OperationKind> MOVE_KINDS =
+      Set.of(
+          OperationKind.SAVE_BY_SWAP,
+          OperationKind.SAVE_IN_PLACE,
+          OperationKind.SAVE_OPEN_DOCUMENT,
+          OperationKind.DELETE,
+          OperationKind.RENAME,
+          OperationKind.RENAME_DIRECTORY);
+
   /** Content at a path. A resolution writes content again, so there can be several writers. */
   static final class Version {
     final FileContent key;
@@ -127,6 +137,29 @@ final class Ancestry {
     return listAliases(version).stream()
         .flatMap(
             alias -> Stream.concat(alias.writers.stream().skip(1), alias.possibleWriters.stream()))
+        .toList();
+  }
+
+  /**
+   * Returns the displacers of {@code version}, and those under other names that must follow renames
+   * to it: edits, and deletes inside a renamed directory.
+   */
+  List<Operation> listCertainDisplacers(Version version) {
+    List<Version> aliases = listAliases(version);
+    List<Operation> displacers =
+        aliases.stream().flatMap(alias -> alias.displacers.stream()).toList();
+    Set<OperationKind> kinds = new HashSet<>();
+    displacers.forEach(displacer -> kinds.add(displacer.getKind()));
+    boolean isOneVersion =
+        MOVE_KINDS.containsAll(kinds)
+            && !kinds.containsAll(List.of(OperationKind.RENAME, OperationKind.DELETE))
+            && aliases.stream().allMatch(alias -> alias.writers.getFirst().isPublishedAlone())
+            && displacers.stream()
+                .allMatch(other -> other.isPublishedAlone() && !FileNames.isCopy(other.start().path()));
+    return displacers.stream()
+        .filter(displacer ->
+            version.displacers.contains(displacer)
+                || (isOneVersion && !displacer.getKind().isRename()))
         .toList();
   }
 

@@ -96,13 +96,17 @@ final class VersionChecks {
   private void checkAbsence(Version version, Operation displacer) {
     Promise promise = displacer.isEdit() ? Promise.P2 : Promise.P4;
     report.addChecks(promise, 1);
+    // A concurrent rename can be acknowledged after the change that follows it.
+    Operation writer = version.writers.getFirst();
+    Operation lastCause =
+        !version.displacers.contains(displacer) && writer.acknowledgedMillis() > displacer.acknowledgedMillis() ? writer : displacer;
     List<String> showingDevices = new ArrayList<>();
     for (DeviceView view : views.values()) {
       BitSet showingScans = view.findShowingScans(version);
       showingScans.andNot(view.staleScans);
       int staleIndex =
           showingScans.nextSetBit(
-              view.findBindingScan(version.key.file(), displacer.acknowledgedMillis()));
+              view.findBindingScan(version.key.file(), lastCause.acknowledgedMillis()));
       if (staleIndex >= 0) {
         showingDevices.add(
             "%s at %s to %s"
@@ -112,7 +116,7 @@ final class VersionChecks {
                     Report.formatTime(view.getScanMillis(showingScans.length() - 1))));
       } else if (!showingScans.isEmpty()) {
         long goneMillis = view.getScanMillis(showingScans.length());
-        checkDelay(view, displacer, goneMillis, List.of(promise), () -> "remove " + version);
+        checkDelay(view, lastCause, goneMillis, List.of(promise), () -> "remove " + version);
       }
     }
     if (!showingDevices.isEmpty()) {
@@ -152,7 +156,7 @@ final class VersionChecks {
     writers.addAll(ancestry.listRepeatedWriters(version));
     for (Operation writer : writers) {
       Optional<Operation> first =
-          version.displacers.stream()
+          ancestry.listCertainDisplacers(version).stream()
               .filter(Operation::hasBase)
               .filter(displacer -> displacer.acknowledgedMillis() != Long.MAX_VALUE)
               .filter(displacer -> !getView(displacer).isDuplicateRemoval(version, displacer))

@@ -331,6 +331,22 @@ class CheckerTest {
   }
 
   @Test
+  void rejectsAnEditThatStaysAtTheOldName() {
+    renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
+    saveFile(SECOND, "v2", "v1");
+
+    assertThat(finishWith(Map.of(PATH, "v2", RENAMED_PATH, "v1"))).containsExactly(Promise.P2);
+  }
+
+  @Test
+  void rejectsADeletedFileInARenamedDirectory() {
+    renamePath(FIRST, OperationKind.RENAME_DIRECTORY, "shared", "final");
+    runOperation(SECOND, OperationKind.DELETE, "delete", "v1");
+
+    assertThat(finishWith(Map.of("final/plan.dwg", "v1"))).containsExactly(Promise.P4);
+  }
+
+  @Test
   void rejectsARenameThatDropsAConcurrentEdit() {
     renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
     saveFile(SECOND, "v2", "v1");
