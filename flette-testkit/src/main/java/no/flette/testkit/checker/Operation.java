@@ -39,6 +39,11 @@ record Operation(
     return isComplete && getKind() != OperationKind.RESOLVE;
   }
 
+  /** Returns whether the device publishes exactly this operation, from a known base. */
+  boolean isPublishedAlone() {
+    return isComplete && hasBase && isIsolated;
+  }
+
   /** Returns whether what the operation wrote must survive until something displaces it. */
   boolean isCertainWrite() {
     return isComplete && (hasBase || getKind() != OperationKind.RESOLVE);

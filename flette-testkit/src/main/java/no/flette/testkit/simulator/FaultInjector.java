@@ -79,9 +79,6 @@ final class FaultInjector {
   }
 
   private void injectFault(String name) throws IOException {
-    if (PendingChecks.isPending(name)) {
-      return;
-    }
     context.world.traceMessage("fault: " + name);
     context.faultCount++;
     Objects.requireNonNull(faults.get(name)).run();

@@ -59,9 +59,6 @@ final class IgnoreActions {
   /** Adds or removes an invalid rule, or one for a directory with synced files. */
   void toggleRule(Workstation workstation) throws IOException {
     String rule = context.chooseElement(List.of(INVALID_RULE, DIRECTORY_RULE));
-    if (PendingChecks.isPending("rule " + rule.strip())) {
-      return;
-    }
     // The rules would also hide files from the audit's reader.
     if (context.scenario.hasAudit()) {
       return;

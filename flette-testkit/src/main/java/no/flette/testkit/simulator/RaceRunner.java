@@ -32,8 +32,7 @@ final class RaceRunner {
   void runRaces() throws IOException {
     for (int index = context.random.nextInt(MAX_RACE_COUNT); index >= 0; index--) {
       Race race = context.chooseElement(Race.ALL);
-      if (PendingChecks.isPending("race " + race.steps())
-          || (race.needsInodeNumbers() && !hasInodeNumbers(phase.actors.getFirst()))) {
+      if (!canRun(race)) {
         continue;
       }
       String directory = ScriptedPhase.getPath("race-" + index);
@@ -123,8 +122,17 @@ final class RaceRunner {
     }
   }
 
-  private static boolean hasInodeNumbers(Workstation actor) throws IOException {
-    return Objects.requireNonNull(actor.disk.statPath("")).inode() != 0;
+  /**
+   * Without inode numbers, nothing identifies a file that is renamed and edited. Clones have one
+   * device name, so both keep the same side of a conflict.
+   */
+  private boolean canRun(Race race) throws IOException {
+    SimulatedDevice first = phase.actors.get(0).device;
+    if (race.needsInodeNumbers()) {
+      return Objects.requireNonNull(first.getDisk().statPath("")).inode() != 0;
+    }
+    return !race.steps().contains("rm-copies")
+        || !first.getDeviceName().equals(phase.actors.get(1).device.getDeviceName());
   }
 
   private void checkFlags() {

@@ -96,9 +96,6 @@ public final class Simulation {
       auditCollection();
     }
     if (scenario.script() != Script.NONE) {
-      if (PendingChecks.isPending(scenario.script().name())) {
-        return;
-      }
       runScript();
     }
   }
@@ -195,9 +192,6 @@ public final class Simulation {
   }
 
   private void performAction(ActionKind kind) throws IOException {
-    if (PendingChecks.isPending(kind.name())) {
-      return;
-    }
     Workstation workstation = chooseStation();
     workstation.user.performAction(kind);
     if (context.drawChance(0.4)) {
