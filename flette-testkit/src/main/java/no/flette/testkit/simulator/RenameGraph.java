@@ -50,7 +50,7 @@ final class RenameGraph {
 
   /** Returns whether {@code version} was written at {@code path}, or can follow renames to it. */
   boolean canAppearAt(Write version, String path) {
-    if (version.path.equals(path)) {
+    if (version.path.equals(path) || version.deferredPaths.contains(path)) {
       return true;
     }
     if (renames.isEmpty() || !hasSameExtension(version.path, path)) {
@@ -73,6 +73,16 @@ final class RenameGraph {
     return usable.stream()
         .flatMap(rename -> rename.mapPath(path, rename.target, rename.source))
         .anyMatch(connected::contains);
+  }
+
+  /**
+   * A device defers a rename while the file has a local change, and meanwhile shows newer versions
+   * as copies beside the old name. Allows that if {@code path} is one of the file's names.
+   */
+  void allowCopyBeside(Write version, String path) {
+    if (hasSameExtension(version.path, path) && listConnectedPaths(path).contains(version.path)) {
+      version.deferredPaths.add(path);
+    }
   }
 
   /** Returns {@code version} and the writes that may be the same version under other names. */

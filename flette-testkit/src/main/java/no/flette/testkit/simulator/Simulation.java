@@ -278,6 +278,9 @@ public final class Simulation {
 
   private void checkConverged() throws IOException {
     context.workstations.forEach(workstation -> workstation.setTrafficPaused(false));
+    if (scenario.hasShortRetention()) {
+      context.workstations.forEach(Workstation::publishWithheldFiles);
+    }
     if (context.ignoreActions.deleteOwnFiles()) {
       throw new Violation(Invariant.P2_REPLACED, "a deleted ignore file keeps returning");
     }

@@ -147,6 +147,11 @@ final class WorkingCopyReader {
       String ownerPath = diskPath.substring(0, marker.start()) + diskPath.substring(marker.end());
       Role role = marker.group(1).equals("conflict") ? Role.CONFLICT_COPY : Role.INCOMING_COPY;
       VersionKey key = new VersionKey(ownerPath, contentId);
+      if (history.findVersions(key).isEmpty() && !COPY_NAME.matcher(ownerPath).find()) {
+        history.getWrites().stream()
+            .filter(write -> write.contentId == contentId)
+            .forEach(write -> history.renames.allowCopyBeside(write, ownerPath));
+      }
       if (!history.findVersions(key).isEmpty()) {
         return new ShownVersion(diskPath, key, ownerPath, role, type);
       }

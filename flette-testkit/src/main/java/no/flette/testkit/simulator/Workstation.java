@@ -1,5 +1,6 @@
 package no.flette.testkit.simulator;
 
+import no.flette.device.work.BlockedPath;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -197,6 +198,21 @@ final class Workstation {
     if (device.isRunning()) {
       device.getEnvironment().scheduler().execute(() -> RunContext.runAction(action));
     }
+  }
+
+  /** A file that is saved before a join, and is older than the history, needs this command. */
+  void publishWithheldFiles() {
+    runOnDevice(() -> {
+      if (device.getFolderStatus().blocked().stream()
+          .anyMatch(blocked -> blocked.kind() == BlockedPath.Kind.WITHHELD)) {
+        context.world.traceMessage(name + " releases its withheld files");
+        device
+            .getEnvironment()
+            .scheduler()
+            .observeFuture(
+                device.getProgram().releaseWithheldFiles(SimulatedCluster.FOLDER, true), _ -> {});
+      }
+    });
   }
 
   void setTrafficPaused(boolean isPaused) {

@@ -1,5 +1,7 @@
 package no.flette.testkit.simulator;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,9 @@ final class Write {
 
   /** The inverse of {@link #renameSources}. */
   final List<Write> renameTargets = new ArrayList<>();
+
+  /** The old names of its file, beside which a device has shown it before applying a rename. */
+  final Set<String> deferredPaths = new HashSet<>();
 
   /** The rename that gave this version its path. */
   RenameGraph.@Nullable Rename rename;
