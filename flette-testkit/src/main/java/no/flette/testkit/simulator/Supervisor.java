@@ -1,5 +1,6 @@
 package no.flette.testkit.simulator;
 
+import no.flette.core.PathKeys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -33,6 +34,10 @@ final class Supervisor implements OperationHook {
   }
 
   final SimulatedHost<?> host;
+
+  /** How often a device has synced the directory of its root marker. */
+  int markerSyncCount;
+
   private final RunContext context;
   private final SimulatedNode node;
   private final List<Trigger> triggers = new ArrayList<>();
@@ -75,6 +80,9 @@ final class Supervisor implements OperationHook {
       IOException error = new InjectedIoException(operation, path);
       context.world.traceMessage(node + ": " + error.getMessage());
       throw error;
+    }
+    if (operation == Operation.SYNC && path.equals(PathKeys.METADATA_DIRECTORY)) {
+      markerSyncCount++;
     }
   }
 
