@@ -155,7 +155,8 @@ final class Ancestry {
             && !kinds.containsAll(List.of(OperationKind.RENAME, OperationKind.DELETE))
             && aliases.stream().allMatch(alias -> alias.writers.getFirst().isPublishedAlone())
             && displacers.stream()
-                .allMatch(other -> other.isPublishedAlone() && !FileNames.isCopy(other.start().path()));
+                .allMatch(
+                    other -> other.isPublishedAlone() && !FileNames.isCopy(other.start().path()));
     return displacers.stream()
         .filter(displacer ->
             version.displacers.contains(displacer)

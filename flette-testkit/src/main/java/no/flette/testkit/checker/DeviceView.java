@@ -116,6 +116,7 @@ final class DeviceView {
     int index = NodeHistory.findFirst(scans, scan -> scan.startMillis() >= operation.endMillis());
     return operation.getKind() != OperationKind.RESOLVE
         && !operation.displaced().contains(version.key)
+        && operation.displaced().stream().anyMatch(copy -> copy.toVersionKey().equals(version.key))
         && isShownAsMainFile(version, index, index);
   }
 

@@ -99,7 +99,10 @@ final class VersionChecks {
     // A concurrent rename can be acknowledged after the change that follows it.
     Operation writer = version.writers.getFirst();
     Operation lastCause =
-        !version.displacers.contains(displacer) && writer.acknowledgedMillis() > displacer.acknowledgedMillis() ? writer : displacer;
+        !version.displacers.contains(displacer)
+                && writer.acknowledgedMillis() > displacer.acknowledgedMillis()
+            ? writer
+            : displacer;
     List<String> showingDevices = new ArrayList<>();
     for (DeviceView view : views.values()) {
       BitSet showingScans = view.findShowingScans(version);

@@ -290,7 +290,8 @@ final class DeviceFaults {
     return () -> {
       // A documented limit: an image looks like a power loss until the index has recorded a later
       // marker as durable. The first sync may be of the image's marker, and the last unrecorded.
-      boolean isImage = prefersImage && workstation.supervisor.markerSyncCount > markerSyncCount + 2;
+      boolean isImage =
+          prefersImage && workstation.supervisor.markerSyncCount > markerSyncCount + 2;
       context.world.traceMessage(
           "%s restores its working copy; image %s, whole %s, timestamps %s"
               .formatted(workstation.name, isImage, isWhole, keepsTimestamps));

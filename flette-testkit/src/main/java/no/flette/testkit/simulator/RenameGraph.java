@@ -69,7 +69,9 @@ final class RenameGraph {
           .forEach(target -> usable.remove(target.rename));
     }
     Set<String> connected = listConnectedPaths(version.path, usable);
-    listRenameAncestors(version).stream().filter(ancestor -> ancestor.path.equals(path)).forEach(ancestor -> usable.remove(ancestor.rename));
+    listRenameAncestors(version).stream()
+        .filter(ancestor -> ancestor.path.equals(path))
+        .forEach(ancestor -> usable.remove(ancestor.rename));
     return usable.stream()
         .flatMap(rename -> rename.mapPath(path, rename.target, rename.source))
         .anyMatch(connected::contains);

@@ -1,12 +1,12 @@
 package no.flette.testkit.simulator;
 
-import no.flette.core.PathKeys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import no.flette.core.PathKeys;
 import no.flette.platform.store.StoreDamagedException;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;

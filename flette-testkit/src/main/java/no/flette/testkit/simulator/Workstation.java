@@ -1,6 +1,5 @@
 package no.flette.testkit.simulator;
 
-import no.flette.device.work.BlockedPath;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import no.flette.device.work.BlockedPath;
 import no.flette.simulation.SimulatedDisk;
 
 /** One device's machine during a run, and the state that its user and its faults share. */

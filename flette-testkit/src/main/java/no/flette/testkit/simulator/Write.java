@@ -1,9 +1,9 @@
 package no.flette.testkit.simulator;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One save or delete of one path by a simulated user, and its edges in the ancestry graph. */

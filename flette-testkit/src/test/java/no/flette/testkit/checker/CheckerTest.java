@@ -351,7 +351,7 @@ class CheckerTest {
     renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
     saveFile(SECOND, "v2", "v1");
 
-    assertThat(finishWith(Map.of(RENAMED_PATH, "v1"))).containsExactly(Promise.P1);
+    assertThat(finishWith(Map.of(RENAMED_PATH, "v1"))).containsExactly(Promise.P1, Promise.P2);
   }
 
   @Test
