@@ -81,6 +81,31 @@ Simulated 20 Mbit/s uplink with a 40 ms round trip, 30 servers:
 | 40 MB import, with a 5 kB save every 0.5 s | 133 MB, 53.3 s | 295 MB, 111 s | 135 MB, 54.1 s |
 | Those saves until acknowledged, p50 (max) | | 1,278 (5,359) ms | 429 (613) ms |
 
+## Sites
+
+The table of unreadable placements assumes uniform choice, and hedging is not uniform: it replaces remote servers with
+local ones. With 10 local servers and 20 behind a 20 Mbit/s uplink, 20 of 24 versions had 8 or more local shares.
+
+| Option | Result |
+|---|---|
+| Equal numbers of holders per site | Not built. Every save would wait for the slowest site. |
+| Repair alone | A version would be acknowledged before it could survive its site. |
+| A strict limit | Saves would stop with 10 servers reachable. |
+| At most 7 per site, waived when necessary and restored by repair | Chosen. One function, `Sites.selectHolders`, serves writers, substitution and trimming. |
+
+Repair adds up to 3 shares and removes none, because barriers rely on the listed holders. Trimming still counts only
+servers that precede the substitute, so two servers with different views never release on each other's word.
+
+While all finished uploads are at one site, an upload to another is not overdue before 2 s, since its hedge would
+share the slow uplink.
+
+The first version waived the limit 5 s after an attempt became overdue. A server that replicates reused chunks is
+never compared with its peers, so with stalled disks at both other sites an edit was unacknowledged after 10 simulated
+minutes. The 5 s now start at the seventh success, and then the skipped servers are tried.
+
+Barriers still need N-9 servers. Counting a lost site out needs proof that each commit has 10 holders elsewhere, and a
+writer that is partitioned together with 10 servers of that site can always add one that has none.
+
 ## Limits
 
 - A substitute replicates stored ranges from 4 holders, so that one share verifies the other three. If 7 of the 10

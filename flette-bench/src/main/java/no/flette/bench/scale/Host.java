@@ -31,6 +31,7 @@ record Host(Path directory, Plan plan, String name, Duration timeout) {
             Plan.FOLDERS_PER_DEVICE,
             plan.basePort(),
             plan.serverHosts(),
+            List.of(),
             ClusterSpec.DEFAULT_RETENTION,
             ClusterSpec.DEFAULT_REPAIR_AFTER);
     ClusterInitializer.createCluster(

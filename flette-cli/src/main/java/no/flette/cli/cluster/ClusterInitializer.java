@@ -2,6 +2,7 @@ package no.flette.cli.cluster;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -35,6 +36,9 @@ public final class ClusterInitializer {
     Membership invitation = adminHome.createGrid();
     GridEditor editor = new GridEditor(adminHome.loadKey(), invitation);
     editor.approveRequests(createNodes(layout, spec, listFolderNames, invitation));
+    for (String site : new LinkedHashSet<>(spec.serverSites())) {
+      editor.setSite(spec.listServersAtSite(site), site);
+    }
     editor.createFolders(spec.folderNames(), spec.retention());
     for (String folderName : spec.folderNames()) {
       List<String> deviceNames =

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.stream.IntStream;
 import no.flette.cli.home.Addresses;
 import no.flette.cli.home.DeviceSettings;
+import no.flette.grid.trust.Names;
 import no.flette.platform.net.Address;
 
 /** What {@code cluster init} creates. The constructor's messages name the command's options. */
@@ -17,6 +18,7 @@ public record ClusterSpec(
     int foldersPerDevice,
     int basePort,
     List<String> serverHosts,
+    List<String> serverSites,
     Duration retention,
     Duration repairAfter) {
   public static final int DEFAULT_SERVER_COUNT = 12;
@@ -32,16 +34,14 @@ public record ClusterSpec(
   public ClusterSpec {
     folderNames = folderNames.stream().map(ClusterSpec::parseFolderName).toList();
     serverHosts = serverHosts.stream().map(String::strip).toList();
+    serverSites = serverSites.stream().map(ClusterSpec::parseSiteName).toList();
     checkRange("--servers", serverCount, MIN_SERVER_COUNT, MAX_SERVER_COUNT);
     checkRange("--devices", deviceCount, 0, MAX_DEVICE_COUNT);
     checkHosts(serverHosts);
     checkRange("--folders-per-device", foldersPerDevice, 1, folderNames.size());
     checkRange("--base-port", basePort, 1, Addresses.MAX_PORT - serverCount + 1);
-    if (folderNames.stream().map(name -> name.toLowerCase(Locale.ROOT)).distinct().count()
-        < folderNames.size()) {
-      throw new IllegalArgumentException(
-          "--folders must differ in more than letter case, found " + folderNames);
-    }
+    checkDistinctNames("--folders", folderNames);
+    checkDistinctNames("--server-sites", serverSites.stream().distinct().toList());
   }
 
   /** Returns a cluster on free loopback ports in which every device has every folder. */
@@ -54,12 +54,20 @@ public record ClusterSpec(
         folderNames.size(),
         FreePorts.findRange(serverCount),
         DEFAULT_SERVER_HOSTS,
+        List.of(),
         DEFAULT_RETENTION,
         DEFAULT_REPAIR_AFTER);
   }
 
   public Address getServerAddress(int serverIndex) {
     return new Address(serverHosts.get(serverIndex % serverHosts.size()), basePort + serverIndex);
+  }
+
+  public List<Integer> listServersAtSite(String site) {
+    return IntStream.range(0, serverCount)
+        .filter(index -> serverSites.get(index % serverSites.size()).equals(site))
+        .boxed()
+        .toList();
   }
 
   public List<String> listFolderNames(int deviceIndex) {
@@ -80,6 +88,22 @@ public record ClusterSpec(
       return DeviceSettings.normalizeFolderName(text.strip());
     } catch (IOException error) {
       throw new IllegalArgumentException("--folders: " + error.getMessage(), error);
+    }
+  }
+
+  private static String parseSiteName(String text) {
+    try {
+      return Names.normalizeSiteName(text.strip());
+    } catch (IOException error) {
+      throw new IllegalArgumentException("--server-sites: " + error.getMessage(), error);
+    }
+  }
+
+  private static void checkDistinctNames(String option, List<String> names) {
+    if (names.stream().map(name -> name.toLowerCase(Locale.ROOT)).distinct().count()
+        < names.size()) {
+      throw new IllegalArgumentException(
+          option + " must differ in more than letter case, found " + names);
     }
   }
 

@@ -38,6 +38,7 @@ import picocli.CommandLine.Parameters;
       AdminServerCommands.Drain.class,
       AdminServerCommands.RemoveServer.class,
       AdminServerCommands.SetAddress.class,
+      AdminServerCommands.SetSite.class,
       AdminKeyCommands.Backup.class,
       AdminKeyCommands.Recover.class,
     })

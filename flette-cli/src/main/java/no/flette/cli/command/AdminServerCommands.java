@@ -61,6 +61,29 @@ final class AdminServerCommands {
     }
   }
 
+  @Command(
+      name = "set-site",
+      description = {
+        "Name the room or site of servers that can fail together.",
+        "Old and new versions then keep 3 shares outside each site, if the grid allows it."
+      })
+  static final class SetSite extends AdminChangeCommand {
+    @Parameters(index = "0", paramLabel = "SITE", description = "The site's name, or '' for none.")
+    String site = "";
+
+    @Parameters(
+        index = "1..*",
+        paramLabel = "NUMBER",
+        arity = "1..*",
+        description = "The servers' numbers.")
+    List<Integer> numbers = List.of();
+
+    @Override
+    void editGrid(GridEditor editor, AdminSession session) throws IOException {
+      editor.setSite(numbers, site);
+    }
+  }
+
   @Command(name = "set-address", description = "Change where other nodes reach a server.")
   @SuppressWarnings("NullAway.Init") // picocli sets the fields.
   static final class SetAddress extends AdminChangeCommand {

@@ -93,6 +93,13 @@ final class ClusterCommand {
     List<String> serverHosts = ClusterSpec.DEFAULT_SERVER_HOSTS;
 
     @Option(
+        names = "--server-sites",
+        paramLabel = "SITE",
+        split = ",",
+        description = "Server i is at site i modulo the site count. Default: no sites.")
+    List<String> serverSites = List.of();
+
+    @Option(
         names = "--retention",
         paramLabel = "DURATION",
         description = "How long replaced versions stay restorable, in s, m, h or d. Default: 30d.")
@@ -118,6 +125,7 @@ final class ClusterCommand {
             Objects.requireNonNullElse(foldersPerDevice, folderNames.size()),
             basePort != null ? basePort : FreePorts.findRange(serverCount),
             serverHosts,
+            serverSites,
             retention,
             repairAfter);
       } catch (IllegalArgumentException error) {

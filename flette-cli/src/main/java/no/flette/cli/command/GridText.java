@@ -45,6 +45,12 @@ final class GridText {
     if (!report.unreachableServers().numbers().isEmpty()) {
       lines.add("Unreachable servers: " + report.unreachableServers().numbers());
     }
+    report
+        .dependentCountsBySite()
+        .forEach((site, count) ->
+            lines.add(
+                "Without site '%s', %d segments or checkpoint parts would be unreadable."
+                    .formatted(site, count)));
     if (report.skippedFolderCount() > 0) {
       lines.add(
           "Skipped %d folders that this device may not read; a server's home verifies all."

@@ -57,6 +57,10 @@ public final class GridEditor {
         case EnrollmentRequest.ForServer server -> {
           if (!reportEnrolledServer(server)) {
             addServer(edit, edit.findFreeServerNumber(), server);
+            if (!membership.groupServersBySite().isEmpty()) {
+              messages.add(
+                  "it counts as outside every site until 'flette admin set-site' names one");
+            }
           }
         }
       }
@@ -73,6 +77,11 @@ public final class GridEditor {
       edit.removeServer(number);
       messages.add("removed the previous server " + number);
       addServer(edit, number, request);
+      String site = getServer(number).site();
+      if (!site.isEmpty()) {
+        edit.setServerSite(number, site);
+        reportSite(number, site);
+      }
       applyEdit(edit);
     }
   }
@@ -86,6 +95,23 @@ public final class GridEditor {
       messages.add("server %d is %s".formatted(number, isDraining ? "draining" : "active"));
     }
     applyEdit(edit);
+  }
+
+  /** An empty {@code site} removes the servers from their sites. */
+  public void setSite(List<Integer> numbers, String site) throws IOException {
+    MembershipEdit edit = administrator.startEdit(membership);
+    for (int number : numbers) {
+      if (!getServer(number).site().equals(site)) {
+        edit.setServerSite(number, site);
+      }
+      reportSite(number, site);
+    }
+    applyEdit(edit);
+  }
+
+  private void reportSite(int number, String site) {
+    messages.add(
+        "server %d has %s".formatted(number, site.isEmpty() ? "no site" : "site '" + site + "'"));
   }
 
   public void removeServers(List<Integer> numbers) throws IOException {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 public record MembershipListing(
     int reachedServerCount, List<Server> servers, List<Device> devices, List<Folder> folders) {
   /** A server that is not removed. */
-  public record Server(int number, String address, boolean isDraining, boolean isReached) {}
+  public record Server(
+      int number, String address, String site, boolean isDraining, boolean isReached) {}
 
   public record Device(String name, boolean isRevoked) {}
 
@@ -55,6 +56,7 @@ public record MembershipListing(
                 new Server(
                     server.number(),
                     server.address().toString(),
+                    server.site(),
                     server.isDraining(),
                     reached.contains(server)))
             .toList(),
@@ -70,10 +72,11 @@ public record MembershipListing(
     List<String> lines = new ArrayList<>();
     for (Server server : servers) {
       lines.add(
-          "server %d: %s%s%s"
+          "server %d: %s%s%s%s"
               .formatted(
                   server.number(),
                   server.address(),
+                  server.site().isEmpty() ? "" : ", site " + server.site(),
                   server.isDraining() ? ", draining" : "",
                   server.isReached() ? "" : ", not reached"));
     }

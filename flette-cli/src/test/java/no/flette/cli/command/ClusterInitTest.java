@@ -34,6 +34,7 @@ class ClusterInitTest {
     assertThat(
             runInit(
                 "--servers 11 --devices 3 --folders a,b,Ærø --folders-per-device 2 --base-port 7000"
+                    + " --server-sites east,west,north"
                     + " --server-hosts one.example,127.0.0.1 --retention 10s --repair-after 90m"))
         .isZero();
 
@@ -46,6 +47,7 @@ class ClusterInitTest {
         .allMatch(folder -> folder.retention().equals(Duration.ofSeconds(10)))
         .extracting(FolderAccess::name)
         .containsExactlyInAnyOrder("Ærø", "a");
+    assertThat(membership.findServer(10).orElseThrow().site()).isEqualTo("west");
     assertThat(membership.findServer(10).orElseThrow().address())
         .isEqualTo(new Address("one.example", 7010));
     assertThat(ServerSettings.readSettings(new Home(directory.resolve("servers/s010"))))
@@ -95,6 +97,8 @@ class ClusterInitTest {
           --folders-per-device 2     | --folders-per-device must be from 1 to 1, found 2
           --base-port 65530          | --base-port must be from 1 to 65524
           --server-hosts abc:80      | without ports
+          --server-sites a/b         | site name 'a/b'
+          --server-sites a,A         | must differ in more than letter case
           --retention 30             | is not a duration
           --repair-after 99999999d   | is not a duration
           --sevrers 12               | --servers

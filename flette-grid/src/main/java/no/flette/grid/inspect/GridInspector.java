@@ -88,7 +88,12 @@ public final class GridInspector {
                   .toList();
           int skippedCount = current.listFolders().size() - folderIds.size();
           return new Verification(
-                  environment.scheduler(), links, folderIds, skippedCount, onProgress)
+                  environment.scheduler(),
+                  links,
+                  folderIds,
+                  skippedCount,
+                  current.groupServersBySite(),
+                  onProgress)
               .startVerification();
         });
   }

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -14,6 +16,7 @@ import no.flette.core.Dot;
 import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
+import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.PageCodec;
 import no.flette.grid.format.ParsedCheckpoint;
@@ -35,6 +38,8 @@ final class Verification {
   private final SegmentVerifier verifier;
   private final List<FolderId> folderIds;
   private final int skippedFolderCount;
+  private final Map<String, ServerSet> serversBySite;
+  private final Map<String, Long> dependentCountsBySite = new TreeMap<>();
   private final Consumer<Progress> onProgress;
   private final ListIterator<FolderId> remainingFolders;
   private final Set<Integer> unreachableServers = new TreeSet<>();
@@ -50,7 +55,9 @@ final class Verification {
       InspectionLinks links,
       List<FolderId> folderIds,
       int skippedFolderCount,
+      Map<String, ServerSet> serversBySite,
       Consumer<Progress> onProgress) {
+    this.serversBySite = serversBySite;
     this.onProgress = onProgress;
     this.scheduler = scheduler;
     this.links = links;
@@ -91,6 +98,7 @@ final class Verification {
             checkpointCount,
             verifier.getShareBytes(),
             minShareCount,
+            dependentCountsBySite,
             toServerSet(unreachableServers),
             problemCount,
             List.copyOf(problems)));
@@ -293,6 +301,7 @@ final class Verification {
     int intactCount = candidate.intactServers().numbers().size();
     if (intactCount >= Placement.HOLDER_COUNT
         && candidate.inconsistentServers().numbers().isEmpty()) {
+      recordSiteDependence(candidate.intactServers());
       return CompletableFuture.completedFuture(null);
     }
     return (problemCount < VerifyReport.MAX_LISTED_PROBLEM_COUNT
@@ -300,12 +309,22 @@ final class Verification {
             : CompletableFuture.<Void>completedFuture(null))
         .thenRun(() -> {
           if (!isCollectable.getAsBoolean()) {
+            recordSiteDependence(candidate.intactServers());
             minShareCount = Math.min(minShareCount, intactCount);
             if (++problemCount <= VerifyReport.MAX_LISTED_PROBLEM_COUNT) {
               problems.add(candidate);
             }
           }
         });
+  }
+
+  private void recordSiteDependence(ServerSet intactServers) {
+    serversBySite.forEach((site, servers) -> {
+      List<Integer> outside = new ArrayList<>(intactServers.numbers());
+      if (outside.removeAll(servers.numbers()) && outside.size() < ReedSolomon.FRAGMENT_COUNT) {
+        dependentCountsBySite.merge(site, 1L, Long::sum);
+      }
+    });
   }
 
   private static VerifyReport.Problem createProblem(

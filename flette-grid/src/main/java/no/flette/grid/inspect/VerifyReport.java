@@ -1,6 +1,7 @@
 package no.flette.grid.inspect;
 
 import java.util.List;
+import java.util.Map;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.placement.Placement;
@@ -11,6 +12,8 @@ import no.flette.grid.placement.Placement;
  * @param skippedFolderCount the folders that the inspecting device may not read
  * @param shareBytes the bytes read from all servers together
  * @param minShareCount the fewest intact servers of any segment; 10 if there is no segment
+ * @param dependentCountsBySite for each site, the segments and checkpoint parts that have fewer
+ *     than 3 intact shares outside it, if there are any
  * @param problems the first {@link #MAX_LISTED_PROBLEM_COUNT} of {@code problemCount}
  */
 public record VerifyReport(
@@ -20,6 +23,7 @@ public record VerifyReport(
     int checkpointCount,
     long shareBytes,
     int minShareCount,
+    Map<String, Long> dependentCountsBySite,
     ServerSet unreachableServers,
     long problemCount,
     List<Problem> problems) {

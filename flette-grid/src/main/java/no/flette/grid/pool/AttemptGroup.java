@@ -3,6 +3,7 @@ package no.flette.grid.pool;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -33,6 +34,9 @@ public final class AttemptGroup {
 
   /** How long an upload may keep every probe of its servers queued behind its own bytes. */
   private static final Duration MAX_UPLOAD_QUEUE_DELAY = Duration.ofSeconds(5);
+
+  /** The minimum age of an overdue upload while all finished ones are at one other site. */
+  private static final Duration CROSS_SITE_MIN_TIMEOUT = Duration.ofSeconds(2);
 
   /** One server's part of the operation. */
   public final class Attempt {
@@ -94,6 +98,7 @@ public final class AttemptGroup {
   private final Runnable onOverdue;
   private final List<Attempt> running = new ArrayList<>();
 
+  private final BitSet finishedSiteIds = new BitSet();
   private final long groupNumber;
   private boolean hasLeftQueue;
   private int successCount;
@@ -147,7 +152,11 @@ public final class AttemptGroup {
     return running.isEmpty();
   }
 
-  int countTimelyAttempts() {
+  List<GridServer> listTimelyServers() {
+    return running.stream().filter(attempt -> !attempt.isOverdue).map(Attempt::getServer).toList();
+  }
+
+  private int countTimelyAttempts() {
     return (int) running.stream().filter(attempt -> !attempt.isOverdue).count();
   }
 
@@ -175,6 +184,7 @@ public final class AttemptGroup {
     }
     if (isSuccess && attempt.isComparable) {
       successCount++;
+      finishedSiteIds.set(getSiteId(attempt));
       maxLatencyNanos = Math.max(maxLatencyNanos, nowNanos - attempt.startNanos);
     }
   }
@@ -235,7 +245,18 @@ public final class AttemptGroup {
     }
   }
 
+  private int getSiteId(Attempt attempt) {
+    return pool.getSites().getSiteId(attempt.server.getNumber());
+  }
+
   private boolean isLate(Attempt attempt, long ageNanos, long nowNanos) {
+    // The finished site may be the writer's own, and a hedge would cross the same slow uplink.
+    if (direction == Direction.UPLOAD
+        && finishedSiteIds.cardinality() == 1
+        && !finishedSiteIds.get(getSiteId(attempt))
+        && ageNanos < CROSS_SITE_MIN_TIMEOUT.toNanos()) {
+      return false;
+    }
     if (attempt.server.getHealth().isUnresponsive(nowNanos)
         && ageNanos >= computeMinFailureAgeNanos()) {
       return true;

@@ -3,19 +3,24 @@ package no.flette.grid.pool;
 import static no.flette.grid.placement.Placement.HOLDER_COUNT;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import no.flette.core.ServerSet;
+import no.flette.grid.placement.Sites;
 import no.flette.grid.pool.AttemptGroup.Attempt;
 import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs an idempotent write until it has succeeded on 10 distinct servers. A server that fails or is
- * overdue is substituted by the best one not tried yet, and the first 10 successes win.
+ * overdue is substituted by the best one not tried yet, and the first 10 successes within the
+ * {@linkplain Sites site limit} win. If the usable servers cannot meet that limit, any 10 do, and
+ * repair adds shares at other sites.
  */
 public final class QuorumWrite {
   /** The write to one server. */
@@ -26,17 +31,25 @@ public final class QuorumWrite {
     default void releaseServer(GridServer server, boolean hasQuorum) {}
   }
 
+  /** How long the site limit may delay a write with 7 holders, so that it cannot block a save. */
+  private static final Duration SITE_LIMIT_TIMEOUT = Duration.ofSeconds(5);
+
+  private final ServerPool pool;
   private final Supplier<List<GridServer>> candidates;
   private final Action action;
   private final AttemptGroup attempts;
   private final BitSet triedNumbers = new BitSet();
+  private final BitSet skippedNumbers = new BitSet();
   private final List<GridServer> holders = new ArrayList<>();
-  private final List<GridServer> failedServers = new ArrayList<>();
+  private final List<GridServer> releasedServers = new ArrayList<>();
   private final CompletableFuture<ServerSet> result = new CompletableFuture<>();
   private @Nullable IOException lastFailure;
+  private Scheduler.@Nullable Timer siteLimitTimer;
+  private boolean hasSiteLimit = true;
 
   private QuorumWrite(
       ServerPool pool, Lane lane, Supplier<List<GridServer>> candidates, Action action) {
+    this.pool = pool;
     this.candidates = candidates;
     this.action = action;
     this.attempts = new AttemptGroup(pool, lane, Direction.UPLOAD, this::advanceWrite);
@@ -57,21 +70,68 @@ public final class QuorumWrite {
   private void advanceWrite() {
     // A server that left the membership no longer counts towards durability.
     holders.removeIf(GridServer::isClosed);
-    if (holders.size() == HOLDER_COUNT) {
+    List<Integer> planned = planHolders();
+    if (planned.size() == HOLDER_COUNT && listNumbers(holders).containsAll(planned)) {
+      holders.stream()
+          .filter(server -> !planned.contains(server.getNumber()))
+          .forEach(releasedServers::add);
+      holders.removeAll(releasedServers);
       finishWrite(/* hasQuorum= */ true);
       return;
     }
-    int neededCount = HOLDER_COUNT - holders.size() - attempts.countTimelyAttempts();
-    if (neededCount > 0) {
-      candidates.get().stream()
-          .filter(server -> !triedNumbers.get(server.getNumber()))
-          .limit(neededCount)
-          .toList()
-          .forEach(this::startAttempt);
-    }
+    planned.stream()
+        .filter(number -> !triedNumbers.get(number))
+        .map(pool::getServer)
+        .toList()
+        .forEach(this::startAttempt);
     if (attempts.isIdle()) {
       finishWrite(/* hasQuorum= */ false);
+    } else if (siteLimitTimer == null
+        && !skippedNumbers.isEmpty()
+        && holders.size() >= Sites.MAX_HOLDER_COUNT) {
+      siteLimitTimer =
+          pool.getEnvironment().scheduler().scheduleTask(SITE_LIMIT_TIMEOUT, this::removeSiteLimit);
     }
+  }
+
+  /** Selects among the finished servers, then the timely ones, then those not tried yet. */
+  private List<Integer> planHolders() {
+    List<Integer> order = new ArrayList<>(listNumbers(holders));
+    order.addAll(listNumbers(attempts.listTimelyServers()));
+    List<Integer> planned = selectHolders(order);
+    if (planned.size() == HOLDER_COUNT && !pool.getSites().exceedsLimit(planned)) {
+      return planned;
+    }
+    order.addAll(listNumbers(listUntriedServers()));
+    List<Integer> extended = selectHolders(order);
+    order.stream()
+        .limit(HOLDER_COUNT)
+        .filter(number -> !extended.contains(number))
+        .forEach(skippedNumbers::set);
+    return extended;
+  }
+
+  private List<Integer> selectHolders(List<Integer> order) {
+    return hasSiteLimit ? pool.selectHolders(order) : Sites.NONE.selectHolders(order);
+  }
+
+  /** Also hedges timely attempts: a server that replicates stored ranges is never compared. */
+  private void removeSiteLimit() {
+    hasSiteLimit = false;
+    listUntriedServers().stream()
+        .filter(server -> skippedNumbers.get(server.getNumber()))
+        .forEach(this::startAttempt);
+    advanceWrite();
+  }
+
+  private List<GridServer> listUntriedServers() {
+    return candidates.get().stream()
+        .filter(server -> !triedNumbers.get(server.getNumber()))
+        .toList();
+  }
+
+  private static List<Integer> listNumbers(List<GridServer> servers) {
+    return servers.stream().map(GridServer::getNumber).toList();
   }
 
   private void startAttempt(GridServer server) {
@@ -83,7 +143,7 @@ public final class QuorumWrite {
         _ -> recordResult(server, holders),
         error -> {
           lastFailure = error;
-          recordResult(server, failedServers);
+          recordResult(server, releasedServers);
         });
   }
 
@@ -99,7 +159,10 @@ public final class QuorumWrite {
 
   private void finishWrite(boolean hasQuorum) {
     attempts.close();
-    failedServers.forEach(server -> action.releaseServer(server, hasQuorum));
+    if (siteLimitTimer != null) {
+      siteLimitTimer.cancel();
+    }
+    releasedServers.forEach(server -> action.releaseServer(server, hasQuorum));
     if (hasQuorum) {
       result.complete(new ServerSet(holders.stream().map(GridServer::getNumber).toList()));
       return;

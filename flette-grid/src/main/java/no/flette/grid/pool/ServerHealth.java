@@ -14,6 +14,9 @@ public final class ServerHealth {
   /** A probe's answer can queue behind a large response, so received bytes extend its deadline. */
   private static final Duration PROGRESS_EXTENSION = Duration.ofMillis(250);
 
+  /** Exceeds the round trip to another site, including the queue of a busy uplink. */
+  private static final Duration CROSS_SITE_PROBE_TIMEOUT = Duration.ofSeconds(1);
+
   private final LongSupplier receivedBytes;
   private long lastReceivedBytes;
   private int overdueRequestCount;
@@ -70,6 +73,13 @@ public final class ServerHealth {
       probeDeadlineNanos = nowNanos + PROGRESS_EXTENSION.toNanos();
     }
     return nowNanos >= probeDeadlineNanos;
+  }
+
+  /** Returns whether the server is worth trying in place of a faster one at another site. */
+  public boolean isUsableAcrossSites(long nowNanos) {
+    return !isDiskFull(nowNanos)
+        && (!isUnresponsive(nowNanos)
+            || nowNanos - probeDeadlineNanos < CROSS_SITE_PROBE_TIMEOUT.toNanos());
   }
 
   /** Returns whether a request is overdue or recently was. */

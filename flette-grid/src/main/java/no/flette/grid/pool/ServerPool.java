@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import no.flette.grid.placement.Sites;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.rpc.ServerLink;
 import no.flette.grid.trust.MembershipStore;
@@ -159,6 +160,23 @@ public final class ServerPool {
   /** Returns the numbers of the reachable servers that accept new shares. */
   public List<Integer> listWritableNumbers() {
     return streamWritableNumbers().toList();
+  }
+
+  Sites getSites() {
+    return store.getMembership().getSites();
+  }
+
+  /**
+   * Returns the first 10 of {@code order}, within the site limit if the usable servers allow it.
+   */
+  public List<Integer> selectHolders(List<Integer> order) {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    return getSites()
+        .selectHolders(
+            order,
+            number ->
+                servers.containsKey(number)
+                    && getServer(number).getHealth().isUsableAcrossSites(nowNanos));
   }
 
   private Stream<Integer> streamWritableNumbers() {

@@ -1,7 +1,5 @@
 package no.flette.grid.transfer;
 
-import static no.flette.grid.placement.Placement.HOLDER_COUNT;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -103,7 +101,7 @@ public final class ShareTransfer implements ChunkStore {
       throw new IOException(problem.get());
     }
     return new ServerSet(
-        rankForWriting(preferred).stream().limit(HOLDER_COUNT).map(GridServer::getNumber).toList());
+        pool.selectHolders(rankForWriting(preferred).stream().map(GridServer::getNumber).toList()));
   }
 
   @Override

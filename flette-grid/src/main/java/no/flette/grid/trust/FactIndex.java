@@ -91,7 +91,8 @@ final class FactIndex {
         Address address = new Address(fact.getHost(), fact.getPort());
         boolean isDraining = fact.getState() == ServerFact.State.DRAINING;
         result.putIfAbsent(
-            fact.getNumber(), new ServerInfo(fact.getNumber(), address, fingerprint, isDraining));
+            fact.getNumber(),
+            new ServerInfo(fact.getNumber(), address, fingerprint, isDraining, fact.getSite()));
       }
     });
     return result;

@@ -15,9 +15,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import no.flette.core.Hash;
+import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.Envelope;
+import no.flette.grid.placement.Sites;
 import no.flette.grid.proto.Fact;
 import no.flette.grid.proto.FolderFact;
 import no.flette.grid.proto.GrantFact.Access;
@@ -47,6 +50,7 @@ public final class Membership {
   private final FactIndex index;
   private final NavigableMap<Integer, ServerInfo> serversByNumber;
   private final List<ServerInfo> servers;
+  private final Sites sites;
   private final Hash digest;
 
   Membership(Authority authority, SignatureVerifier verifier, List<SignedStatement> entries) {
@@ -58,6 +62,7 @@ public final class Membership {
     index = buildIndex();
     serversByNumber = index.indexServersByNumber();
     servers = List.copyOf(serversByNumber.values());
+    sites = Sites.fromServers(groupServersBySite().values());
     ByteBuffer digests = ByteBuffer.allocate((statements.size() + 1) * Hash.BYTES);
     authority.signingKey().copyTo(digests);
     statements.keySet().forEach(statementDigest -> digests.put(statementDigest.toBytes()));
@@ -169,6 +174,23 @@ public final class Membership {
   /** Returns the servers that are not removed, including draining ones, ordered by number. */
   public List<ServerInfo> listServers() {
     return servers;
+  }
+
+  /** Returns the servers of each named site, ordered by its name. */
+  public Map<String, ServerSet> groupServersBySite() {
+    return servers.stream()
+        .filter(server -> !server.site().isEmpty())
+        .collect(
+            Collectors.groupingBy(
+                ServerInfo::site,
+                TreeMap::new,
+                Collectors.mapping(
+                    ServerInfo::number,
+                    Collectors.collectingAndThen(Collectors.toList(), ServerSet::new))));
+  }
+
+  public Sites getSites() {
+    return sites;
   }
 
   public Optional<ServerInfo> findServer(int number) {

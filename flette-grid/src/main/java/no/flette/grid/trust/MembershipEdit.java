@@ -100,6 +100,18 @@ public final class MembershipEdit {
     addServerFact(getServerFact(number), address);
   }
 
+  /** An empty {@code site} removes the server from its site. */
+  public void setServerSite(int number, String site) throws IOException {
+    String normalized = site.isEmpty() ? site : Names.normalizeSiteName(site);
+    for (ServerInfo server : index.indexServersByNumber().values()) {
+      if (server.site().equalsIgnoreCase(normalized) && !server.site().equals(normalized)) {
+        throw new IOException(
+            "site name '%s' differs from '%s' only in letter case".formatted(site, server.site()));
+      }
+    }
+    addFact(Fact.newBuilder().setServer(getServerFact(number).setSite(normalized)));
+  }
+
   public void setServerDraining(int number, boolean isDraining) throws IOException {
     ServerFact.State state = isDraining ? ServerFact.State.DRAINING : ServerFact.State.ACTIVE;
     addFact(Fact.newBuilder().setServer(getServerFact(number).setState(state)));

@@ -21,11 +21,20 @@ public final class Names {
 
   /** Returns {@code name} in NFC, or throws if it is not a valid device name. */
   public static String normalizeDeviceName(String name) throws IOException {
-    String normalized = normalizeName("device", name, MAX_DEVICE_NAME_BYTES);
+    return normalizeIdentifier("device", name);
+  }
+
+  /** Returns {@code name} in NFC. The rules for device names apply. */
+  public static String normalizeSiteName(String name) throws IOException {
+    return normalizeIdentifier("site", name);
+  }
+
+  private static String normalizeIdentifier(String kind, String name) throws IOException {
+    String normalized = normalizeName(kind, name, MAX_DEVICE_NAME_BYTES);
     if (!DEVICE_NAME.matcher(normalized).matches()) {
       throw new IOException(
-          "device name '%s' must start with a letter or digit and contain only letters, digits, '-' and '_'"
-              .formatted(name));
+          "%s name '%s' must start with a letter or digit and contain only letters, digits, '-' and '_'"
+              .formatted(kind, name));
     }
     return normalized;
   }

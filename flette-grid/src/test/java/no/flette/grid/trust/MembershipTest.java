@@ -143,7 +143,7 @@ class MembershipTest {
         replaced.mergeStatements(
             grid.applyChange(draining, edit -> edit.setServerDraining(0, false)).listStatements());
     assertThat(merged.listServers())
-        .containsExactly(new ServerInfo(0, address, carol.getFingerprint(), false));
+        .containsExactly(new ServerInfo(0, address, carol.getFingerprint(), false, ""));
     assertThat(merged.findMember(grid.server.getFingerprint())).isEmpty();
   }
 

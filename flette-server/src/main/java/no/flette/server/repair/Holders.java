@@ -15,17 +15,21 @@ import no.flette.server.store.Availability;
 public final class Holders {
   private Holders() {}
 
-  /** Returns whether {@code server} is listed, or is among the first 10 candidates. */
+  /**
+   * Returns whether {@code server} is listed, or is among the first 10 candidates within the site
+   * limit.
+   */
   public static boolean shouldHold(
       int server, FolderId folderId, ServerSet listed, Availability availability) {
     if (listed.numbers().contains(server)) {
       return true;
     }
-    if (availability.available().numbers().containsAll(listed.numbers())) {
+    if (availability.available().numbers().containsAll(listed.numbers())
+        && !availability.sites().exceedsLimit(listed.numbers())) {
       return false;
     }
-    int index = orderServers(folderId, listed, availability.getCandidates(listed)).indexOf(server);
-    return index >= 0 && index < Placement.HOLDER_COUNT;
+    List<Integer> order = orderServers(folderId, listed, availability.getCandidates(listed));
+    return availability.sites().selectHolders(order).contains(server);
   }
 
   /** Returns {@code servers} in descending order of preference. */

@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The cursor is stored on this server's disk and advances only past durable commits, so a wipe
  * or a rollback rewinds it exactly as far as needed. When a server stops being available or becomes
- * full, older entries are read again with a second cursor, behind any new entries.
+ * full, or the sites change, older entries are read again with a second cursor, behind any new
+ * entries.
  */
 final class LogFollower {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogFollower.class);
@@ -89,10 +90,14 @@ final class LogFollower {
   }
 
   private boolean isFilteredWith(Availability availability) {
-    return availability.equalsEncoded(state.getAvailableServers(), state.getFullServers());
+    return availability.equalsEncoded(
+        state.getAvailableServers(), state.getFullServers(), state.getSiteIds());
   }
 
-  /** This server becomes a substitute only if it can hold more than before, or another one less. */
+  /**
+   * This server becomes a substitute only if it can hold more than before, another one less, or the
+   * sites change.
+   */
   private void applyAvailability(Availability availability) {
     if (isFilteredWith(availability)) {
       return;
@@ -100,9 +105,12 @@ final class LogFollower {
     PeerCursorRow.Builder next =
         state.toBuilder()
             .setAvailableServers(WireTypes.toProto(availability.available()))
-            .setFullServers(WireTypes.toProto(availability.full()));
+            .setFullServers(WireTypes.toProto(availability.full()))
+            .setSiteIds(availability.sites().ids());
     byte self = (byte) peers.getSelfNumber();
-    boolean needsRescan = getHoldingLevel(next, self) > getHoldingLevel(state, self);
+    boolean needsRescan =
+        getHoldingLevel(next, self) > getHoldingLevel(state, self)
+            || !next.getSiteIds().equals(state.getSiteIds());
     for (byte number : state.getAvailableServers()) {
       needsRescan |=
           number != self && getHoldingLevel(next, number) < getHoldingLevel(state, number);
@@ -120,7 +128,8 @@ final class LogFollower {
             // A lost disk may have held a commit as a substitute, which no peer can know.
             .setIsUnfiltered(!isRescan && recovery.needsUnfilteredLog(peer))
             .setAvailableServers(state.getAvailableServers())
-            .setFullServers(state.getFullServers());
+            .setFullServers(state.getFullServers())
+            .setSiteIds(state.getSiteIds());
     scheduler.observeFuture(
         peers
             .sendRequest(peer, Request.newBuilder().setReadLog(request))

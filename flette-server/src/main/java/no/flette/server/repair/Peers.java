@@ -130,7 +130,8 @@ public final class Peers {
         new ServerSet(
             available.numbers().stream()
                 .filter(number -> getDiskState(number) != DiskState.WRITABLE)
-                .toList()));
+                .toList()),
+        getMembership().getSites());
   }
 
   /** Returns the last known state of a peer or of this server. */

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.core.ServerSet;
-import no.flette.grid.placement.Placement;
 import no.flette.server.repair.TableSweep.Progress;
 import no.flette.server.store.Pin;
 import no.flette.server.store.PinKey;
@@ -60,13 +59,17 @@ final class Trimmer {
         });
   }
 
-  /** Returns whether 10 of {@code holders} are available and precede this server. */
+  /**
+   * Returns whether 10 of {@code holders} are available and precede this server, and the site limit
+   * does not need its copy.
+   */
   private boolean isSurplus(Pin pin, List<Integer> holders) {
     List<Integer> servers = new ArrayList<>(holders);
     servers.retainAll(peers.getAvailableServers().numbers());
     servers.add(peers.getSelfNumber());
-    return Holders.orderServers(pin.key().folderId(), pin.holders(), new ServerSet(servers))
-            .indexOf(peers.getSelfNumber())
-        >= Placement.HOLDER_COUNT;
+    List<Integer> order =
+        Holders.orderServers(pin.key().folderId(), pin.holders(), new ServerSet(servers));
+    List<Integer> prefix = order.subList(0, order.indexOf(peers.getSelfNumber()) + 1);
+    return !peers.getMembership().getSites().selectHolders(prefix).contains(peers.getSelfNumber());
   }
 }

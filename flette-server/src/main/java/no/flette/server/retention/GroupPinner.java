@@ -70,6 +70,7 @@ final class GroupPinner {
             BasePinsRow.newBuilder()
                 .setAvailableServers(WireTypes.toProto(availability.available()))
                 .setFullServers(WireTypes.toProto(availability.full()))
+                .setSiteIds(availability.sites().ids())
                 .setIsTruncated(previous != null && previous.getIsTruncated())
                 .build());
     store.getIndex().commitWrites();

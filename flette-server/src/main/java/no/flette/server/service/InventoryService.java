@@ -13,6 +13,7 @@ import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.placement.Sites;
 import no.flette.grid.proto.CheckSegments;
 import no.flette.grid.proto.GetSegments;
 import no.flette.grid.proto.ListSegments;
@@ -53,7 +54,8 @@ final class InventoryService {
     Availability availability =
         new Availability(
             WireTypes.toServerSet(request.getAvailableServers()),
-            WireTypes.toServerSet(request.getFullServers()));
+            WireTypes.toServerSet(request.getFullServers()),
+            new Sites(request.getSiteIds()));
     LogCursor cursor =
         isInLog(request.getAfter()) ? request.getAfter() : LogCursor.getDefaultInstance();
     LogPage.Builder page = LogPage.newBuilder();

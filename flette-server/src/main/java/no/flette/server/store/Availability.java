@@ -3,6 +3,7 @@ package no.flette.server.store;
 import com.google.protobuf.ByteString;
 import no.flette.core.ServerSet;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.placement.Sites;
 
 /**
  * The servers from which the holders of a segment are selected.
@@ -10,7 +11,7 @@ import no.flette.grid.format.WireTypes;
  * @param available those that are neither missing nor draining
  * @param full those that keep the shares for which they are listed, and take no others
  */
-public record Availability(ServerSet available, ServerSet full) {
+public record Availability(ServerSet available, ServerSet full, Sites sites) {
   /** Returns the servers that can hold a segment whose listed holders are {@code listed}. */
   public ServerSet getCandidates(ServerSet listed) {
     return new ServerSet(
@@ -20,8 +21,10 @@ public record Availability(ServerSet available, ServerSet full) {
   }
 
   /** Compares with the fields of a row. */
-  public boolean equalsEncoded(ByteString availableServers, ByteString fullServers) {
+  public boolean equalsEncoded(
+      ByteString availableServers, ByteString fullServers, ByteString siteIds) {
     return availableServers.equals(WireTypes.toProto(available))
-        && fullServers.equals(WireTypes.toProto(full));
+        && fullServers.equals(WireTypes.toProto(full))
+        && siteIds.equals(sites.ids());
   }
 }

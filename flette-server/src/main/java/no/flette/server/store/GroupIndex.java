@@ -38,7 +38,8 @@ public final class GroupIndex {
   public boolean isPinnedFor(StoredCheckpoint base, Availability availability) {
     BasePinsRow progress = findProgress(base);
     return progress != null
-        && availability.equalsEncoded(progress.getAvailableServers(), progress.getFullServers());
+        && availability.equalsEncoded(
+            progress.getAvailableServers(), progress.getFullServers(), progress.getSiteIds());
   }
 
   public void saveProgress(StoredCheckpoint base, BasePinsRow progress) {

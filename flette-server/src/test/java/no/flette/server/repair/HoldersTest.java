@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
+import no.flette.grid.placement.Sites;
 import no.flette.server.store.Availability;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,7 +45,7 @@ class HoldersTest {
     List<Integer> available = new ArrayList<>(SERVERS);
     available.removeAll(parseServers(unavailable));
     Availability availability =
-        new Availability(new ServerSet(available), new ServerSet(parseServers(full)));
+        new Availability(new ServerSet(available), new ServerSet(parseServers(full)), Sites.NONE);
     List<Integer> expected = new ArrayList<>(LISTED.numbers());
     expected.addAll(parseServers(substitutes));
 

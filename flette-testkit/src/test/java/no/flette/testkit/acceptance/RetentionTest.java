@@ -93,6 +93,7 @@ class RetentionTest {
         1,
         local.basePort(),
         local.serverHosts(),
+        local.serverSites(),
         Duration.ofSeconds(10),
         local.repairAfter());
   }

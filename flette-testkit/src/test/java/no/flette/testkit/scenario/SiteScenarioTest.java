@@ -1,0 +1,210 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import no.flette.grid.inspect.VerifyReport;
+import no.flette.server.config.ServerConfig;
+import no.flette.simulation.DelayRange;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedServer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three sites of 10 servers. The writer is at site 0. */
+class SiteScenarioTest extends BaseScenarioTest {
+  private static final int SITE_COUNT = 3;
+  private static final int SITE_SIZE = 10;
+  private static final int REPAIR_AFTER_SECONDS = 120;
+
+  enum Outage {
+    CRASHED,
+    PAUSED,
+    STALLED_DISKS
+  }
+
+  private final Map<String, String> expected = new TreeMap<>();
+
+  /** Not run before each test, because one needs a grid without sites. */
+  @Override
+  void startDefaultCluster() throws IOException {
+    startWithoutSites(SimulatedCluster.DEFAULT_RETENTION);
+    nameSites();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void versionsAndSavesSurviveTheLossOfAnySite(int lostSite) throws IOException {
+    startDefaultCluster();
+    delayRemoteDisks(Duration.ofMillis(300));
+    for (int round = 0; round < 3; round++) {
+      saveFiles("before-" + round);
+      alpha.restartProcess();
+      cluster.awaitSynced();
+    }
+
+    wipeSite(lostSite);
+    saveFiles("after");
+
+    assertNewDeviceReadsAllFiles();
+  }
+
+  /** The sites cannot reach each other, so only the writer can put shares at the slow ones. */
+  @ParameterizedTest
+  @ValueSource(ints = {700, 1200})
+  void writerSpreadsNewAndEditedFilesOverSlowSites(int delayMillis) throws IOException {
+    startDefaultCluster();
+    for (SimulatedServer local : listServers(0)) {
+      applyToRemoteNodes(
+          remote -> cluster.getWorld().getNetwork().partitionNodes(local.getNode(), remote));
+    }
+    delayRemoteDisks(Duration.ofMillis(delayMillis));
+    for (int round = 0; round < 4; round++) {
+      saveFiles("plan-" + round);
+    }
+
+    assertThat(verifyShares().dependentCountsBySite()).isEmpty();
+    wipeSite(0);
+    applyToRemoteNodes(node -> node.setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY));
+    assertNewDeviceReadsAllFiles();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void repairSpreadsSavesThatOnlyOneSiteAcknowledged(Outage outage) throws IOException {
+    startDefaultCluster();
+    switch (outage) {
+      case CRASHED -> applyToRemoteNodes(SimulatedNode::crashNode);
+      case PAUSED -> applyToRemoteNodes(node -> node.setPaused(true));
+      case STALLED_DISKS -> delayRemoteDisks(Duration.ofSeconds(40));
+    }
+    saveFiles("plan");
+
+    applyToRemoteNodes(node -> {
+      node.setPaused(false);
+      node.setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY);
+    });
+    cluster.startServers();
+    runFor(60);
+
+    assertThat(verifyShares().dependentCountsBySite()).isEmpty();
+    wipeSite(0);
+    assertNewDeviceReadsAllFiles();
+  }
+
+  /** With the short retention, the versions are in a base checkpoint and no longer in the log. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 86_400})
+  void namingSitesSpreadsExistingVersions(int retentionSeconds) throws IOException {
+    startWithoutSites(Duration.ofSeconds(retentionSeconds));
+    applyToRemoteNodes(SimulatedNode::crashNode);
+    saveFiles("plan");
+    cluster.startServers();
+    runFor(60);
+    applyToRemoteNodes(SimulatedNode::crashNode);
+    nameSites();
+    assertThat(verifyShares().dependentCountsBySite()).containsOnlyKeys("site-0");
+
+    cluster.startServers();
+    runFor(30);
+
+    assertThat(verifyShares().dependentCountsBySite()).isEmpty();
+    wipeSite(0);
+    assertNewDeviceReadsAllFiles();
+  }
+
+  @Test
+  void substitutesForALostSiteSurviveTheLossOfAnother() throws IOException {
+    startDefaultCluster();
+    listServers(2).forEach(server -> server.getNode().crashNode());
+    listServers(1).subList(3, SITE_SIZE).forEach(server -> server.getNode().crashNode());
+    for (int round = 0; round < 8; round++) {
+      alpha.restartProcess();
+      runFor(5);
+      saveFile("note-" + round, "text " + round);
+    }
+    cluster.startServers();
+    wipeSite(1);
+    runFor(REPAIR_AFTER_SECONDS + 30);
+
+    VerifyReport report = verifyShares();
+    assertThat(report.problems()).isEmpty();
+    assertThat(report.dependentCountsBySite()).isEmpty();
+    wipeSite(0);
+    assertNewDeviceReadsAllFiles();
+  }
+
+  private void startWithoutSites(Duration retention) throws IOException {
+    SimulatedCluster created = new SimulatedCluster(1, SITE_COUNT * SITE_SIZE, 3, retention);
+    ServerConfig config =
+        ServerConfig.DEFAULT
+            .withReservedBytes(2 << 20)
+            .withRepairAfter(Duration.ofSeconds(REPAIR_AFTER_SECONDS));
+    created.getServers().forEach(server -> server.setConfig(config));
+    startCluster(created, FileSystemProfile.LINUX);
+    beta.getNode().crashNode();
+    gamma.getNode().wipeDisks();
+  }
+
+  private void nameSites() throws IOException {
+    changeMembership(edit -> {
+      for (int number = 0; number < SITE_COUNT * SITE_SIZE; number++) {
+        edit.setServerSite(number, "site-" + number / SITE_SIZE);
+      }
+    });
+  }
+
+  /** Saves a file with inline shares, a file with a pack, and an edit that reuses its chunks. */
+  private void saveFiles(String prefix) throws IOException {
+    String text = HexFormat.of().formatHex(createRandomBytes(600_000, expected.size()));
+    saveFile(prefix + ".txt", prefix);
+    saveFile(prefix + ".dwg", text);
+    saveFile(prefix + ".dwg", text + "appended");
+  }
+
+  private void saveFile(String path, String text) throws IOException {
+    expected.put(path, text);
+    alpha.writeText(path, text);
+    alpha.awaitAcknowledged();
+  }
+
+  private List<SimulatedServer> listServers(int site) {
+    return cluster.getServers().subList(site * SITE_SIZE, (site + 1) * SITE_SIZE);
+  }
+
+  private void applyToRemoteNodes(Consumer<SimulatedNode> action) {
+    cluster.getServers().stream().skip(SITE_SIZE).map(SimulatedServer::getNode).forEach(action);
+  }
+
+  private void delayRemoteDisks(Duration delay) {
+    applyToRemoteNodes(node -> node.setWorkDelay(DelayRange.of(delay, delay)));
+  }
+
+  private void wipeSite(int site) {
+    listServers(site).forEach(server -> server.getNode().wipeDisks());
+  }
+
+  private VerifyReport verifyShares() throws IOException {
+    return alpha.awaitResult(() -> alpha.createInspector().verifyShares());
+  }
+
+  private void assertNewDeviceReadsAllFiles() throws IOException {
+    gamma.startProcess();
+    runFor(30);
+    Map<String, String> actual = gamma.readAllTexts();
+    assertThat(actual.keySet()).isEqualTo(expected.keySet());
+    assertThat(actual.keySet())
+        .allMatch(path -> Objects.equals(expected.get(path), actual.get(path)));
+  }
+}
