@@ -84,7 +84,7 @@ public final class StorageServer implements Closeable {
             scheduler, environment.clock(), peers, store, commitLog, checkpointLog, config);
     GarbageCollector collector =
         new GarbageCollector(
-            scheduler, environment.clock(), peers, store, checkpointLog, repairServices, config);
+            scheduler, environment.clock(), peers, store, commitLog, checkpointLog, repairServices, config);
     this.context =
         new ServerContext(
             self.number(),

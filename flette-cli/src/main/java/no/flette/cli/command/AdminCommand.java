@@ -34,6 +34,8 @@ import picocli.CommandLine.Parameters;
       AdminFolderCommands.Share.class,
       AdminFolderCommands.Unshare.class,
       AdminFolderCommands.RotateKey.class,
+AdminFolderCommands.RetireFolder.class,
+AdminFolderCommands.PurgeFolder.class,
       AdminCommand.Revoke.class,
       AdminServerCommands.Drain.class,
       AdminServerCommands.RemoveServer.class,

@@ -41,7 +41,7 @@ public record MembershipListing(
       String name,
       String id,
       long retentionSeconds,
-      @Nullable Reduction pendingReduction,
+      @Nullable Reduction pendingReduction, @Nullable Long retiredMillis, boolean isPurged,
       int keyEpoch,
       List<String> readWrite,
       List<String> readOnly) {}
@@ -91,7 +91,11 @@ public record MembershipListing(
                   folder.id(),
                   Durations.formatDuration(Duration.ofSeconds(folder.retentionSeconds())),
                   folder.keyEpoch()));
-      if (folder.pendingReduction() != null) {
+      if (folder.retiredMillis() != null) {
+lines.add("  retired at %s, %s".formatted(Times.formatTime(folder.retiredMillis(), ZoneId.systemDefault()), folder.isPurged() ? "purged" : "not purged"));
+continue;
+}
+if (folder.pendingReduction() != null) {
         lines.add("  " + folder.pendingReduction().formatText());
       }
       lines.add("  read-write: " + String.join(", ", folder.readWrite()));
@@ -112,7 +116,7 @@ public record MembershipListing(
         folder.name(),
         folder.id().toString(),
         info.getRetention(wallMillis).toSeconds(),
-        info.isReductionPending(wallMillis) ? new Reduction(info) : null,
+        info.isReductionPending(wallMillis) ? new Reduction(info) : null, membership.isRetired(folder.id()) ? membership.getRetirementMillis(folder.id()) : null, membership.isPurged(folder.id()),
         folder.keys().getCurrentEpoch(),
         readers.stream().filter(name -> membership.canWrite(name, folder.id())).toList(),
         readers.stream().filter(name -> !membership.canWrite(name, folder.id())).toList());

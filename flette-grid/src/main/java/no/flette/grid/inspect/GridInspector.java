@@ -81,12 +81,11 @@ public final class GridInspector {
         links -> {
           Membership current = membership.getMembership();
           Optional<DeviceInfo> device = current.findDevice(identity.getFingerprint());
-          List<FolderId> folderIds =
-              current.listFolders().stream()
-                  .map(FolderInfo::id)
+          List<FolderId> storedIds = current.listFolders().stream().map(FolderInfo::id).filter(id -> !current.isPurged(id)).toList();
+List<FolderId> folderIds = storedIds.stream()
                   .filter(id -> device.isEmpty() || current.canRead(device.get().name(), id))
                   .toList();
-          int skippedCount = current.listFolders().size() - folderIds.size();
+          int skippedCount = storedIds.size() - folderIds.size();
           return new Verification(
                   environment.scheduler(),
                   links,

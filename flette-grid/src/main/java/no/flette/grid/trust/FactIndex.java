@@ -1,5 +1,6 @@
 package no.flette.grid.trust;
 
+import no.flette.grid.proto.RetirementFact;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ final class FactIndex {
   /** The facts about one folder, which may arrive before the folder's own fact. */
   static final class FolderFacts {
     @Nullable FolderFact folder;
+RetirementFact retirement = RetirementFact.getDefaultInstance();
     final Map<String, GrantFact> grants = new TreeMap<>();
     final Map<String, KeyFact> newestKeys = new HashMap<>();
     final Set<String> pastWriters = new HashSet<>();
@@ -63,6 +65,7 @@ final class FactIndex {
       case REVOKED_DEVICE -> revokedDevices.add(fact.getRevokedDevice());
       case FOLDER -> ensureFolder(fact.getFolder().getFolderId()).folder = fact.getFolder();
       case GRANT -> applyGrant(fact.getGrant());
+case RETIREMENT -> applyRetirement(fact.getRetirement());
       case EPOCH ->
           ensureFolder(fact.getEpoch().getFolderId())
               .wrappedPreviousKeys
@@ -120,7 +123,12 @@ final class FactIndex {
     deviceNames.putIfAbsent(identity.fingerprint(), fact.getName());
   }
 
-  private void applyGrant(GrantFact grant) {
+  private void applyRetirement(RetirementFact retirement) {
+FolderFacts facts = ensureFolder(retirement.getFolderId());
+if (!facts.retirement.getIsPurged()) { facts.retirement = retirement; }
+}
+
+private void applyGrant(GrantFact grant) {
     FolderFacts facts = ensureFolder(grant.getFolderId());
     facts.grants.merge(
         grant.getDevice(),

@@ -1,5 +1,6 @@
 package no.flette.grid.trust;
 
+import no.flette.grid.proto.RetirementFact;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -272,12 +273,21 @@ public final class Membership {
         .orElse(Duration.ofMillis(Long.MAX_VALUE / 2));
   }
 
-  public boolean canRead(String device, FolderId folder) {
-    return index.getAccess(device, folder.value()) != Access.NONE;
+  /** Returns when {@code folder} was retired, or 0 if it is in use. */
+public long getRetirementMillis(FolderId folder) { return getRetirement(folder).getTimeMillis(); }
+
+/** Returns whether the grants of {@code folder} are suspended. */
+public boolean isRetired(FolderId folder) { return getRetirementMillis(folder) != 0; }
+
+/** Returns whether {@code folder} is retired permanently, so that servers delete its data. */
+public boolean isPurged(FolderId folder) { return getRetirement(folder).getIsPurged(); }
+
+public boolean canRead(String device, FolderId folder) {
+    return !isRetired(folder) && index.getAccess(device, folder.value()) != Access.NONE;
   }
 
   public boolean canWrite(String device, FolderId folder) {
-    return index.getAccess(device, folder.value()) == Access.READ_WRITE;
+    return !isRetired(folder) && index.getAccess(device, folder.value()) == Access.READ_WRITE;
   }
 
   /** Returns whether {@code device} has or once had write access, so that it may have commits. */
@@ -312,7 +322,12 @@ public final class Membership {
     return result;
   }
 
-  private static Hash computeDigest(Signed statement) {
+  private RetirementFact getRetirement(FolderId folder) {
+FolderFacts facts = index.folders.get(folder.value());
+return facts == null ? RetirementFact.getDefaultInstance() : facts.retirement;
+}
+
+private static Hash computeDigest(Signed statement) {
     return DigestDomain.STATEMENT.computeDigest(statement.getPayload());
   }
 

@@ -75,7 +75,8 @@ final class CheckpointImporter {
     } catch (FormatException failure) {
       return CompletableFuture.failedFuture(failure);
     }
-    CompletableFuture<Void> running = transfers.get(checkpoint.id());
+    if (peers.getMembership().isPurged(checkpoint.folder())) { return CompletableFuture.completedFuture(null); }
+CompletableFuture<Void> running = transfers.get(checkpoint.id());
     if (running != null) {
       return running.thenCompose(_ -> importCheckpoint(peer, status));
     }

@@ -1,5 +1,6 @@
 package no.flette.server.retention;
 
+import no.flette.server.feed.CommitLog;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import no.flette.grid.FolderId;
@@ -23,7 +24,8 @@ public final class GarbageCollector {
   private final Clock clock;
   private final Peers peers;
   private final ShareStore store;
-  private final CheckpointLog checkpointLog;
+  private final CommitLog commitLog;
+private final CheckpointLog checkpointLog;
   private final RepairServices repairServices;
   private final BackgroundJob compaction;
   private final Map<FolderId, FolderJobs> folders = new LinkedHashMap<>();
@@ -33,13 +35,14 @@ public final class GarbageCollector {
       Clock clock,
       Peers peers,
       ShareStore store,
-      CheckpointLog checkpointLog,
+      CommitLog commitLog, CheckpointLog checkpointLog,
       RepairServices repairServices,
       ServerConfig config) {
     this.scheduler = scheduler;
     this.clock = clock;
     this.peers = peers;
     this.store = store;
+this.commitLog = commitLog;
     this.checkpointLog = checkpointLog;
     this.repairServices = repairServices;
     VolumeCompactor compactor = store.getCompactor();
@@ -51,7 +54,9 @@ public final class GarbageCollector {
 
   /** Must precede {@link RepairServices#startServices}, whose first event wakes every job. */
   public void startCollection() {
-    store.getReferences().setListener(folderId -> getJobs(folderId).collection.requestRun());
+    store.getReferences().setListener(folderId -> getJobs(folderId).wakeCollection());
+// A write that was in progress during a purge can complete after it.
+commitLog.addListener(commit -> getJobs(commit.folder()).wakePurge());
     checkpointLog.addListener(folderId -> getJobs(folderId).wakeCheckpointJobs());
     repairServices.addPeerListener(this::wakeAllJobs);
   }
@@ -76,36 +81,50 @@ public final class GarbageCollector {
   }
 
   private final class FolderJobs {
-    private final RangeCollector rangeCollector;
+    private final FolderId folderId;
+private final RangeCollector rangeCollector;
     private final BackgroundJob collection;
     private final BackgroundJob preparedCollection;
     private final BackgroundJob writerCheck;
     private final BackgroundJob selection;
     private final BackgroundJob application;
+private final BackgroundJob purge;
 
     FolderJobs(FolderId folderId) {
-      Index index = store.getIndex();
+      this.folderId = folderId;
+Index index = store.getIndex();
       rangeCollector =
           new RangeCollector(clock, folderId, peers, store, repairServices.getRecovery());
       collection = new BackgroundJob(scheduler, index, rangeCollector);
       preparedCollection =
-          new BackgroundJob(scheduler, index, new PreparedCollector(clock, folderId, peers, store));
+          createRetentionJob(new PreparedCollector(clock, folderId, peers, store));
       CheckpointPolls polls = new CheckpointPolls(scheduler, clock, peers, checkpointLog);
       CheckpointIndex checkpoints = store.getCheckpoints();
       writerCheck =
-          new BackgroundJob(scheduler, index, new FormerWriterCheck(folderId, checkpoints, polls));
+          createRetentionJob(new FormerWriterCheck(folderId, checkpoints, polls));
       selection =
-          new BackgroundJob(scheduler, index, new CheckpointSelector(folderId, checkpoints, polls));
+          createRetentionJob(new CheckpointSelector(folderId, checkpoints, polls));
       application =
-          new BackgroundJob(
-              scheduler, index, new BaseApplier(folderId, store, polls, this::handlePinChange));
+          createRetentionJob(new BaseApplier(folderId, store, polls, this::handlePinChange));
+purge = new BackgroundJob(scheduler, index, new FolderPurge(folderId, store, this::handlePinChange));
     }
 
     void wakeCheckpointJobs() {
       writerCheck.requestRun();
       selection.requestRun();
       application.requestRun();
-    }
+wakePurge();
+}
+
+void wakeCollection() { collection.requestRun(); wakePurge(); }
+
+void wakePurge() { if (isPurged()) { purge.requestRun(); } }
+
+private BackgroundJob createRetentionJob(BackgroundJob.Step step) {
+return new BackgroundJob(scheduler, store.getIndex(), () -> isPurged() ? BackgroundJob.continueAfter(BackgroundJob.IDLE) : step.runStep());
+}
+
+private boolean isPurged() { return peers.getMembership().isPurged(folderId); }
 
     private void handlePinChange() {
       repairServices.handlePinChange();
