@@ -121,6 +121,7 @@
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
             <environmentVariables>
               <LC_ALL>C.UTF-8</LC_ALL>
+              <FLETTE_NOTIFICATIONS>off</FLETTE_NOTIFICATIONS>
             </environmentVariables>
             <systemPropertyVariables>
               <flette.launcher>${maven.multiModuleProjectDirectory}/bin/flette</flette.launcher>

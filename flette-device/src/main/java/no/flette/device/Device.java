@@ -1,5 +1,6 @@
 package no.flette.device;
 
+import no.flette.grid.proto.DeviceReport;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -136,7 +137,20 @@ public final class Device implements DeviceApi, Closeable {
     return folders.getDeviceName();
   }
 
-  /** Completes when no folder is busy with the scan at its start. */
+  /** See {@link GridClient#sendReport}. */
+public void sendReport(DeviceReport report) { grid.sendReport(report); }
+
+/** Returns the documents of a running folder that an application on this device has open. */
+public List<String> listOpenPaths(String folderName) throws IOException {
+return folders.getOpenFolder(folderName).getSync().listOpenPaths();
+}
+
+/** Returns why a running folder cannot detect changes, or cannot save those that it has queued. */
+public Optional<String> findSaveProblem(String folderName) throws IOException {
+return folders.getOpenFolder(folderName).getSync().findSaveProblem();
+}
+
+/** Completes when no folder is busy with the scan at its start. */
   public CompletableFuture<Void> awaitFirstScans() {
     return awaitAllFolders(FolderWaits::awaitFirstScan);
   }

@@ -1,5 +1,7 @@
 package no.flette.device;
 
+import no.flette.device.engine.EngineStatus;
+import java.util.Optional;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -111,7 +113,14 @@ final class FolderSync implements Closeable {
     return engine.getCommands().resolveConflict(path, keepPath);
   }
 
-  List<String> listWithheldPaths() {
+  List<String> listOpenPaths() { return context.notices().getOwnOpenPaths(); }
+
+Optional<String> findSaveProblem() {
+EngineStatus status = engine.getStatus();
+return monitor.getScanner().getRootProblem().or(() -> status.findWriteProblem().filter(_ -> status.getQueuedCount() > 0));
+}
+
+List<String> listWithheldPaths() {
     return statusReporter.listBlocked(BlockedPath.Kind.WITHHELD).stream()
         .map(BlockedPath::path)
         .sorted()

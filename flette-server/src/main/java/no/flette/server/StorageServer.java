@@ -1,5 +1,6 @@
 package no.flette.server;
 
+import no.flette.server.service.ContactService;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -96,7 +97,7 @@ public final class StorageServer implements Closeable {
             checkpointLog,
             repairServices,
             collector,
-            new NoticeRelay());
+            new NoticeRelay(), new ContactService(environment.clock(), store));
     this.rpcServer =
         new RpcServer(
             environment,

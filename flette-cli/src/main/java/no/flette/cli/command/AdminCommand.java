@@ -28,6 +28,7 @@ import picocli.CommandLine.Parameters;
       AdminCommand.Invite.class,
       ApproveCommand.class,
       AdminCommand.ListMembers.class,
+AdminDevicesCommand.class,
       AdminCommand.Publish.class,
       AdminFolderCommands.CreateFolder.class,
       AdminFolderCommands.SetRetention.class,

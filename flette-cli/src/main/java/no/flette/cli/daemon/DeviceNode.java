@@ -1,5 +1,6 @@
 package no.flette.cli.daemon;
 
+import no.flette.cli.home.Release;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -96,7 +97,8 @@ public record DeviceNode(
     }
     pollDiskSpace(
         context.environment().scheduler(), isSuspended ? SPACE_POLL_INTERVAL : Duration.ZERO);
-    // The warm-up would take the compiler threads from the scans.
+    new StatusPoller(context.environment(), device, Release.readVersion()).schedulePoll();
+// The warm-up would take the compiler threads from the scans.
     var _ =
         device
             .awaitFirstScans()

@@ -1,5 +1,6 @@
 package no.flette.cli.setup;
 
+import no.flette.grid.proto.DeviceContact;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -51,7 +52,9 @@ public final class AdminSession implements Closeable {
     return lastExchange.reachedServers().isEmpty() && !lastExchange.failures().isEmpty();
   }
 
-  public GridStatus readGridStatus() throws IOException {
+  public Map<String, DeviceContact> readContacts() throws IOException { return connection.runInspection(GridInspector::readContacts); }
+
+public GridStatus readGridStatus() throws IOException {
     return connection.runInspection(GridInspector::readStatus);
   }
 

@@ -1,5 +1,6 @@
 package no.flette.grid.client;
 
+import no.flette.grid.proto.DeviceReport;
 import java.io.Closeable;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -31,6 +32,7 @@ public final class GridClient implements Closeable {
   private final MembershipStore membershipStore;
   private final ServerPool pool;
   private final BlockMemory memory;
+private final ReportSender reportSender;
   private final SharedBudget backlogBudget = SegmentLoader.createBacklogBudget();
   private final Map<FolderId, OpenFolder> folders = new LinkedHashMap<>();
 
@@ -45,7 +47,8 @@ public final class GridClient implements Closeable {
     this.membershipStore = membershipStore;
     this.pool = new ServerPool(environment, network, identity.getFingerprint(), membershipStore);
     this.memory = new BlockMemory(environment, Runtime.getRuntime().maxMemory());
-    pool.startLinks();
+    this.reportSender = new ReportSender(pool);
+pool.startLinks();
   }
 
   /** Starts or stops all network traffic. */
@@ -67,7 +70,10 @@ public final class GridClient implements Closeable {
     return pool.findRefusal();
   }
 
-  /** Returns the folder's log; the same instance on every call. */
+  /** Gives {@code report} to the reachable servers. Call it periodically. */
+public void sendReport(DeviceReport report) { reportSender.sendReport(report); }
+
+/** Returns the folder's log; the same instance on every call. */
   public FolderLog openLog(FolderId folderId) {
     return folders.computeIfAbsent(folderId, this::openFolder).log();
   }

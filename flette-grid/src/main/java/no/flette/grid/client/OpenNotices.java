@@ -82,7 +82,9 @@ public final class OpenNotices {
     }
   }
 
-  /** Returns the open paths of the other devices, by device name. */
+  public List<String> getOwnOpenPaths() { return openPaths; }
+
+/** Returns the open paths of the other devices, by device name. */
   public Map<String, List<String>> listOpenPaths() {
     receivedByDevice.values().removeIf(this::isExpired);
     Map<String, List<String>> paths = new TreeMap<>();

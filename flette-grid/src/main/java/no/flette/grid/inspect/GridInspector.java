@@ -1,7 +1,14 @@
 package no.flette.grid.inspect;
 
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import no.flette.grid.proto.DeviceContact;
+import java.io.IOException;
+import no.flette.grid.proto.ListDevices;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -65,7 +72,14 @@ public final class GridInspector {
         });
   }
 
-  /**
+  /** Returns, by device name, the latest contact that any server reports. Fails if none answers. */
+public CompletableFuture<Map<String, DeviceContact>> readContacts() {
+Request.Builder request = Request.newBuilder().setListDevices(ListDevices.getDefaultInstance());
+return runInspection(STATUS_ATTEMPT_COUNT, links -> links.sendToEach(links.listNumbers(), _ -> request))
+.thenCompose(answers -> answers.stream().allMatch(Answer::isFailure) ? CompletableFuture.failedFuture(new IOException("none of the %d servers answered".formatted(answers.size()))) : CompletableFuture.completedFuture(mergeContacts(answers)));
+}
+
+/**
    * Reads every share of every retained version: of all folders for a server, of its own for a
    * device.
    */
@@ -107,7 +121,13 @@ List<FolderId> folderIds = storedIds.stream()
         .whenComplete((_, _) -> links.close());
   }
 
-  private static GridStatus createStatus(List<ServerInfo> servers, List<Answer> answers) {
+  private static Map<String, DeviceContact> mergeContacts(List<Answer> answers) {
+Comparator<DeviceContact> order = Comparator.comparing(DeviceContact::getIsConnected).thenComparingLong(DeviceContact::getTimeMillis);
+return answers.stream().flatMap(answer -> answer.response().getDevices().getEntriesList().stream())
+.collect(Collectors.toMap(DeviceContact::getDevice, contact -> contact, BinaryOperator.maxBy(order)));
+}
+
+private static GridStatus createStatus(List<ServerInfo> servers, List<Answer> answers) {
     List<GridStatus.Server> result = new ArrayList<>();
     for (int index = 0; index < servers.size(); index++) {
       result.add(describeServer(servers.get(index), answers.get(index)));

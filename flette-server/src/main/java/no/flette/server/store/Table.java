@@ -57,7 +57,9 @@ public enum Table {
   /** Folder: the total size of its extents. */
   SHARE_BYTES('Z'),
   /** Folder, first word of a key fingerprint: that node's recent uploads. */
-  UPLOAD_BYTES('u');
+  UPLOAD_BYTES('u'),
+/** First word of the hash of a device's name: its last contact. */
+DEVICE_CONTACT('d');
 
   private final byte prefix;
 
