@@ -1,5 +1,7 @@
 package no.flette.cli.api;
 
+import java.util.stream.Collectors;
+import no.flette.device.DeviceApi.ConflictVersion;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.time.Duration;
@@ -100,7 +102,13 @@ public final class DeviceClient {
         Empty.class);
   }
 
-  /**
+  /** Keeps {@code kept}. Fails if the versions have changed since {@code conflict} was listed. */
+public void keepVersion(Conflict conflict, ConflictVersion kept) throws IOException {
+String versions = conflict.versions().stream().map(ConflictVersion::version).collect(Collectors.joining(","));
+sendRequest("POST", "folder/keep", Map.of("folder", conflict.folder(), "path", conflict.path(), "version", kept.version(), "versions", versions), Empty.class);
+}
+
+/**
    * Returns whether {@code condition} was reached within {@code timeout}. If the daemon is down,
    * starting or restarted meanwhile, the request goes to the next daemon that becomes ready.
    */
