@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
     name = "restore",
     description = {
       "Restore a file or a directory as new versions, or write it elsewhere.",
-      "Files that were created later, open files and unpublished changes stay as they are."
+      "Open files and unpublished changes stay as they are."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class RestoreCommand extends HomeCommand {
@@ -49,6 +49,12 @@ final class RestoreCommand extends HomeCommand {
       description = "With --at: continue although too few servers answer for a complete history.")
   boolean allowsPartialView;
 
+@Option(names = "--remove-new", description = "With --at: also delete the paths created since. They stay in the history.")
+boolean removesNewPaths;
+
+@Option(names = "--dry-run", description = "With --at: list the changes, and make none.")
+boolean isDryRun;
+
   @Override
   void runCommand() throws IOException {
     Map<String, String> parameters = new LinkedHashMap<>();
@@ -61,6 +67,7 @@ final class RestoreCommand extends HomeCommand {
     }
     RestoreStatus status = runRestore(target.folder(), parameters);
     status.warnings().forEach(warning -> printLine("warning: " + warning));
+status.planned().forEach(change -> printLine("would %s %s/%s".formatted(change.isRemoval() ? "remove" : "restore", target.folder(), change.path())));
     status
         .skipped()
         .forEach(skipped ->
@@ -68,13 +75,11 @@ final class RestoreCommand extends HomeCommand {
                 "skipped %s/%s: %s".formatted(target.folder(), skipped.path(), skipped.reason())));
     if (status.totalCount() > 0) {
       printLine(
-          "%s %s: %d restored, %d unchanged, %d skipped"
+          "%s %s: %d restored,%s %d unchanged, %d skipped%s"
               .formatted(
                   target,
                   source,
-                  status.restoredCount(),
-                  status.unchangedCount(),
-                  status.skippedCount()));
+                  status.restoredCount(), removesNewPaths ? " " + status.removedCount() + " removed," : "", status.unchangedCount(), status.skippedCount(), isDryRun ? " (dry run; nothing was changed)" : ""));
     }
     if (status.error() != null) {
       throw new IOException(status.error());
@@ -92,14 +97,14 @@ final class RestoreCommand extends HomeCommand {
 
   /** Adds the parameters that select the version or time, and returns their description. */
   private String addSource(Map<String, String> parameters) {
-    if (version != null && time == null && !isMissingOnly && !allowsPartialView) {
+    if (version != null && time == null && !(isMissingOnly || allowsPartialView || removesNewPaths || isDryRun)) {
       parameters.put("version", version.strip());
       return "version " + version.strip();
     }
     if (version != null || time == null) {
       throw createUsageError(
-          "give either --version, or --at with its options --missing-only and --allow-partial");
-    }
+          "give either --version, or --at with its options"); }
+if (removesNewPaths && (isMissingOnly || allowsPartialView || output != null)) { throw createUsageError("--remove-new excludes --missing-only, --allow-partial and --output"); }
     ZoneId zone = ZoneId.systemDefault();
     long timeMillis;
     try {
@@ -110,7 +115,9 @@ final class RestoreCommand extends HomeCommand {
     parameters.put("time_millis", Long.toString(timeMillis));
     parameters.put("missing_only", Boolean.toString(isMissingOnly));
     parameters.put("allow_partial", Boolean.toString(allowsPartialView));
-    return "at " + Times.formatTime(timeMillis, zone);
+    parameters.put("remove_new", Boolean.toString(removesNewPaths));
+parameters.put("dry_run", Boolean.toString(isDryRun));
+return "at " + Times.formatTime(timeMillis, zone);
   }
 
   private RestoreStatus runRestore(String folder, Map<String, String> parameters)
@@ -120,7 +127,7 @@ final class RestoreCommand extends HomeCommand {
     Map<String, String> query = Map.of("folder", folder, "id", status.id());
     try (ProgressBar bar = createProgressBar()) {
       while (!status.isDone()) {
-        long doneCount = status.restoredCount() + status.unchangedCount() + status.skippedCount();
+        long doneCount = status.restoredCount() + status.removedCount() + status.unchangedCount() + status.skippedCount();
         bar.showProgress(
             doneCount,
             status.totalCount(),

@@ -1,5 +1,8 @@
 package no.flette.device.engine;
 
+import no.flette.device.filter.OsMetadata;
+import no.flette.device.filter.PathFilter;
+import no.flette.platform.Workers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +39,7 @@ public final class Commands {
   }
 
   public Restorations createRestorations() {
-    return new Restorations(state, this);
+    return new Restorations(state, this, false);
   }
 
   /** See {@code DeviceApi.resolveConflict}. */
@@ -113,7 +116,17 @@ public final class Commands {
     return install.command.result();
   }
 
-  /** Ends the task's command if the path is no longer what the user chose to replace. */
+  /** Removes a directory as its user would. Fails unless it is empty, so no file can be lost. */
+CompletableFuture<Void> removeDirectory(String path, Lane lane) {
+String diskPath = context.index().getDiskPath(path);
+PathFilter filter = context.filter();
+return Workers.runAction(context.getScheduler(), lane, () -> {
+context.workingCopy().verifyRoot();
+OsMetadata.deleteDirectory(context.getFileSystem(), filter, diskPath);
+}).thenRun(() -> state.scans().scanPath(path, lane, context.getGeneration()));
+}
+
+/** Ends the task's command if the path is no longer what the user chose to replace. */
   static void endIfObsolete(EngineState state, PathTask task, Entry entry) {
     InstallProgress.Command command = task.install.command;
     if (command == null || task.status == PathTask.Status.SWAPPING) {

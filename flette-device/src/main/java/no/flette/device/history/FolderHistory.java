@@ -1,5 +1,6 @@
 package no.flette.device.history;
 
+import java.util.function.Consumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -146,17 +147,19 @@ public final class FolderHistory implements HistoryApi {
       throw new IOException(writeProblem.get());
     }
     Dot dot = source instanceof VersionId(String versionId) ? parseVersionId(versionId) : null;
-    Destination destination;
-    CompletableFuture<Void> isReady;
+    boolean isDryRun = source instanceof Time time && time.isDryRun();
+NewPathRemover remover = createRemover(path, source);
+if (output != null && (isDryRun || remover != null)) { throw new IOException("a restore to an output has no dry run, and removes nothing"); }
+WorkingCopyDestination workingCopy = new WorkingCopyDestination(context, isDryRun ? restorations.createDryRun() : restorations);
+CompletableFuture<Void> isReady;
     RestoreRun run;
-    boolean isMissingOnly = source instanceof Time time && time.isMissingOnly();
+    
     if (output == null) {
-      destination = new WorkingCopyDestination(context, restorations);
-      run = addRestore(destination, isMissingOnly);
+      run = addRestore(workingCopy, source, remover == null ? _ -> {} : remover::keepPath);
       isReady = awaitWorkingCopy(run, dot != null || context.index().getEntry(path).hasLiveFile());
     } else {
       OutputDestination outputDestination = new OutputDestination(context, path, output);
-      run = addRestore(outputDestination, isMissingOnly);
+      run = addRestore(outputDestination, source, _ -> {});
       isReady = outputDestination.requireAbsent();
     }
     run.finishAfter(
@@ -165,8 +168,8 @@ public final class FolderHistory implements HistoryApi {
             .thenCompose(scope ->
                 dot != null
                     ? restoreVersion(run, scope, dot)
-                    : restoreTime(run, scope, (Time) source, undoneBurst, output == null, "")));
-    if (output == null && source instanceof Time time) {
+                    : restoreTime(run, scope, (Time) source, undoneBurst, output == null && remover == null, "")).thenCompose(_ -> remover == null ? completedFuture(null) : remover.removePaths(newPath -> run.countRemoval(newPath, workingCopy.removePath(newPath)))));
+    if (output == null && !isDryRun && source instanceof Time time) {
       context
           .getScheduler()
           .observeFuture(
@@ -217,7 +220,14 @@ public final class FolderHistory implements HistoryApi {
         Long.parseLong(id.substring(separatorIndex + 1)));
   }
 
-  private RestoreRun addRestore(Destination destination, boolean isMissingOnly) throws IOException {
+  /** With a remover, moved files get their former paths back, and lose the present ones. */
+private @Nullable NewPathRemover createRemover(String path, Source source) throws IOException {
+if (!(source instanceof Time time && time.removesNewPaths())) { return null; }
+if (time.isMissingOnly() || time.allowsPartialView()) { throw new IOException("only a complete restore from a complete history can remove new paths"); }
+return new NewPathRemover(context, path);
+}
+
+private RestoreRun addRestore(Destination destination, Source source, Consumer<String> targetListener) throws IOException {
     List<RestoreStatus> finished =
         restoresById.values().stream()
             .map(RestoreRun::getStatus)
@@ -232,7 +242,7 @@ public final class FolderHistory implements HistoryApi {
       restoresById.remove(finished.getFirst().id());
     }
     String id = HexFormat.of().toHexDigits(context.environment().random().nextLong());
-    RestoreRun run = new RestoreRun(id, context, destination, isMissingOnly);
+    RestoreRun run = new RestoreRun(id, context, destination, source, targetListener);
     restoresById.put(id, run);
     return run;
   }
@@ -298,7 +308,7 @@ public final class FolderHistory implements HistoryApi {
       FileScope scope,
       Time time,
       PointInTime.@Nullable DeleteBurst undoneBurst,
-      boolean isInPlace,
+      boolean followsMoves,
       String firstPath) {
     String path = scope.getRoot();
     return PointInTime.readPage(
@@ -312,12 +322,12 @@ public final class FolderHistory implements HistoryApi {
           }
           String nextPath = page.nextPath();
           return run.restorePaths(
-                  isInPlace
+                  followsMoves
                       ? movedFiles.mapRestorePaths(page.versionsByPath(), path)
                       : page.versionsByPath())
               .thenCompose(_ -> {
                 if (nextPath != null) {
-                  return restoreTime(run, scope, time, undoneBurst, isInPlace, nextPath);
+                  return restoreTime(run, scope, time, undoneBurst, followsMoves, nextPath);
                 }
                 return run.getStatus().totalCount() > 0
                     ? completedFuture(null)

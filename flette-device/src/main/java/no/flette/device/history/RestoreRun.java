@@ -1,5 +1,6 @@
 package no.flette.device.history;
 
+import java.util.function.Consumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class RestoreRun implements HistoryApi.Restore {
   private static final int MAX_INTERACTIVE_PATH_COUNT = 16;
   private static final int MAX_REPORTED_PATH_COUNT = 100;
+private static final int MAX_PLANNED_PATH_COUNT = 100_000;
 
   /** The paths started per loop task, so that a restore does not delay a save. */
   private static final int SLICE_SIZE = 256;
@@ -36,6 +38,9 @@ final class RestoreRun implements HistoryApi.Restore {
   private final FolderContext context;
   private final Destination destination;
   private final boolean isMissingOnly;
+private final boolean isDryRun;
+private final Consumer<String> targetListener;
+private final List<HistoryApi.PlannedChange> planned = new ArrayList<>();
   private final CompletableFuture<RestoreStatus> completion = new CompletableFuture<>();
   private final Map<String, CompletableFuture<Boolean>> directoriesByPath = new HashMap<>();
   private final List<SkippedPath> skipped = new ArrayList<>();
@@ -50,14 +55,18 @@ final class RestoreRun implements HistoryApi.Restore {
   private int runningCount;
   private long totalCount;
   private long restoredCount;
+private long removedCount;
   private long unchangedCount;
   private long skippedCount;
 
-  RestoreRun(String id, FolderContext context, Destination destination, boolean isMissingOnly) {
+  /** {@code targetListener} receives each path of the restored tree, even if it is skipped. */
+RestoreRun(String id, FolderContext context, Destination destination, HistoryApi.Source source, Consumer<String> targetListener) {
     this.id = id;
     this.context = context;
     this.destination = destination;
-    this.isMissingOnly = isMissingOnly;
+    this.isMissingOnly = source instanceof HistoryApi.Time time && time.isMissingOnly();
+this.isDryRun = source instanceof HistoryApi.Time time && time.isDryRun();
+this.targetListener = targetListener;
   }
 
   @Override
@@ -85,7 +94,13 @@ final class RestoreRun implements HistoryApi.Restore {
     return pageDone;
   }
 
-  /** Ends the restore when {@code work}, which calls {@link #restorePaths}, has ended. */
+  /** Counts the result of {@code removal}. Never fails. */
+CompletableFuture<Void> countRemoval(String path, CompletableFuture<Boolean> removal) {
+totalCount++;
+return FolderContext.recoverFromFailure(removal.thenAccept(isChanged -> countPath(path, isChanged, true)), error -> skipPath(path, error));
+}
+
+/** Ends the restore when {@code work}, which calls {@link #restorePaths}, has ended. */
   void finishAfter(CompletableFuture<Void> work) {
     context
         .getScheduler()
@@ -105,10 +120,9 @@ final class RestoreRun implements HistoryApi.Restore {
         id,
         isDone,
         totalCount,
-        restoredCount,
-        unchangedCount,
+        restoredCount, removedCount, unchangedCount,
         skippedCount,
-        List.copyOf(skipped),
+        List.copyOf(skipped), isDone ? List.copyOf(planned) : List.of(),
         List.copyOf(warnings),
         error);
   }
@@ -144,8 +158,7 @@ final class RestoreRun implements HistoryApi.Restore {
         .observeFuture(
             restorePath(path, versions),
             isChanged -> {
-              restoredCount += isChanged ? 1 : 0;
-              unchangedCount += isChanged ? 0 : 1;
+              countPath(path, isChanged, false);
               finishPath();
             },
             error -> {
@@ -154,7 +167,14 @@ final class RestoreRun implements HistoryApi.Restore {
             });
   }
 
-  private void skipPath(String path, IOException error) {
+  private void countPath(String path, boolean isChanged, boolean isRemoval) {
+if (!isChanged) { unchangedCount++; return; }
+restoredCount += isRemoval ? 0 : 1;
+removedCount += isRemoval ? 1 : 0;
+if (isDryRun && planned.size() < MAX_PLANNED_PATH_COUNT) { planned.add(new HistoryApi.PlannedChange(path, isRemoval)); }
+}
+
+private void skipPath(String path, IOException error) {
     hasUnavailableContent |= error instanceof ContentUnavailableException;
     if (skippedCount++ < MAX_REPORTED_PATH_COUNT) {
       skipped.add(new SkippedPath(path, Errors.describeError(error)));
@@ -167,7 +187,8 @@ final class RestoreRun implements HistoryApi.Restore {
   }
 
   private CompletableFuture<Boolean> restorePath(String path, List<Version> versions) {
-    Entry current = destination.getEntry(path);
+    targetListener.accept(path);
+Entry current = destination.getEntry(path);
     String descendant = remaining.ceilingKey(path + "/");
     Projection former =
         Projection.projectVersions(
@@ -182,7 +203,8 @@ final class RestoreRun implements HistoryApi.Restore {
       return isChanged;
     }
     for (RestorePlanner.Step step : RestorePlanner.planSteps(former, current)) {
-      RestorePlanner.Step allowed =
+      targetListener.accept(step.path());
+RestorePlanner.Step allowed =
           new RestorePlanner.Step(step.path(), step.version(), step.mayReplace() && !isMissingOnly);
       isChanged =
           ensureDirectory(PathKeys.getParent(step.path()), null)
@@ -211,6 +233,7 @@ final class RestoreRun implements HistoryApi.Restore {
     CompletableFuture<Boolean> created =
         path.isEmpty() ? completedFuture(false) : directoriesByPath.get(path);
     if (created == null) {
+targetListener.accept(path);
       created =
           ensureDirectory(PathKeys.getParent(path), null)
               .thenCompose(_ -> destination.createDirectory(path, version, getLane()));

@@ -53,7 +53,11 @@ final class WorkingCopyDestination implements Destination {
         () -> restorations.restorePath(step.path(), step.version(), step.mayReplace(), lane));
   }
 
-  @Override
+  CompletableFuture<Boolean> removePath(String path) {
+return retryWhileBusy(() -> restorations.removePath(path, Lane.BULK));
+}
+
+@Override
   public CompletableFuture<Void> syncWrites() {
     CompletableFuture<Void> synced = new CompletableFuture<>();
     context.syncIndex(Lane.INTERACTIVE, () -> synced.complete(null));
