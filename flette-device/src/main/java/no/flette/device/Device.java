@@ -1,5 +1,6 @@
 package no.flette.device;
 
+import no.flette.device.engine.ChangeDiscarder;
 import no.flette.grid.proto.DeviceReport;
 import java.io.Closeable;
 import java.io.IOException;
@@ -223,6 +224,15 @@ return folders.getOpenFolder(folderName).getSync().findSaveProblem();
   }
 
   @Override
+public CompletableFuture<ChangeDiscarder.Result> discardChanges(String folderName, String path) throws IOException {
+FolderSync sync = folders.getOpenFolder(folderName).getSync();
+if (!folders.isReadOnly(folderName)) {
+throw new IOException("folder %s is not shared read-only with this device; 'flette restore' undoes a saved change".formatted(folderName));
+}
+return sync.discardChanges(PathKeys.normalizePath(path));
+}
+
+@Override
   public List<String> listWithheldPaths(String folderName) throws IOException {
     return folders.getOpenFolder(folderName).getSync().listWithheldPaths();
   }

@@ -1,5 +1,6 @@
 package no.flette.device;
 
+import no.flette.device.engine.ChangeDiscarder;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -126,7 +127,10 @@ public interface DeviceApi {
    */
   CompletableFuture<Void> resolveConflict(String folder, String path, String keepFile);
 
-  /** Returns the files that were there at the join, and are older than the folder's history. */
+  /** Discards the changes at and below {@code path}. Throws unless the folder is read-only here. */
+CompletableFuture<ChangeDiscarder.Result> discardChanges(String folder, String path) throws IOException;
+
+/** Returns the files that were there at the join, and are older than the folder's history. */
   List<String> listWithheldPaths(String folder) throws IOException;
 
   /** Queues all withheld files for publication or, if not {@code isPublished}, deletes them. */

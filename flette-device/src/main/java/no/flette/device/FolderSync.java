@@ -1,5 +1,6 @@
 package no.flette.device;
 
+import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.engine.EngineStatus;
 import java.util.Optional;
 import java.io.Closeable;
@@ -113,7 +114,11 @@ final class FolderSync implements Closeable {
     return engine.getCommands().resolveConflict(path, keepPath);
   }
 
-  List<String> listOpenPaths() { return context.notices().getOwnOpenPaths(); }
+  CompletableFuture<ChangeDiscarder.Result> discardChanges(String path) {
+return recovered.thenCompose(_ -> monitor.flushEvents()).thenCompose(_ -> context.generations().awaitWork(Generations.Kind.EXAMINATION)).thenCompose(_ -> engine.getCommands().createDiscarder().discardChanges(path));
+}
+
+List<String> listOpenPaths() { return context.notices().getOwnOpenPaths(); }
 
 Optional<String> findSaveProblem() {
 EngineStatus status = engine.getStatus();

@@ -114,7 +114,12 @@ final class FolderTable {
     return statuses;
   }
 
-  /** Returns why this device may not change the folder {@code name}. */
+  boolean isReadOnly(String name) {
+FolderAccess access = accessByName.get(name);
+return access != null && !access.canWrite();
+}
+
+/** Returns why this device may not change the folder {@code name}. */
   Optional<String> findWriteProblem(String name) {
     FolderAccess access = accessByName.get(name);
     return access == null || access.canWrite()

@@ -1,5 +1,6 @@
 package no.flette.cli.api;
 
+import no.flette.device.engine.ChangeDiscarder;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -56,7 +57,8 @@ public final class DeviceRoutes {
             request -> routes.releaseWithheldFiles(request, false),
             "POST resolve",
             routes::resolveConflict));
-    return handlers;
+    handlers.put("POST discard", routes::discardChanges);
+return handlers;
   }
 
   /** Reads one page per loop task, so that a long list delays no save. */
@@ -92,7 +94,13 @@ public final class DeviceRoutes {
     return new Empty();
   }
 
-  private Empty resolveConflict(ApiRequest request) throws IOException {
+  private ChangeDiscarder.Result discardChanges(ApiRequest request) throws IOException {
+String folder = request.getParameter("folder");
+String path = request.getParameter("path");
+return loop.runAsyncOperation(() -> device.discardChanges(folder, path));
+}
+
+private Empty resolveConflict(ApiRequest request) throws IOException {
     String folder = request.getParameter("folder");
     String path = request.getParameter("path");
     String keepFile = request.getParameter("keep_file");

@@ -42,7 +42,9 @@ public final class Commands {
     return new Restorations(state, this, false);
   }
 
-  /** See {@code DeviceApi.resolveConflict}. */
+  public ChangeDiscarder createDiscarder() { return new ChangeDiscarder(state); }
+
+/** See {@code DeviceApi.resolveConflict}. */
   public CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
     Entry entry = context.index().getEntry(path);
     if (entry.isConflict()
