@@ -1,5 +1,10 @@
 package no.flette.cli.command;
 
+import java.util.stream.Collectors;
+import no.flette.cli.setup.JoinComparison;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -75,11 +80,27 @@ final class FolderCommand {
         description = "Do not keep this subdirectory on the device. Repeatable.")
     List<String> excludedPaths = List.of();
 
+@Option(names = "--dry-run", description = "List what a join would do with the existing files, and change nothing.")
+boolean isDryRun;
+
     @Override
     void runCommand() throws IOException {
-      new FolderJoiner(getHome()).joinFolder(folderName, directory, includedPaths, excludedPaths);
+      if (isDryRun) { printPreview(); return; }
+new FolderJoiner(getHome()).joinFolder(folderName, directory, includedPaths, excludedPaths);
       printLine("folder '%s' is joined at %s".formatted(folderName, directory.toAbsolutePath()));
     }
+
+private void printPreview() throws IOException {
+Map<String, Long> countsByLabel = new LinkedHashMap<>();
+for (JoinComparison.Verdict verdict : JoinComparison.Verdict.values()) { countsByLabel.put(getLabel(verdict), 0L); }
+new FolderJoiner(getHome()).previewJoin(folderName, directory, (path, verdict) -> {
+countsByLabel.merge(getLabel(verdict), 1L, Long::sum);
+if (verdict != JoinComparison.Verdict.SAME) { printLine(getLabel(verdict) + " " + path); }
+});
+printLine(countsByLabel.entrySet().stream().map(count -> count.getValue() + " " + count.getKey()).collect(Collectors.joining(", ", "dry run: ", "")));
+}
+
+private static String getLabel(JoinComparison.Verdict verdict) { return verdict.name().toLowerCase(Locale.ROOT); }
   }
 
   @Command(

@@ -1,5 +1,6 @@
 package no.flette.cli.setup;
 
+import no.flette.grid.client.GridClient;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -104,7 +105,16 @@ public final class GridConnection implements Closeable {
     Directories.deleteRecursively(storeDirectory);
   }
 
-  private <T extends @Nullable Object> T runOperation(
+  /** Returns an online client, whose connections end with this object. */
+GridClient openClient() throws IOException {
+return runOperation(() -> {
+GridClient client = new GridClient(eventLoop.createEnvironment(), network, identity, store);
+client.setOnline(true);
+return CompletableFuture.completedFuture(client);
+});
+}
+
+<T extends @Nullable Object> T runOperation(
       LoopBridge.Operation<CompletableFuture<T>> operation) throws IOException {
     CompletableFuture<T> result = new LoopBridge(eventLoop).startOperation(operation);
     try {

@@ -63,7 +63,12 @@ public final class PathFilter {
     return new PathFilter(changed, areIncludesMatched, ignoreFiles, isAwaitingRules);
   }
 
-  public boolean hasOnlyDefaults() {
+  /** Returns the filter without a selection that these versions of the ignore file define. */
+public static PathFilter parseIgnoreFiles(List<byte[]> contents) {
+return new PathFilter(Selection.ALL, true, contents.stream().map(IgnoreFile::parseRules).toList(), false);
+}
+
+public boolean hasOnlyDefaults() {
     return ignoreFiles.isEmpty() && selection.isAll();
   }
 
