@@ -1,7 +1,5 @@
 package no.flette.device;
 
-import no.flette.device.engine.ChangeDiscarder;
-import no.flette.grid.proto.DeviceReport;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +14,7 @@ import java.util.function.Function;
 import no.flette.core.PathKeys;
 import no.flette.device.DeviceApi.Status;
 import no.flette.device.disk.RestoredBackupException;
+import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.index.DamagedStores;
 import no.flette.device.transfer.TransferSlots;
@@ -23,6 +22,7 @@ import no.flette.device.work.QueueBudgets;
 import no.flette.grid.FolderId;
 import no.flette.grid.client.GridClient;
 import no.flette.grid.content.FolderContent;
+import no.flette.grid.proto.DeviceReport;
 import no.flette.grid.trust.Identity;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.platform.Environment;
@@ -139,19 +139,23 @@ public final class Device implements DeviceApi, Closeable {
   }
 
   /** See {@link GridClient#sendReport}. */
-public void sendReport(DeviceReport report) { grid.sendReport(report); }
+  public void sendReport(DeviceReport report) {
+    grid.sendReport(report);
+  }
 
-/** Returns the documents of a running folder that an application on this device has open. */
-public List<String> listOpenPaths(String folderName) throws IOException {
-return folders.getOpenFolder(folderName).getSync().listOpenPaths();
-}
+  /** Returns the documents of a running folder that an application on this device has open. */
+  public List<String> listOpenPaths(String folderName) throws IOException {
+    return folders.getOpenFolder(folderName).getSync().listOpenPaths();
+  }
 
-/** Returns why a running folder cannot detect changes, or cannot save those that it has queued. */
-public Optional<String> findSaveProblem(String folderName) throws IOException {
-return folders.getOpenFolder(folderName).getSync().findSaveProblem();
-}
+  /**
+   * Returns why a running folder cannot detect changes, or cannot save those that it has queued.
+   */
+  public Optional<String> findSaveProblem(String folderName) throws IOException {
+    return folders.getOpenFolder(folderName).getSync().findSaveProblem();
+  }
 
-/** Completes when no folder is busy with the scan at its start. */
+  /** Completes when no folder is busy with the scan at its start. */
   public CompletableFuture<Void> awaitFirstScans() {
     return awaitAllFolders(FolderWaits::awaitFirstScan);
   }
@@ -224,15 +228,18 @@ return folders.getOpenFolder(folderName).getSync().findSaveProblem();
   }
 
   @Override
-public CompletableFuture<ChangeDiscarder.Result> discardChanges(String folderName, String path) throws IOException {
-FolderSync sync = folders.getOpenFolder(folderName).getSync();
-if (!folders.isReadOnly(folderName)) {
-throw new IOException("folder %s is not shared read-only with this device; 'flette restore' undoes a saved change".formatted(folderName));
-}
-return sync.discardChanges(PathKeys.normalizePath(path));
-}
+  public CompletableFuture<ChangeDiscarder.Result> discardChanges(String folderName, String path)
+      throws IOException {
+    FolderSync sync = folders.getOpenFolder(folderName).getSync();
+    if (!folders.isReadOnly(folderName)) {
+      throw new IOException(
+          "folder %s is not shared read-only with this device; 'flette restore' undoes a saved change"
+              .formatted(folderName));
+    }
+    return sync.discardChanges(PathKeys.normalizePath(path));
+  }
 
-@Override
+  @Override
   public List<String> listWithheldPaths(String folderName) throws IOException {
     return folders.getOpenFolder(folderName).getSync().listWithheldPaths();
   }

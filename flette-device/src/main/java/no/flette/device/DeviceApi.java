@@ -1,11 +1,11 @@
 package no.flette.device;
 
-import no.flette.device.engine.ChangeDiscarder;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.filter.PathWarning;
 import no.flette.device.history.HistoryApi;
 import no.flette.device.transfer.TransferProgress;
@@ -128,9 +128,10 @@ public interface DeviceApi {
   CompletableFuture<Void> resolveConflict(String folder, String path, String keepFile);
 
   /** Discards the changes at and below {@code path}. Throws unless the folder is read-only here. */
-CompletableFuture<ChangeDiscarder.Result> discardChanges(String folder, String path) throws IOException;
+  CompletableFuture<ChangeDiscarder.Result> discardChanges(String folder, String path)
+      throws IOException;
 
-/** Returns the files that were there at the join, and are older than the folder's history. */
+  /** Returns the files that were there at the join, and are older than the folder's history. */
   List<String> listWithheldPaths(String folder) throws IOException;
 
   /** Queues all withheld files for publication or, if not {@code isPublished}, deletes them. */

@@ -1,13 +1,13 @@
 package no.flette.device;
 
-import no.flette.device.engine.ChangeDiscarder;
-import no.flette.device.engine.EngineStatus;
-import java.util.Optional;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import no.flette.device.engine.ChangeDiscarder;
 import no.flette.device.engine.DisplacedFileRecovery;
+import no.flette.device.engine.EngineStatus;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.engine.Restorations;
 import no.flette.device.filter.PathFilter;
@@ -115,17 +115,25 @@ final class FolderSync implements Closeable {
   }
 
   CompletableFuture<ChangeDiscarder.Result> discardChanges(String path) {
-return recovered.thenCompose(_ -> monitor.flushEvents()).thenCompose(_ -> context.generations().awaitWork(Generations.Kind.EXAMINATION)).thenCompose(_ -> engine.getCommands().createDiscarder().discardChanges(path));
-}
+    return recovered
+        .thenCompose(_ -> monitor.flushEvents())
+        .thenCompose(_ -> context.generations().awaitWork(Generations.Kind.EXAMINATION))
+        .thenCompose(_ -> engine.getCommands().createDiscarder().discardChanges(path));
+  }
 
-List<String> listOpenPaths() { return context.notices().getOwnOpenPaths(); }
+  List<String> listOpenPaths() {
+    return context.notices().getOwnOpenPaths();
+  }
 
-Optional<String> findSaveProblem() {
-EngineStatus status = engine.getStatus();
-return monitor.getScanner().getRootProblem().or(() -> status.findWriteProblem().filter(_ -> status.getQueuedCount() > 0));
-}
+  Optional<String> findSaveProblem() {
+    EngineStatus status = engine.getStatus();
+    return monitor
+        .getScanner()
+        .getRootProblem()
+        .or(() -> status.findWriteProblem().filter(_ -> status.getQueuedCount() > 0));
+  }
 
-List<String> listWithheldPaths() {
+  List<String> listWithheldPaths() {
     return statusReporter.listBlocked(BlockedPath.Kind.WITHHELD).stream()
         .map(BlockedPath::path)
         .sorted()

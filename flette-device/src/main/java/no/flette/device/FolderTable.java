@@ -115,11 +115,11 @@ final class FolderTable {
   }
 
   boolean isReadOnly(String name) {
-FolderAccess access = accessByName.get(name);
-return access != null && !access.canWrite();
-}
+    FolderAccess access = accessByName.get(name);
+    return access != null && !access.canWrite();
+  }
 
-/** Returns why this device may not change the folder {@code name}. */
+  /** Returns why this device may not change the folder {@code name}. */
   Optional<String> findWriteProblem(String name) {
     FolderAccess access = accessByName.get(name);
     return access == null || access.canWrite()

@@ -1,6 +1,5 @@
 package no.flette.server;
 
-import no.flette.server.service.ContactService;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +19,7 @@ import no.flette.server.feed.CommitLog;
 import no.flette.server.repair.Peers;
 import no.flette.server.repair.RepairServices;
 import no.flette.server.retention.GarbageCollector;
+import no.flette.server.service.ContactService;
 import no.flette.server.service.NoticeRelay;
 import no.flette.server.service.ServerContext;
 import no.flette.server.service.Session;
@@ -85,7 +85,14 @@ public final class StorageServer implements Closeable {
             scheduler, environment.clock(), peers, store, commitLog, checkpointLog, config);
     GarbageCollector collector =
         new GarbageCollector(
-            scheduler, environment.clock(), peers, store, commitLog, checkpointLog, repairServices, config);
+            scheduler,
+            environment.clock(),
+            peers,
+            store,
+            commitLog,
+            checkpointLog,
+            repairServices,
+            config);
     this.context =
         new ServerContext(
             self.number(),
@@ -97,7 +104,8 @@ public final class StorageServer implements Closeable {
             checkpointLog,
             repairServices,
             collector,
-            new NoticeRelay(), new ContactService(environment.clock(), store));
+            new NoticeRelay(),
+            new ContactService(environment.clock(), store));
     this.rpcServer =
         new RpcServer(
             environment,

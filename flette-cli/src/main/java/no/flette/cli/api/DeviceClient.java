@@ -1,7 +1,5 @@
 package no.flette.cli.api;
 
-import java.util.stream.Collectors;
-import no.flette.device.DeviceApi.ConflictVersion;
 import com.google.gson.JsonObject;
 import java.io.IOException;
 import java.time.Duration;
@@ -10,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import no.flette.cli.api.ApiMessages.ConflictList;
 import no.flette.cli.api.ApiMessages.Empty;
 import no.flette.cli.api.ApiMessages.WaitResult;
@@ -20,6 +19,7 @@ import no.flette.cli.home.HomeLock;
 import no.flette.cli.home.Json;
 import no.flette.cli.home.NodeKind;
 import no.flette.device.DeviceApi.Conflict;
+import no.flette.device.DeviceApi.ConflictVersion;
 import no.flette.device.DeviceApi.Status;
 import no.flette.device.history.HistoryApi.History;
 
@@ -103,12 +103,25 @@ public final class DeviceClient {
   }
 
   /** Keeps {@code kept}. Fails if the versions have changed since {@code conflict} was listed. */
-public void keepVersion(Conflict conflict, ConflictVersion kept) throws IOException {
-String versions = conflict.versions().stream().map(ConflictVersion::version).collect(Collectors.joining(","));
-sendRequest("POST", "folder/keep", Map.of("folder", conflict.folder(), "path", conflict.path(), "version", kept.version(), "versions", versions), Empty.class);
-}
+  public void keepVersion(Conflict conflict, ConflictVersion kept) throws IOException {
+    String versions =
+        conflict.versions().stream().map(ConflictVersion::version).collect(Collectors.joining(","));
+    sendRequest(
+        "POST",
+        "folder/keep",
+        Map.of(
+            "folder",
+            conflict.folder(),
+            "path",
+            conflict.path(),
+            "version",
+            kept.version(),
+            "versions",
+            versions),
+        Empty.class);
+  }
 
-/**
+  /**
    * Returns whether {@code condition} was reached within {@code timeout}. If the daemon is down,
    * starting or restarted meanwhile, the request goes to the next daemon that becomes ready.
    */

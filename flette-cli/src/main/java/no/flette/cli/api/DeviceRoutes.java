@@ -1,6 +1,5 @@
 package no.flette.cli.api;
 
-import no.flette.device.engine.ChangeDiscarder;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -17,6 +16,7 @@ import no.flette.device.DeviceApi;
 import no.flette.device.DeviceApi.Conflict;
 import no.flette.device.DeviceApi.FolderStatus;
 import no.flette.device.FolderView;
+import no.flette.device.engine.ChangeDiscarder;
 import no.flette.platform.Errors;
 import no.flette.platform.Futures;
 
@@ -58,7 +58,7 @@ public final class DeviceRoutes {
             "POST resolve",
             routes::resolveConflict));
     handlers.put("POST discard", routes::discardChanges);
-return handlers;
+    return handlers;
   }
 
   /** Reads one page per loop task, so that a long list delays no save. */
@@ -95,12 +95,12 @@ return handlers;
   }
 
   private ChangeDiscarder.Result discardChanges(ApiRequest request) throws IOException {
-String folder = request.getParameter("folder");
-String path = request.getParameter("path");
-return loop.runAsyncOperation(() -> device.discardChanges(folder, path));
-}
+    String folder = request.getParameter("folder");
+    String path = request.getParameter("path");
+    return loop.runAsyncOperation(() -> device.discardChanges(folder, path));
+  }
 
-private Empty resolveConflict(ApiRequest request) throws IOException {
+  private Empty resolveConflict(ApiRequest request) throws IOException {
     String folder = request.getParameter("folder");
     String path = request.getParameter("path");
     String keepFile = request.getParameter("keep_file");

@@ -68,14 +68,18 @@ final class HistoryRoutes {
     if (version.isPresent() == request.findParameter("time_millis").isPresent()) {
       throw new IOException("exactly one of 'version' and 'time_millis' is required");
     }
-    if (version.isPresent() && request.getFlag("dry_run")) { throw new IOException("'dry_run' requires 'time_millis'"); }
-HistoryApi.Source source =
+    if (version.isPresent() && request.getFlag("dry_run")) {
+      throw new IOException("'dry_run' requires 'time_millis'");
+    }
+    HistoryApi.Source source =
         version.isPresent()
             ? new HistoryApi.VersionId(version.get())
             : new HistoryApi.Time(
                 request.getNumber("time_millis"),
                 request.getFlag("missing_only"),
-                request.getFlag("allow_partial"), request.getFlag("remove_new"), request.getFlag("dry_run"));
+                request.getFlag("allow_partial"),
+                request.getFlag("remove_new"),
+                request.getFlag("dry_run"));
     Optional<String> outputPath = request.findParameter("output");
     HistoryApi.Output output = outputPath.isPresent() ? openOutput(outputPath.get()) : null;
     return loop.runOperation(

@@ -84,29 +84,37 @@ final class AdminFolderCommands {
     }
   }
 
-  @Command(name = "retire-folder", description = "Stop all devices from syncing a folder. They keep their copies, and nothing is deleted.")
-static final class RetireFolder extends FolderChange {
-@Option(names = "--cancel", description = "Give the devices their access back.")
-boolean isCancelled;
+  @Command(
+      name = "retire-folder",
+      description =
+          "Stop all devices from syncing a folder. They keep their copies, and nothing is deleted.")
+  static final class RetireFolder extends FolderChange {
+    @Option(names = "--cancel", description = "Give the devices their access back.")
+    boolean isCancelled;
 
-@Override
-void editGrid(GridEditor editor, AdminSession session) throws IOException {
-editor.setRetired(folderName, !isCancelled, System.currentTimeMillis());
-}
-}
+    @Override
+    void editGrid(GridEditor editor, AdminSession session) throws IOException {
+      editor.setRetired(folderName, !isCancelled, System.currentTimeMillis());
+    }
+  }
 
-@Command(name = "purge-folder", description = {"Delete a folder's files and history from the servers. This cannot be undone.", "The folder must have been retired for a day."})
-static final class PurgeFolder extends FolderChange {
-@Option(names = "--force", description = "Purge a folder that was retired less than a day ago.")
-boolean isForced;
+  @Command(
+      name = "purge-folder",
+      description = {
+        "Delete a folder's files and history from the servers. This cannot be undone.",
+        "The folder must have been retired for a day."
+      })
+  static final class PurgeFolder extends FolderChange {
+    @Option(names = "--force", description = "Purge a folder that was retired less than a day ago.")
+    boolean isForced;
 
-@Override
-void editGrid(GridEditor editor, AdminSession session) throws IOException {
-editor.purgeFolder(folderName, isForced, System.currentTimeMillis());
-}
-}
+    @Override
+    void editGrid(GridEditor editor, AdminSession session) throws IOException {
+      editor.purgeFolder(folderName, isForced, System.currentTimeMillis());
+    }
+  }
 
-@Command(
+  @Command(
       name = "rotate-key",
       description = "Encrypt a folder's future versions with a new key. Each call makes another.")
   static final class RotateKey extends FolderChange {

@@ -1,25 +1,48 @@
 package no.flette.cli.command;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import no.flette.cli.home.FolderPath;
 import no.flette.device.engine.ChangeDiscarder;
 import picocli.CommandLine.Command;
-import no.flette.cli.home.FolderPath;
-import java.io.IOException;
-import java.util.Map;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-@Command(name = "discard", description = {"Discard edits and new files in a folder that is read-only on this device.", "They move to .flette/discarded, and the folder's versions are downloaded again."})
+
+@Command(
+    name = "discard",
+    description = {
+      "Discard edits and new files in a folder that is read-only on this device.",
+      "They move to .flette/discarded, and the folder's versions are downloaded again."
+    })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class DiscardCommand extends HomeCommand {
-@Parameters(paramLabel = "PATH", description = "A file, a directory or a folder.")
-Path path;
+  @Parameters(paramLabel = "PATH", description = "A file, a directory or a folder.")
+  Path path;
 
-@Override
-void runCommand() throws IOException {
-FolderPath target = resolveFolderPath(path);
-ChangeDiscarder.Result result = createDeviceClient().sendRequest("POST", "discard", Map.of("folder", target.folder(), "path", target.path()), ChangeDiscarder.Result.class);
-result.discardedPaths().forEach(discarded -> printLine("discarded " + new FolderPath(target.folder(), discarded)));
-result.failuresByPath().forEach((skipped, reason) -> printLine("skipped %s/%s: %s".formatted(target.folder(), skipped, reason)));
-printLine(result.discardedPaths().isEmpty() ? "nothing was discarded at " + target : "the discarded files are in %s/%s until you delete them".formatted(target.folder(), result.backupDirectory()));
-if (!result.failuresByPath().isEmpty()) { throw new IOException(result.failuresByPath().size() + " change(s) were not discarded"); }
-}
+  @Override
+  void runCommand() throws IOException {
+    FolderPath target = resolveFolderPath(path);
+    ChangeDiscarder.Result result =
+        createDeviceClient()
+            .sendRequest(
+                "POST",
+                "discard",
+                Map.of("folder", target.folder(), "path", target.path()),
+                ChangeDiscarder.Result.class);
+    result
+        .discardedPaths()
+        .forEach(discarded -> printLine("discarded " + new FolderPath(target.folder(), discarded)));
+    result
+        .failuresByPath()
+        .forEach((skipped, reason) ->
+            printLine("skipped %s/%s: %s".formatted(target.folder(), skipped, reason)));
+    printLine(
+        result.discardedPaths().isEmpty()
+            ? "nothing was discarded at " + target
+            : "the discarded files are in %s/%s until you delete them"
+                .formatted(target.folder(), result.backupDirectory()));
+    if (!result.failuresByPath().isEmpty()) {
+      throw new IOException(result.failuresByPath().size() + " change(s) were not discarded");
+    }
+  }
 }

@@ -44,7 +44,7 @@ public final class FletteCommand {
           ResumeCommand.class,
           ConflictsCommand.class,
           ResolveCommand.class,
-DiscardCommand.class,
+          DiscardCommand.class,
           HistoryCommand.class,
           RestoreCommand.class,
           MonitorCommands.Health.class,

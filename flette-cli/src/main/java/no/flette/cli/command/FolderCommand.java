@@ -1,14 +1,14 @@
 package no.flette.cli.command;
 
-import java.util.stream.Collectors;
-import no.flette.cli.setup.JoinComparison;
-import java.util.LinkedHashMap;
-import java.util.Locale;
-import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 import no.flette.cli.setup.FolderJoiner;
+import no.flette.cli.setup.JoinComparison;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -80,27 +80,45 @@ final class FolderCommand {
         description = "Do not keep this subdirectory on the device. Repeatable.")
     List<String> excludedPaths = List.of();
 
-@Option(names = "--dry-run", description = "List what a join would do with the existing files, and change nothing.")
-boolean isDryRun;
+    @Option(
+        names = "--dry-run",
+        description = "List what a join would do with the existing files, and change nothing.")
+    boolean isDryRun;
 
     @Override
     void runCommand() throws IOException {
-      if (isDryRun) { printPreview(); return; }
-new FolderJoiner(getHome()).joinFolder(folderName, directory, includedPaths, excludedPaths);
+      if (isDryRun) {
+        printPreview();
+        return;
+      }
+      new FolderJoiner(getHome()).joinFolder(folderName, directory, includedPaths, excludedPaths);
       printLine("folder '%s' is joined at %s".formatted(folderName, directory.toAbsolutePath()));
     }
 
-private void printPreview() throws IOException {
-Map<String, Long> countsByLabel = new LinkedHashMap<>();
-for (JoinComparison.Verdict verdict : JoinComparison.Verdict.values()) { countsByLabel.put(getLabel(verdict), 0L); }
-new FolderJoiner(getHome()).previewJoin(folderName, directory, (path, verdict) -> {
-countsByLabel.merge(getLabel(verdict), 1L, Long::sum);
-if (verdict != JoinComparison.Verdict.SAME) { printLine(getLabel(verdict) + " " + path); }
-});
-printLine(countsByLabel.entrySet().stream().map(count -> count.getValue() + " " + count.getKey()).collect(Collectors.joining(", ", "dry run: ", "")));
-}
+    private void printPreview() throws IOException {
+      Map<String, Long> countsByLabel = new LinkedHashMap<>();
+      for (JoinComparison.Verdict verdict : JoinComparison.Verdict.values()) {
+        countsByLabel.put(getLabel(verdict), 0L);
+      }
+      new FolderJoiner(getHome())
+          .previewJoin(
+              folderName,
+              directory,
+              (path, verdict) -> {
+                countsByLabel.merge(getLabel(verdict), 1L, Long::sum);
+                if (verdict != JoinComparison.Verdict.SAME) {
+                  printLine(getLabel(verdict) + " " + path);
+                }
+              });
+      printLine(
+          countsByLabel.entrySet().stream()
+              .map(count -> count.getValue() + " " + count.getKey())
+              .collect(Collectors.joining(", ", "dry run: ", "")));
+    }
 
-private static String getLabel(JoinComparison.Verdict verdict) { return verdict.name().toLowerCase(Locale.ROOT); }
+    private static String getLabel(JoinComparison.Verdict verdict) {
+      return verdict.name().toLowerCase(Locale.ROOT);
+    }
   }
 
   @Command(

@@ -49,11 +49,13 @@ final class RestoreCommand extends HomeCommand {
       description = "With --at: continue although too few servers answer for a complete history.")
   boolean allowsPartialView;
 
-@Option(names = "--remove-new", description = "With --at: also delete the paths created since. They stay in the history.")
-boolean removesNewPaths;
+  @Option(
+      names = "--remove-new",
+      description = "With --at: also delete the paths created since. They stay in the history.")
+  boolean removesNewPaths;
 
-@Option(names = "--dry-run", description = "With --at: list the changes, and make none.")
-boolean isDryRun;
+  @Option(names = "--dry-run", description = "With --at: list the changes, and make none.")
+  boolean isDryRun;
 
   @Override
   void runCommand() throws IOException {
@@ -67,7 +69,15 @@ boolean isDryRun;
     }
     RestoreStatus status = runRestore(target.folder(), parameters);
     status.warnings().forEach(warning -> printLine("warning: " + warning));
-status.planned().forEach(change -> printLine("would %s %s/%s".formatted(change.isRemoval() ? "remove" : "restore", target.folder(), change.path())));
+    status
+        .planned()
+        .forEach(change ->
+            printLine(
+                "would %s %s/%s"
+                    .formatted(
+                        change.isRemoval() ? "remove" : "restore",
+                        target.folder(),
+                        change.path())));
     status
         .skipped()
         .forEach(skipped ->
@@ -79,7 +89,11 @@ status.planned().forEach(change -> printLine("would %s %s/%s".formatted(change.i
               .formatted(
                   target,
                   source,
-                  status.restoredCount(), removesNewPaths ? " " + status.removedCount() + " removed," : "", status.unchangedCount(), status.skippedCount(), isDryRun ? " (dry run; nothing was changed)" : ""));
+                  status.restoredCount(),
+                  removesNewPaths ? " " + status.removedCount() + " removed," : "",
+                  status.unchangedCount(),
+                  status.skippedCount(),
+                  isDryRun ? " (dry run; nothing was changed)" : ""));
     }
     if (status.error() != null) {
       throw new IOException(status.error());
@@ -97,14 +111,18 @@ status.planned().forEach(change -> printLine("would %s %s/%s".formatted(change.i
 
   /** Adds the parameters that select the version or time, and returns their description. */
   private String addSource(Map<String, String> parameters) {
-    if (version != null && time == null && !(isMissingOnly || allowsPartialView || removesNewPaths || isDryRun)) {
+    if (version != null
+        && time == null
+        && !(isMissingOnly || allowsPartialView || removesNewPaths || isDryRun)) {
       parameters.put("version", version.strip());
       return "version " + version.strip();
     }
     if (version != null || time == null) {
-      throw createUsageError(
-          "give either --version, or --at with its options"); }
-if (removesNewPaths && (isMissingOnly || allowsPartialView || output != null)) { throw createUsageError("--remove-new excludes --missing-only, --allow-partial and --output"); }
+      throw createUsageError("give either --version, or --at with its options");
+    }
+    if (removesNewPaths && (isMissingOnly || allowsPartialView || output != null)) {
+      throw createUsageError("--remove-new excludes --missing-only, --allow-partial and --output");
+    }
     ZoneId zone = ZoneId.systemDefault();
     long timeMillis;
     try {
@@ -116,8 +134,8 @@ if (removesNewPaths && (isMissingOnly || allowsPartialView || output != null)) {
     parameters.put("missing_only", Boolean.toString(isMissingOnly));
     parameters.put("allow_partial", Boolean.toString(allowsPartialView));
     parameters.put("remove_new", Boolean.toString(removesNewPaths));
-parameters.put("dry_run", Boolean.toString(isDryRun));
-return "at " + Times.formatTime(timeMillis, zone);
+    parameters.put("dry_run", Boolean.toString(isDryRun));
+    return "at " + Times.formatTime(timeMillis, zone);
   }
 
   private RestoreStatus runRestore(String folder, Map<String, String> parameters)
@@ -127,7 +145,11 @@ return "at " + Times.formatTime(timeMillis, zone);
     Map<String, String> query = Map.of("folder", folder, "id", status.id());
     try (ProgressBar bar = createProgressBar()) {
       while (!status.isDone()) {
-        long doneCount = status.restoredCount() + status.removedCount() + status.unchangedCount() + status.skippedCount();
+        long doneCount =
+            status.restoredCount()
+                + status.removedCount()
+                + status.unchangedCount()
+                + status.skippedCount();
         bar.showProgress(
             doneCount,
             status.totalCount(),

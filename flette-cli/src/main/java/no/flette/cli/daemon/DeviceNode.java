@@ -1,6 +1,5 @@
 package no.flette.cli.daemon;
 
-import no.flette.cli.home.Release;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +17,7 @@ import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.DiskSpace;
 import no.flette.cli.home.Home;
 import no.flette.cli.home.HomeReserve;
+import no.flette.cli.home.Release;
 import no.flette.cli.monitor.Monitor;
 import no.flette.cli.monitor.NodeReports;
 import no.flette.device.Device;
@@ -98,7 +98,7 @@ public record DeviceNode(
     pollDiskSpace(
         context.environment().scheduler(), isSuspended ? SPACE_POLL_INTERVAL : Duration.ZERO);
     new StatusPoller(context.environment(), device, Release.readVersion()).schedulePoll();
-// The warm-up would take the compiler threads from the scans.
+    // The warm-up would take the compiler threads from the scans.
     var _ =
         device
             .awaitFirstScans()

@@ -1,6 +1,5 @@
 package no.flette.cli.setup;
 
-import no.flette.grid.proto.DeviceContact;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -8,6 +7,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import no.flette.grid.inspect.GridInspector;
 import no.flette.grid.inspect.GridStatus;
+import no.flette.grid.proto.DeviceContact;
 import no.flette.grid.rpc.MembershipExchange;
 import no.flette.grid.trust.Administrator;
 import no.flette.grid.trust.Membership;
@@ -52,9 +52,11 @@ public final class AdminSession implements Closeable {
     return lastExchange.reachedServers().isEmpty() && !lastExchange.failures().isEmpty();
   }
 
-  public Map<String, DeviceContact> readContacts() throws IOException { return connection.runInspection(GridInspector::readContacts); }
+  public Map<String, DeviceContact> readContacts() throws IOException {
+    return connection.runInspection(GridInspector::readContacts);
+  }
 
-public GridStatus readGridStatus() throws IOException {
+  public GridStatus readGridStatus() throws IOException {
     return connection.runInspection(GridInspector::readStatus);
   }
 

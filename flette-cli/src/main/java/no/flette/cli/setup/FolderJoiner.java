@@ -1,6 +1,5 @@
 package no.flette.cli.setup;
 
-import java.util.function.BiConsumer;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import no.flette.cli.api.DeviceClient;
 import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.FolderRoots;
@@ -95,18 +95,22 @@ public record FolderJoiner(Home home) {
   }
 
   /** Reports what {@link #joinFolder} would do with each file in {@code directory}. */
-public void previewJoin(String folderName, Path directory, BiConsumer<String, JoinComparison.Verdict> consumer) throws IOException {
-String name = DeviceSettings.normalizeFolderName(folderName);
-Path root = FileSystems.canonicalizePath(directory.toAbsolutePath());
-if (!Files.isDirectory(root)) { throw new IOException(root + " is not a directory, so it has no files to compare"); }
-FolderId folderId = getSharedFolder(name).id();
-try (GridConnection connection = new GridConnection(home)) {
-connection.exchangeStatements(Map.of());
-new JoinPreview(connection, folderId).compareDirectory(FileSystems.openRoot(root), consumer);
-}
-}
+  public void previewJoin(
+      String folderName, Path directory, BiConsumer<String, JoinComparison.Verdict> consumer)
+      throws IOException {
+    String name = DeviceSettings.normalizeFolderName(folderName);
+    Path root = FileSystems.canonicalizePath(directory.toAbsolutePath());
+    if (!Files.isDirectory(root)) {
+      throw new IOException(root + " is not a directory, so it has no files to compare");
+    }
+    FolderId folderId = getSharedFolder(name).id();
+    try (GridConnection connection = new GridConnection(home)) {
+      connection.exchangeStatements(Map.of());
+      new JoinPreview(connection, folderId).compareDirectory(FileSystems.openRoot(root), consumer);
+    }
+  }
 
-/**
+  /**
    * Stops syncing a folder and deletes its index. The files stay.
    *
    * @param isForced whether to leave even if local changes are not acknowledged

@@ -1,6 +1,5 @@
 package no.flette.cli.setup;
 
-import no.flette.grid.client.GridClient;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +12,7 @@ import java.util.function.Function;
 import no.flette.cli.api.LoopBridge;
 import no.flette.cli.home.Directories;
 import no.flette.cli.home.Home;
+import no.flette.grid.client.GridClient;
 import no.flette.grid.inspect.GridInspector;
 import no.flette.grid.rpc.MembershipExchange;
 import no.flette.grid.trust.Identity;
@@ -106,16 +106,16 @@ public final class GridConnection implements Closeable {
   }
 
   /** Returns an online client, whose connections end with this object. */
-GridClient openClient() throws IOException {
-return runOperation(() -> {
-GridClient client = new GridClient(eventLoop.createEnvironment(), network, identity, store);
-client.setOnline(true);
-return CompletableFuture.completedFuture(client);
-});
-}
+  GridClient openClient() throws IOException {
+    return runOperation(() -> {
+      GridClient client = new GridClient(eventLoop.createEnvironment(), network, identity, store);
+      client.setOnline(true);
+      return CompletableFuture.completedFuture(client);
+    });
+  }
 
-<T extends @Nullable Object> T runOperation(
-      LoopBridge.Operation<CompletableFuture<T>> operation) throws IOException {
+  <T extends @Nullable Object> T runOperation(LoopBridge.Operation<CompletableFuture<T>> operation)
+      throws IOException {
     CompletableFuture<T> result = new LoopBridge(eventLoop).startOperation(operation);
     try {
       CompletableFuture.anyOf(result, defect).join();

@@ -1,10 +1,9 @@
 package no.flette.cli.setup;
 
-import no.flette.cli.home.Times;
-import java.time.ZoneId;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -14,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.Durations;
+import no.flette.cli.home.Times;
 import no.flette.grid.FolderId;
 import no.flette.grid.placement.Placement;
 import no.flette.grid.trust.Administrator;
@@ -33,9 +33,9 @@ import no.flette.platform.net.Address;
  */
 public final class GridEditor {
   /** The time in which users notice that the wrong folder was retired. */
-private static final Duration PURGE_DELAY = Duration.ofDays(1);
+  private static final Duration PURGE_DELAY = Duration.ofDays(1);
 
-private final Administrator administrator;
+  private final Administrator administrator;
   private final List<String> messages = new ArrayList<>();
   private Membership membership;
 
@@ -149,8 +149,8 @@ private final Administrator administrator;
       if (folder.isEmpty()) {
         edit.createFolder(name, retention, new SecureRandom());
       } else if (membership.isRetired(folder.get().id())) {
-throw new IOException("folder '%s' is retired; names are never reused".formatted(name));
-}
+        throw new IOException("folder '%s' is retired; names are never reused".formatted(name));
+      }
       messages.add(
           "folder '%s' %s with retention %s"
               .formatted(
@@ -184,36 +184,40 @@ throw new IOException("folder '%s' is retired; names are never reused".formatted
   }
 
   public void setRetired(String folderName, boolean isRetired, long wallMillis) throws IOException {
-MembershipEdit edit = administrator.startEdit(membership);
-FolderId folderId = getAnyFolder(folderName).id();
-if (isRetired && !membership.isRetired(folderId)) {
-edit.retireFolder(folderId, wallMillis);
-} else if (!isRetired && membership.isRetired(folderId)) {
-edit.cancelRetirement(folderId);
-}
-applyEdit(edit);
-messages.add("folder '%s' is %s".formatted(folderName, isRetired ? "retired" : "in use"));
-if (isRetired && !membership.isPurged(folderId)) {
-messages.add("no device syncs it, and nothing is deleted; undo this with --cancel, or free its space after a day with 'flette admin purge-folder'");
-}
-}
+    MembershipEdit edit = administrator.startEdit(membership);
+    FolderId folderId = getAnyFolder(folderName).id();
+    if (isRetired && !membership.isRetired(folderId)) {
+      edit.retireFolder(folderId, wallMillis);
+    } else if (!isRetired && membership.isRetired(folderId)) {
+      edit.cancelRetirement(folderId);
+    }
+    applyEdit(edit);
+    messages.add("folder '%s' is %s".formatted(folderName, isRetired ? "retired" : "in use"));
+    if (isRetired && !membership.isPurged(folderId)) {
+      messages.add(
+          "no device syncs it, and nothing is deleted; undo this with --cancel, or free its space after a day with 'flette admin purge-folder'");
+    }
+  }
 
-/** Fails within a day of the folder's retirement, unless {@code isForced}. */
-public void purgeFolder(String folderName, boolean isForced, long wallMillis) throws IOException {
-MembershipEdit edit = administrator.startEdit(membership);
-FolderId folderId = getAnyFolder(folderName).id();
-if (!membership.isPurged(folderId)) {
-long earliestMillis = membership.getRetirementMillis(folderId) + PURGE_DELAY.toMillis();
-if (wallMillis < earliestMillis && !isForced) {
-throw new IOException("folder '%s' was retired less than a day ago; repeat this after %s, or add --force".formatted(folderName, Times.formatTime(earliestMillis, ZoneId.systemDefault())));
-}
-edit.purgeFolder(folderId);
-}
-applyEdit(edit);
-messages.add("folder '%s' is purged; the servers delete its files and history".formatted(folderName));
-}
+  /** Fails within a day of the folder's retirement, unless {@code isForced}. */
+  public void purgeFolder(String folderName, boolean isForced, long wallMillis) throws IOException {
+    MembershipEdit edit = administrator.startEdit(membership);
+    FolderId folderId = getAnyFolder(folderName).id();
+    if (!membership.isPurged(folderId)) {
+      long earliestMillis = membership.getRetirementMillis(folderId) + PURGE_DELAY.toMillis();
+      if (wallMillis < earliestMillis && !isForced) {
+        throw new IOException(
+            "folder '%s' was retired less than a day ago; repeat this after %s, or add --force"
+                .formatted(folderName, Times.formatTime(earliestMillis, ZoneId.systemDefault())));
+      }
+      edit.purgeFolder(folderId);
+    }
+    applyEdit(edit);
+    messages.add(
+        "folder '%s' is purged; the servers delete its files and history".formatted(folderName));
+  }
 
-public void rotateKey(String folderName) throws IOException {
+  public void rotateKey(String folderName) throws IOException {
     MembershipEdit edit = administrator.startEdit(membership);
     edit.rotateKey(getFolder(folderName).id());
     messages.add("folder '%s' has a new key".formatted(folderName));
@@ -334,12 +338,14 @@ public void rotateKey(String folderName) throws IOException {
   }
 
   private FolderAccess getFolder(String name) throws IOException {
-FolderAccess folder = getAnyFolder(name);
-if (membership.isRetired(folder.id())) { throw new IOException("folder '" + name + "' is retired"); }
-return folder;
-}
+    FolderAccess folder = getAnyFolder(name);
+    if (membership.isRetired(folder.id())) {
+      throw new IOException("folder '" + name + "' is retired");
+    }
+    return folder;
+  }
 
-private FolderAccess getAnyFolder(String name) throws IOException {
+  private FolderAccess getAnyFolder(String name) throws IOException {
     return findFolder(Names.normalizeFolderName(name))
         .orElseThrow(() -> new IOException("no folder is named '" + name + "'"));
   }

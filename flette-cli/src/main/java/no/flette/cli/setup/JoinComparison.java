@@ -1,119 +1,157 @@
 package no.flette.cli.setup;
 
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import no.flette.grid.coding.ContentHasher;
 import no.flette.core.CopyNames;
+import no.flette.core.Hash;
+import no.flette.core.Item;
+import no.flette.core.PathKeys;
+import no.flette.core.Version;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Snapshot;
+import no.flette.grid.coding.ContentHasher;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
-import no.flette.core.Hash;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.io.IOException;
-import no.flette.core.Item;
-import java.util.List;
-import java.util.Map;
-import no.flette.device.filter.PathFilter;
-import no.flette.core.PathKeys;
-import java.util.Set;
-import no.flette.device.index.Snapshot;
-import java.util.concurrent.TimeUnit;
-import java.util.TreeMap;
-import no.flette.core.Version;
-import no.flette.device.disk.WorkingCopy;
 import no.flette.platform.fs.FileSystem;
 
 /** Compares the files of a directory with a folder's versions, as a join does. Changes nothing. */
 public final class JoinComparison {
-/** What a join does with an existing file. */
-public enum Verdict {
-/** It equals a live version. */
-SAME,
-/** It equals a replaced or deleted version, so the join updates or removes it. */
-OUTDATED,
-UPLOAD,
-CONFLICT,
-/** It matches no version, and is older than the history. */
-WITHHELD,
-/** It is ignored, is unreadable or cannot be synced. */
-SKIPPED
-}
+  /** What a join does with an existing file. */
+  public enum Verdict {
+    /** It equals a live version. */
+    SAME,
+    /** It equals a replaced or deleted version, so the join updates or removes it. */
+    OUTDATED,
+    UPLOAD,
+    CONFLICT,
+    /** It matches no version, and is older than the history. */
+    WITHHELD,
+    /** It is ignored, is unreadable or cannot be synced. */
+    SKIPPED
+  }
 
-/** A file, and what it is if its content has one of the hashes. */
-private static final class Candidate {
-final String diskPath;
-final FileStat stat;
-final Map<Hash, Verdict> verdictsByHash = new HashMap<>(2);
-boolean isPathLive;
+  /** A file, and what it is if its content has one of the hashes. */
+  private static final class Candidate {
+    final String diskPath;
+    final FileStat stat;
+    final Map<Hash, Verdict> verdictsByHash = new HashMap<>(2);
+    boolean isPathLive;
 
-Candidate(String diskPath, FileStat stat) { this.diskPath = diskPath; this.stat = stat; }
-}
+    Candidate(String diskPath, FileStat stat) {
+      this.diskPath = diskPath;
+      this.stat = stat;
+    }
+  }
 
-private final FileSystem directory;
-private final Map<String, Candidate> candidatesByPath = new TreeMap<>();
-private final Set<String> directoryPaths = new HashSet<>();
-private final Map<String, Verdict> decidedPaths = new TreeMap<>();
+  private final FileSystem directory;
+  private final Map<String, Candidate> candidatesByPath = new TreeMap<>();
+  private final Set<String> directoryPaths = new HashSet<>();
+  private final Map<String, Verdict> decidedPaths = new TreeMap<>();
 
-JoinComparison(FileSystem directory) { this.directory = directory; }
+  JoinComparison(FileSystem directory) {
+    this.directory = directory;
+  }
 
-/** Lists the tree at {@code parentDiskPath}. Blocks. */
-void addTree(String parentDiskPath, PathFilter filter) throws IOException {
-for (DirectoryEntry entry : directory.listDirectory(parentDiskPath)) {
-String diskPath = PathKeys.joinPath(parentDiskPath, entry.name());
-String path = PathKeys.normalizePath(diskPath);
-FileStat stat = entry.stat();
-boolean isDirectory = stat != null && stat.type() == FileStat.Type.DIRECTORY;
-if (stat == null || PathKeys.findProblem(path).isPresent() || WorkingCopy.findTypeProblem(stat).isPresent() || filter.classifyPath(path, isDirectory) == PathFilter.Verdict.IGNORED) {
-decidedPaths.put(path, Verdict.SKIPPED);
-} else if (isDirectory) {
-directoryPaths.add(path);
-try { addTree(diskPath, filter); } catch (IOException _) { decidedPaths.put(path, Verdict.SKIPPED); }
-} else {
-candidatesByPath.put(path, new Candidate(diskPath, stat));
-}
-}
-}
+  /** Lists the tree at {@code parentDiskPath}. Blocks. */
+  void addTree(String parentDiskPath, PathFilter filter) throws IOException {
+    for (DirectoryEntry entry : directory.listDirectory(parentDiskPath)) {
+      String diskPath = PathKeys.joinPath(parentDiskPath, entry.name());
+      String path = PathKeys.normalizePath(diskPath);
+      FileStat stat = entry.stat();
+      boolean isDirectory = stat != null && stat.type() == FileStat.Type.DIRECTORY;
+      if (stat == null
+          || PathKeys.findProblem(path).isPresent()
+          || WorkingCopy.findTypeProblem(stat).isPresent()
+          || filter.classifyPath(path, isDirectory) == PathFilter.Verdict.IGNORED) {
+        decidedPaths.put(path, Verdict.SKIPPED);
+      } else if (isDirectory) {
+        directoryPaths.add(path);
+        try {
+          addTree(diskPath, filter);
+        } catch (IOException _) {
+          decidedPaths.put(path, Verdict.SKIPPED);
+        }
+      } else {
+        candidatesByPath.put(path, new Candidate(diskPath, stat));
+      }
+    }
+  }
 
-void addLiveVersion(String path, Version version) {
-for (String livePath = path; !livePath.isEmpty(); livePath = PathKeys.getParent(livePath)) {
-Candidate candidate = candidatesByPath.get(livePath);
-if (candidate != null) { candidate.isPathLive = true; }
-}
-if (directoryPaths.contains(path) && !(version.item() instanceof Item.Directory)) { decidedPaths.put(path, Verdict.CONFLICT); }
-addVersion(path, version, Verdict.SAME);
-}
+  void addLiveVersion(String path, Version version) {
+    for (String livePath = path; !livePath.isEmpty(); livePath = PathKeys.getParent(livePath)) {
+      Candidate candidate = candidatesByPath.get(livePath);
+      if (candidate != null) {
+        candidate.isPathLive = true;
+      }
+    }
+    if (directoryPaths.contains(path) && !(version.item() instanceof Item.Directory)) {
+      decidedPaths.put(path, Verdict.CONFLICT);
+    }
+    addVersion(path, version, Verdict.SAME);
+  }
 
-void addFormerVersion(String path, Version version) { addVersion(path, version, Verdict.OUTDATED); }
+  void addFormerVersion(String path, Version version) {
+    addVersion(path, version, Verdict.OUTDATED);
+  }
 
-/** Reports every path. Blocks, but reads only the files that have the size of some version. */
-void reportVerdicts(long historyStartMillis, BiConsumer<String, Verdict> consumer) {
-decidedPaths.forEach(consumer);
-candidatesByPath.forEach((path, candidate) -> consumer.accept(path, decideVerdict(candidate, historyStartMillis)));
-}
+  /** Reports every path. Blocks, but reads only the files that have the size of some version. */
+  void reportVerdicts(long historyStartMillis, BiConsumer<String, Verdict> consumer) {
+    decidedPaths.forEach(consumer);
+    candidatesByPath.forEach(
+        (path, candidate) -> consumer.accept(path, decideVerdict(candidate, historyStartMillis)));
+  }
 
-private void addVersion(String path, Version version, Verdict verdict) {
-if (version.isAttribute()) { return; }
-for (String shownPath : List.of(path, CopyNames.getConflictPath(path, version))) {
-Candidate candidate = candidatesByPath.get(shownPath);
-if (candidate != null && candidate.stat.type() == Snapshot.getType(version.item()) && (candidate.stat.type() != FileStat.Type.FILE || candidate.stat.size() == version.item().getFileSize())) {
-candidate.verdictsByHash.merge(Snapshot.getHash(version.item()), verdict, (first, second) -> first == Verdict.SAME ? first : second);
-}
-}
-}
+  private void addVersion(String path, Version version, Verdict verdict) {
+    if (version.isAttribute()) {
+      return;
+    }
+    for (String shownPath : List.of(path, CopyNames.getConflictPath(path, version))) {
+      Candidate candidate = candidatesByPath.get(shownPath);
+      if (candidate != null
+          && candidate.stat.type() == Snapshot.getType(version.item())
+          && (candidate.stat.type() != FileStat.Type.FILE
+              || candidate.stat.size() == version.item().getFileSize())) {
+        candidate.verdictsByHash.merge(
+            Snapshot.getHash(version.item()),
+            verdict,
+            (first, second) -> first == Verdict.SAME ? first : second);
+      }
+    }
+  }
 
-private Verdict decideVerdict(Candidate candidate, long historyStartMillis) {
-try {
-Verdict match = candidate.verdictsByHash.isEmpty() ? null : candidate.verdictsByHash.get(hashContent(candidate));
-if (match != null) { return match; }
-} catch (IOException _) {
-return Verdict.SKIPPED;
-}
-if (TimeUnit.NANOSECONDS.toMillis(candidate.stat.modifiedNanos()) < historyStartMillis) { return Verdict.WITHHELD; }
-return candidate.isPathLive ? Verdict.CONFLICT : Verdict.UPLOAD;
-}
+  private Verdict decideVerdict(Candidate candidate, long historyStartMillis) {
+    try {
+      Verdict match =
+          candidate.verdictsByHash.isEmpty()
+              ? null
+              : candidate.verdictsByHash.get(hashContent(candidate));
+      if (match != null) {
+        return match;
+      }
+    } catch (IOException _) {
+      return Verdict.SKIPPED;
+    }
+    if (TimeUnit.NANOSECONDS.toMillis(candidate.stat.modifiedNanos()) < historyStartMillis) {
+      return Verdict.WITHHELD;
+    }
+    return candidate.isPathLive ? Verdict.CONFLICT : Verdict.UPLOAD;
+  }
 
-private Hash hashContent(Candidate candidate) throws IOException {
-if (candidate.stat.type() == FileStat.Type.SYMLINK) { return Snapshot.hashSymlink(directory.readSymlink(candidate.diskPath)); }
-try (FileHandle file = directory.openYielding(candidate.diskPath)) { return ContentHasher.hashFile(file, candidate.stat.size()); }
-}
+  private Hash hashContent(Candidate candidate) throws IOException {
+    if (candidate.stat.type() == FileStat.Type.SYMLINK) {
+      return Snapshot.hashSymlink(directory.readSymlink(candidate.diskPath));
+    }
+    try (FileHandle file = directory.openYielding(candidate.diskPath)) {
+      return ContentHasher.hashFile(file, candidate.stat.size());
+    }
+  }
 }

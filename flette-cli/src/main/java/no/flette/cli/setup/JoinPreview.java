@@ -1,114 +1,144 @@
 package no.flette.cli.setup;
 
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import no.flette.core.CommittedSegment;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import no.flette.core.CheckpointEntry;
+import no.flette.core.CommittedSegment;
 import no.flette.core.Content;
 import no.flette.core.DotSet;
-import no.flette.platform.fs.FileOperations;
-import no.flette.grid.history.FileScope;
-import no.flette.grid.content.FolderContent;
-import no.flette.grid.FolderId;
-import no.flette.grid.client.GridClient;
-import java.io.IOException;
 import no.flette.core.Item;
-import java.util.List;
-import no.flette.grid.history.LogSearch;
-import java.util.Optional;
-import no.flette.grid.format.ParsedCheckpoint;
-import no.flette.device.filter.PathFilter;
-import no.flette.grid.history.PointInTime;
-import no.flette.grid.Priority;
+import no.flette.core.LogRecord;
 import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
+import no.flette.device.filter.PathFilter;
+import no.flette.grid.FolderId;
+import no.flette.grid.Priority;
+import no.flette.grid.client.GridClient;
+import no.flette.grid.content.FolderContent;
+import no.flette.grid.format.ParsedCheckpoint;
+import no.flette.grid.history.FileScope;
+import no.flette.grid.history.LogSearch;
+import no.flette.grid.history.PointInTime;
+import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileSystem;
-import no.flette.core.LogRecord;
-import no.flette.core.CheckpointEntry;
 
 /** Reads a folder's versions from the servers for a {@link JoinComparison}. Needs no daemon. */
 final class JoinPreview {
-private static final int PAGE_PATH_COUNT = 150_000;
+  private static final int PAGE_PATH_COUNT = 150_000;
 
-private final GridConnection connection;
-private final LogSearch search;
-private final FolderContent content;
+  private final GridConnection connection;
+  private final LogSearch search;
+  private final FolderContent content;
 
-JoinPreview(GridConnection connection, FolderId folderId) throws IOException {
-GridClient client = connection.openClient();
-this.connection = connection;
-this.search = connection.runOperation(() -> CompletableFuture.completedFuture(client.openSearch(folderId)));
-this.content = connection.runOperation(() -> CompletableFuture.completedFuture(client.openContent(folderId)));
-}
+  JoinPreview(GridConnection connection, FolderId folderId) throws IOException {
+    GridClient client = connection.openClient();
+    this.connection = connection;
+    this.search =
+        connection.runOperation(
+            () -> CompletableFuture.completedFuture(client.openSearch(folderId)));
+    this.content =
+        connection.runOperation(
+            () -> CompletableFuture.completedFuture(client.openContent(folderId)));
+  }
 
-void compareDirectory(FileSystem directory, BiConsumer<String, JoinComparison.Verdict> consumer) throws IOException {
-JoinComparison comparison = new JoinComparison(directory);
-comparison.addTree("", readFilter(directory));
-readLiveVersions("", comparison::addLiveVersion);
-readLog(comparison);
-comparison.reportVerdicts(readBases(comparison), consumer);
-}
+  void compareDirectory(FileSystem directory, BiConsumer<String, JoinComparison.Verdict> consumer)
+      throws IOException {
+    JoinComparison comparison = new JoinComparison(directory);
+    comparison.addTree("", readFilter(directory));
+    readLiveVersions("", comparison::addLiveVersion);
+    readLog(comparison);
+    comparison.reportVerdicts(readBases(comparison), consumer);
+  }
 
-private PathFilter readFilter(FileSystem directory) throws IOException {
-List<Version> versions = new ArrayList<>();
-readLiveVersions(PathFilter.IGNORE_FILE_PATH, (_, version) -> versions.add(version));
-List<byte[]> contents = new ArrayList<>();
-for (Version version : versions) {
-if (version.item() instanceof Item.File file && file.getFileSize() <= Content.MAX_CHUNK_BYTES) {
-contents.add(connection.runOperation(() -> content.downloadBatch(Priority.SMALL_SAVE, List.of(version)).getFirst()));
-}
-}
-if (directory.statPath(PathFilter.IGNORE_FILE_PATH) != null) { contents.add(FileOperations.readAll(directory, PathFilter.IGNORE_FILE_PATH)); }
-PathFilter filter = PathFilter.parseIgnoreFiles(contents);
-Optional<String> problem = filter.getProblem();
-if (problem.isPresent()) { throw new IOException(problem.get()); }
-return filter;
-}
+  private PathFilter readFilter(FileSystem directory) throws IOException {
+    List<Version> versions = new ArrayList<>();
+    readLiveVersions(PathFilter.IGNORE_FILE_PATH, (_, version) -> versions.add(version));
+    List<byte[]> contents = new ArrayList<>();
+    for (Version version : versions) {
+      if (version.item() instanceof Item.File file
+          && file.getFileSize() <= Content.MAX_CHUNK_BYTES) {
+        contents.add(
+            connection.runOperation(
+                () -> content.downloadBatch(Priority.SMALL_SAVE, List.of(version)).getFirst()));
+      }
+    }
+    if (directory.statPath(PathFilter.IGNORE_FILE_PATH) != null) {
+      contents.add(FileOperations.readAll(directory, PathFilter.IGNORE_FILE_PATH));
+    }
+    PathFilter filter = PathFilter.parseIgnoreFiles(contents);
+    Optional<String> problem = filter.getProblem();
+    if (problem.isPresent()) {
+      throw new IOException(problem.get());
+    }
+    return filter;
+  }
 
-private void readLiveVersions(String root, BiConsumer<String, Version> consumer) throws IOException {
-for (String nextPath = ""; nextPath != null; ) {
-String firstPath = nextPath;
-PointInTime.Page page = connection.runOperation(() -> PointInTime.readPage(search, new FileScope(root), Long.MAX_VALUE, null, firstPath, PAGE_PATH_COUNT));
-requireComplete(page.problems());
-page.versionsByPath().forEach((path, versions) -> versions.forEach(version -> consumer.accept(path, version)));
-nextPath = page.nextPath();
-}
-}
+  private void readLiveVersions(String root, BiConsumer<String, Version> consumer)
+      throws IOException {
+    for (String nextPath = ""; nextPath != null; ) {
+      String firstPath = nextPath;
+      PointInTime.Page page =
+          connection.runOperation(() ->
+              PointInTime.readPage(
+                  search, new FileScope(root), Long.MAX_VALUE, null, firstPath, PAGE_PATH_COUNT));
+      requireComplete(page.problems());
+      page.versionsByPath()
+          .forEach((path, versions) -> versions.forEach(version -> consumer.accept(path, version)));
+      nextPath = page.nextPath();
+    }
+  }
 
-private void readLog(JoinComparison comparison) throws IOException {
-LogSearch.Visitor visitor = new LogSearch.Visitor() {
-@Override
-public boolean needsSegment(DotSet dots) { return true; }
+  private void readLog(JoinComparison comparison) throws IOException {
+    LogSearch.Visitor visitor =
+        new LogSearch.Visitor() {
+          @Override
+          public boolean needsSegment(DotSet dots) {
+            return true;
+          }
 
-@Override
-public void onSegment(CommittedSegment committed) {
-SegmentMerge merge = new SegmentMerge(committed, DotSet.EMPTY);
-List<LogRecord> records = committed.segment().records();
-for (int index = 0; index < records.size(); index++) {
-Version version = merge.getVersion(index);
-if (version != null) { comparison.addFormerVersion(records.get(index).getWrittenPath(), version); }
-}
-}
-};
-requireComplete(connection.runOperation(() -> search.searchSegments("", visitor)));
-}
+          @Override
+          public void onSegment(CommittedSegment committed) {
+            SegmentMerge merge = new SegmentMerge(committed, DotSet.EMPTY);
+            List<LogRecord> records = committed.segment().records();
+            for (int index = 0; index < records.size(); index++) {
+              Version version = merge.getVersion(index);
+              if (version != null) {
+                comparison.addFormerVersion(records.get(index).getWrittenPath(), version);
+              }
+            }
+          }
+        };
+    requireComplete(connection.runOperation(() -> search.searchSegments("", visitor)));
+  }
 
-/** Returns the time before which versions may have been collected; the minimum if none was. */
-private long readBases(JoinComparison comparison) throws IOException {
-long startMillis = Long.MIN_VALUE;
-for (ParsedCheckpoint base : connection.runOperation(search::listBases)) {
-startMillis = Math.max(startMillis, base.checkpoint().timeMillis());
-for (int index = 0; index < base.entryPages().size(); index++) {
-int pageIndex = index;
-for (CheckpointEntry entry : connection.runOperation(() -> search.readEntryPage(base, pageIndex))) {
-entry.state().live().forEach(version -> comparison.addFormerVersion(version.lineage().getWrittenPath(entry.path()), version));
-}
-}
-}
-return startMillis;
-}
+  /** Returns the time before which versions may have been collected; the minimum if none was. */
+  private long readBases(JoinComparison comparison) throws IOException {
+    long startMillis = Long.MIN_VALUE;
+    for (ParsedCheckpoint base : connection.runOperation(search::listBases)) {
+      startMillis = Math.max(startMillis, base.checkpoint().timeMillis());
+      for (int index = 0; index < base.entryPages().size(); index++) {
+        int pageIndex = index;
+        for (CheckpointEntry entry :
+            connection.runOperation(() -> search.readEntryPage(base, pageIndex))) {
+          entry
+              .state()
+              .live()
+              .forEach(version ->
+                  comparison.addFormerVersion(
+                      version.lineage().getWrittenPath(entry.path()), version));
+        }
+      }
+    }
+    return startMillis;
+  }
 
-private static void requireComplete(List<String> problems) throws IOException {
-if (!problems.isEmpty()) { throw new IOException("the folder cannot be read completely: " + String.join("; ", problems)); }
-}
+  private static void requireComplete(List<String> problems) throws IOException {
+    if (!problems.isEmpty()) {
+      throw new IOException("the folder cannot be read completely: " + String.join("; ", problems));
+    }
+  }
 }

@@ -41,7 +41,9 @@ public record MembershipListing(
       String name,
       String id,
       long retentionSeconds,
-      @Nullable Reduction pendingReduction, @Nullable Long retiredMillis, boolean isPurged,
+      @Nullable Reduction pendingReduction,
+      @Nullable Long retiredMillis,
+      boolean isPurged,
       int keyEpoch,
       List<String> readWrite,
       List<String> readOnly) {}
@@ -92,10 +94,14 @@ public record MembershipListing(
                   Durations.formatDuration(Duration.ofSeconds(folder.retentionSeconds())),
                   folder.keyEpoch()));
       if (folder.retiredMillis() != null) {
-lines.add("  retired at %s, %s".formatted(Times.formatTime(folder.retiredMillis(), ZoneId.systemDefault()), folder.isPurged() ? "purged" : "not purged"));
-continue;
-}
-if (folder.pendingReduction() != null) {
+        lines.add(
+            "  retired at %s, %s"
+                .formatted(
+                    Times.formatTime(folder.retiredMillis(), ZoneId.systemDefault()),
+                    folder.isPurged() ? "purged" : "not purged"));
+        continue;
+      }
+      if (folder.pendingReduction() != null) {
         lines.add("  " + folder.pendingReduction().formatText());
       }
       lines.add("  read-write: " + String.join(", ", folder.readWrite()));
@@ -116,7 +122,9 @@ if (folder.pendingReduction() != null) {
         folder.name(),
         folder.id().toString(),
         info.getRetention(wallMillis).toSeconds(),
-        info.isReductionPending(wallMillis) ? new Reduction(info) : null, membership.isRetired(folder.id()) ? membership.getRetirementMillis(folder.id()) : null, membership.isPurged(folder.id()),
+        info.isReductionPending(wallMillis) ? new Reduction(info) : null,
+        membership.isRetired(folder.id()) ? membership.getRetirementMillis(folder.id()) : null,
+        membership.isPurged(folder.id()),
         folder.keys().getCurrentEpoch(),
         readers.stream().filter(name -> membership.canWrite(name, folder.id())).toList(),
         readers.stream().filter(name -> !membership.canWrite(name, folder.id())).toList());

@@ -1,102 +1,132 @@
 package no.flette.device.engine;
 
-import java.util.ArrayList;
-import no.flette.platform.AsyncLoop;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import no.flette.platform.Errors;
-import no.flette.platform.fs.FileOperations;
-import no.flette.platform.fs.FileStat;
-import no.flette.device.work.FolderContext;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
-import no.flette.platform.Lane;
 import java.util.List;
 import java.util.Map;
-import no.flette.device.install.OpenDocuments;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.PathKeys;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
-import no.flette.core.PathKeys;
 import no.flette.device.index.SpooledFile;
-import java.util.TreeMap;
-import no.flette.platform.Workers;
+import no.flette.device.install.OpenDocuments;
 import no.flette.device.reconcile.WaitCondition;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.AsyncLoop;
+import no.flette.platform.Errors;
+import no.flette.platform.Lane;
+import no.flette.platform.Workers;
+import no.flette.platform.fs.FileOperations;
+import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 
 /**
- * Discards the local changes of a device without write access. It moves the changed files out of the working copy. Such a device publishes no delete, so it then downloads the folder's versions again.
+ * Discards the local changes of a device without write access. It moves the changed files out of
+ * the working copy. Such a device publishes no delete, so it then downloads the folder's versions
+ * again.
  */
 public final class ChangeDiscarder {
-/**
- * The outcome of a discard.
- *
- * @param backupDirectory where the discarded files are, relative to the folder root
- */
-public record Result(List<String> discardedPaths, Map<String, String> failuresByPath, String backupDirectory) {}
+  /**
+   * The outcome of a discard.
+   *
+   * @param backupDirectory where the discarded files are, relative to the folder root
+   */
+  public record Result(
+      List<String> discardedPaths, Map<String, String> failuresByPath, String backupDirectory) {}
 
-private final EngineState state;
-private final FolderContext context;
-private final Result result;
+  private final EngineState state;
+  private final FolderContext context;
+  private final Result result;
 
-ChangeDiscarder(EngineState state) {
-this.state = state;
-this.context = state.context();
-this.result = new Result(new ArrayList<>(), new TreeMap<>(), PathKeys.METADATA_DIRECTORY + "/discarded/" + context.environment().clock().getWallMillis());
-}
+  ChangeDiscarder(EngineState state) {
+    this.state = state;
+    this.context = state.context();
+    this.result =
+        new Result(
+            new ArrayList<>(),
+            new TreeMap<>(),
+            PathKeys.METADATA_DIRECTORY
+                + "/discarded/"
+                + context.environment().clock().getWallMillis());
+  }
 
-/** Discards the queued changes at and below {@code root}, children first. */
-public CompletableFuture<Result> discardChanges(String root) {
-Iterator<PathTask> tasks = state.table().streamTasks().filter(task -> PathKeys.isWithin(task.path, root) && hasEdit(task))
-.sorted(Comparator.comparing((PathTask task) -> task.path).reversed()).toList().iterator();
-return AsyncLoop.repeatStep(context.getScheduler(), () -> tasks.hasNext() ? discardChange(tasks.next()).thenApply(_ -> true) : CompletableFuture.completedFuture(false))
-.thenCompose(_ -> context.index().getTransactions().syncStore(Lane.INTERACTIVE))
-.thenApply(_ -> result);
-}
+  /** Discards the queued changes at and below {@code root}, children first. */
+  public CompletableFuture<Result> discardChanges(String root) {
+    Iterator<PathTask> tasks =
+        state
+            .table()
+            .streamTasks()
+            .filter(task -> PathKeys.isWithin(task.path, root) && hasEdit(task))
+            .sorted(Comparator.comparing((PathTask task) -> task.path).reversed())
+            .toList()
+            .iterator();
+    return AsyncLoop.repeatStep(
+            context.getScheduler(),
+            () ->
+                tasks.hasNext()
+                    ? discardChange(tasks.next()).thenApply(_ -> true)
+                    : CompletableFuture.completedFuture(false))
+        .thenCompose(_ -> context.index().getTransactions().syncStore(Lane.INTERACTIVE))
+        .thenApply(_ -> result);
+  }
 
-private static boolean hasEdit(PathTask task) {
-return task.change != null && (task.change.isModified || task.isWaitingFor(WaitCondition.WRITABLE_FOLDER));
-}
+  private static boolean hasEdit(PathTask task) {
+    return task.change != null
+        && (task.change.isModified || task.isWaitingFor(WaitCondition.WRITABLE_FOLDER));
+  }
 
-private CompletableFuture<Void> discardChange(PathTask task) {
-String path = task.path;
-if (isPublishable(path)) {
-result.failuresByPath().put(path, "the change is being published");
-return CompletableFuture.completedFuture(null);
-}
-long generation = context.getGeneration();
-String diskPath = context.index().getDiskPath(path, task.change == null ? null : task.change.diskName);
-PathFilter filter = context.filter();
-return FolderContext.recoverFromFailure(
-Workers.runAction(context.getScheduler(), Lane.BULK, () -> removeEntry(diskPath, filter)).thenRun(() -> {
-discardSpooledSaves(path);
-result.discardedPaths().add(path);
-state.table().requestRead(path, task.lane, generation);
-}),
-error -> result.failuresByPath().put(path, Errors.describeError(error)));
-}
+  private CompletableFuture<Void> discardChange(PathTask task) {
+    String path = task.path;
+    if (isPublishable(path)) {
+      result.failuresByPath().put(path, "the change is being published");
+      return CompletableFuture.completedFuture(null);
+    }
+    long generation = context.getGeneration();
+    String diskPath =
+        context.index().getDiskPath(path, task.change == null ? null : task.change.diskName);
+    PathFilter filter = context.filter();
+    return FolderContext.recoverFromFailure(
+        Workers.runAction(context.getScheduler(), Lane.BULK, () -> removeEntry(diskPath, filter))
+            .thenRun(() -> {
+              discardSpooledSaves(path);
+              result.discardedPaths().add(path);
+              state.table().requestRead(path, task.lane, generation);
+            }),
+        error -> result.failuresByPath().put(path, Errors.describeError(error)));
+  }
 
-private boolean isPublishable(String path) {
-return context.log().findWriteProblem().isEmpty() || state.spool().hasCommitted(path);
-}
+  private boolean isPublishable(String path) {
+    return context.log().findWriteProblem().isEmpty() || state.spool().hasCommitted(path);
+  }
 
-private void discardSpooledSaves(String path) {
-SpooledFile file;
-while (!isPublishable(path) && (file = state.spool().findOldest(path)) != null) { state.spool().discardFile(file); }
-}
+  private void discardSpooledSaves(String path) {
+    SpooledFile file;
+    while (!isPublishable(path) && (file = state.spool().findOldest(path)) != null) {
+      state.spool().discardFile(file);
+    }
+  }
 
-private void removeEntry(String diskPath, PathFilter filter) throws IOException {
-FileSystem fileSystem = context.getFileSystem();
-context.workingCopy().verifyRoot();
-FileStat stat = fileSystem.statPath(diskPath);
-if (stat == null) { return; }
-if (stat.type() == FileStat.Type.DIRECTORY) {
-OsMetadata.deleteDirectory(fileSystem, filter, diskPath);
-} else if (stat.type() == FileStat.Type.FILE && new OpenDocuments(fileSystem, filter, context.lockNames()).findHold(diskPath).isPresent()) {
-throw new IOException("the file is open in an application; close it first");
-} else {
-String backupPath = PathKeys.joinPath(result.backupDirectory(), diskPath);
-FileOperations.ensureDirectory(fileSystem, PathKeys.getParent(backupPath));
-fileSystem.renamePath(diskPath, backupPath);
-}
-}
+  private void removeEntry(String diskPath, PathFilter filter) throws IOException {
+    FileSystem fileSystem = context.getFileSystem();
+    context.workingCopy().verifyRoot();
+    FileStat stat = fileSystem.statPath(diskPath);
+    if (stat == null) {
+      return;
+    }
+    if (stat.type() == FileStat.Type.DIRECTORY) {
+      OsMetadata.deleteDirectory(fileSystem, filter, diskPath);
+    } else if (stat.type() == FileStat.Type.FILE
+        && new OpenDocuments(fileSystem, filter, context.lockNames())
+            .findHold(diskPath)
+            .isPresent()) {
+      throw new IOException("the file is open in an application; close it first");
+    } else {
+      String backupPath = PathKeys.joinPath(result.backupDirectory(), diskPath);
+      FileOperations.ensureDirectory(fileSystem, PathKeys.getParent(backupPath));
+      fileSystem.renamePath(diskPath, backupPath);
+    }
+  }
 }

@@ -1,8 +1,5 @@
 package no.flette.device.engine;
 
-import no.flette.device.filter.OsMetadata;
-import no.flette.device.filter.PathFilter;
-import no.flette.platform.Workers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +11,7 @@ import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.core.Projection;
 import no.flette.core.Version;
+import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
@@ -23,6 +21,7 @@ import no.flette.device.reconcile.Outcome;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
+import no.flette.platform.Workers;
 
 /** Applies a user's choices to the working copy. Their results are then published as edits. */
 public final class Commands {
@@ -42,9 +41,11 @@ public final class Commands {
     return new Restorations(state, this, false);
   }
 
-  public ChangeDiscarder createDiscarder() { return new ChangeDiscarder(state); }
+  public ChangeDiscarder createDiscarder() {
+    return new ChangeDiscarder(state);
+  }
 
-/** See {@code DeviceApi.resolveConflict}. */
+  /** See {@code DeviceApi.resolveConflict}. */
   public CompletableFuture<Void> resolveConflict(String path, String keepPath) throws IOException {
     Entry entry = context.index().getEntry(path);
     if (entry.isConflict()
@@ -119,16 +120,20 @@ public final class Commands {
   }
 
   /** Removes a directory as its user would. Fails unless it is empty, so no file can be lost. */
-CompletableFuture<Void> removeDirectory(String path, Lane lane) {
-String diskPath = context.index().getDiskPath(path);
-PathFilter filter = context.filter();
-return Workers.runAction(context.getScheduler(), lane, () -> {
-context.workingCopy().verifyRoot();
-OsMetadata.deleteDirectory(context.getFileSystem(), filter, diskPath);
-}).thenRun(() -> state.scans().scanPath(path, lane, context.getGeneration()));
-}
+  CompletableFuture<Void> removeDirectory(String path, Lane lane) {
+    String diskPath = context.index().getDiskPath(path);
+    PathFilter filter = context.filter();
+    return Workers.runAction(
+            context.getScheduler(),
+            lane,
+            () -> {
+              context.workingCopy().verifyRoot();
+              OsMetadata.deleteDirectory(context.getFileSystem(), filter, diskPath);
+            })
+        .thenRun(() -> state.scans().scanPath(path, lane, context.getGeneration()));
+  }
 
-/** Ends the task's command if the path is no longer what the user chose to replace. */
+  /** Ends the task's command if the path is no longer what the user chose to replace. */
   static void endIfObsolete(EngineState state, PathTask task, Entry entry) {
     InstallProgress.Command command = task.install.command;
     if (command == null || task.status == PathTask.Status.SWAPPING) {

@@ -1,6 +1,5 @@
 package no.flette.device.engine;
 
-import no.flette.device.reconcile.LocalState;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +10,7 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.Operation;
 import no.flette.device.reconcile.Outcome;
 import no.flette.device.work.FolderContext;
@@ -33,23 +33,25 @@ public final class Restorations {
   }
 
   private final EngineState state;
-private final FolderContext context;
+  private final FolderContext context;
   private final FolderIndex index;
   private final PathTable table;
   private final Commands commands;
-private final boolean isDryRun;
+  private final boolean isDryRun;
 
   Restorations(EngineState state, Commands commands, boolean isDryRun) {
-this.state = state;
+    this.state = state;
     this.context = state.context();
     this.index = context.index();
     this.table = state.table();
     this.commands = commands;
-this.isDryRun = isDryRun;
-}
+    this.isDryRun = isDryRun;
+  }
 
-/** Returns an instance that makes the same checks on the index, and changes nothing. */
-public Restorations createDryRun() { return new Restorations(state, commands, true); }
+  /** Returns an instance that makes the same checks on the index, and changes nothing. */
+  public Restorations createDryRun() {
+    return new Restorations(state, commands, true);
+  }
 
   /**
    * Puts {@code version} at {@code path}, whose parent exists.
@@ -77,26 +79,39 @@ public Restorations createDryRun() { return new Restorations(state, commands, tr
       return CompletableFuture.failedFuture(e);
     }
     return runOperation(new Operation(path, local, target), lane);
-}
+  }
 
-/** Deletes a file whose version the grid has acknowledged, or an empty directory. Returns like {@link #restorePath}. */
-public CompletableFuture<Boolean> removePath(String path, Lane lane) {
-Entry entry = index.getEntry(path);
-LocalFile local = entry.getMain();
-try {
-requireIdle(entry, entry.isLocalDirectory());
-if (entry.isConflict()) { throw new IOException("the path has a conflict; resolve it first"); }
-if (state.getLocalState(entry) instanceof LocalState.Committed) { throw new BusyException("the path has a change that is not acknowledged yet"); }
-} catch (IOException e) {
-return CompletableFuture.failedFuture(e);
-}
-if (local == null || isDryRun) { return CompletableFuture.completedFuture(local != null); }
-return local.isDirectory() ? commands.removeDirectory(path, lane).thenApply(_ -> true) : runOperation(new Operation(path, local, null), lane);
-}
+  /**
+   * Deletes a file whose version the grid has acknowledged, or an empty directory. Returns like
+   * {@link #restorePath}.
+   */
+  public CompletableFuture<Boolean> removePath(String path, Lane lane) {
+    Entry entry = index.getEntry(path);
+    LocalFile local = entry.getMain();
+    try {
+      requireIdle(entry, entry.isLocalDirectory());
+      if (entry.isConflict()) {
+        throw new IOException("the path has a conflict; resolve it first");
+      }
+      if (state.getLocalState(entry) instanceof LocalState.Committed) {
+        throw new BusyException("the path has a change that is not acknowledged yet");
+      }
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    if (local == null || isDryRun) {
+      return CompletableFuture.completedFuture(local != null);
+    }
+    return local.isDirectory()
+        ? commands.removeDirectory(path, lane).thenApply(_ -> true)
+        : runOperation(new Operation(path, local, null), lane);
+  }
 
-private CompletableFuture<Boolean> runOperation(Operation operation, Lane lane) {
-return isDryRun ? CompletableFuture.completedFuture(true) : commands.runOperation(operation, lane).thenCompose(Restorations::toResult);
-}
+  private CompletableFuture<Boolean> runOperation(Operation operation, Lane lane) {
+    return isDryRun
+        ? CompletableFuture.completedFuture(true)
+        : commands.runOperation(operation, lane).thenCompose(Restorations::toResult);
+  }
 
   /** The base must be all that the path has: no unpublished bytes, and no version on its way. */
   private void requireIdle(Entry entry, boolean isDirectory) throws IOException {

@@ -61,9 +61,7 @@ final class SwapRecorder {
 
   private void recordOutcome(PathTask task, Intent intent, Outcome outcome) {
     boolean isCommand =
-        intent.next() != null
-            ? intent.next().isUnpublished()
-            : isRequestedRemoval(task, intent);
+        intent.next() != null ? intent.next().isUnpublished() : isRequestedRemoval(task, intent);
     if (task.install.command != null && !isCommand) {
       return; // The command arrived during the swap, and is still to be run.
     }
@@ -77,17 +75,19 @@ final class SwapRecorder {
   }
 
   private static boolean isRequestedRemoval(PathTask task, Intent intent) {
-InstallProgress.Command command = task.install.command;
-return intent.next() == null && command != null && command.operation().target() == null;
-}
+    InstallProgress.Command command = task.install.command;
+    return intent.next() == null && command != null && command.operation().target() == null;
+  }
 
-/** A published file that a user had removed keeps its row, from which the delete is published. */
-private @Nullable LocalFile getRowAfterRemoval(PathTask task, Intent intent) {
-LocalFile previous = Objects.requireNonNull(intent.previous());
-return isRequestedRemoval(task, intent) && previous.isPublished() ? previous.markRemoved(context.environment().clock().getWallMillis()) : null;
-}
+  /** A published file that a user had removed keeps its row, from which the delete is published. */
+  private @Nullable LocalFile getRowAfterRemoval(PathTask task, Intent intent) {
+    LocalFile previous = Objects.requireNonNull(intent.previous());
+    return isRequestedRemoval(task, intent) && previous.isPublished()
+        ? previous.markRemoved(context.environment().clock().getWallMillis())
+        : null;
+  }
 
-private void updateIndex(PathTask task, Intent intent, SwapExecutor.Result result) {
+  private void updateIndex(PathTask task, Intent intent, SwapExecutor.Result result) {
     LocalFile next = intent.next();
     index.getJournal().removeIntent(intent);
     if (result.outcome().kind() == Outcome.Kind.APPLIED) {
@@ -102,7 +102,9 @@ private void updateIndex(PathTask task, Intent intent, SwapExecutor.Result resul
       }
       table.setRow(
           task,
-          next == null ? getRowAfterRemoval(task, intent) : next.withSnapshot(Objects.requireNonNull(result.installed())));
+          next == null
+              ? getRowAfterRemoval(task, intent)
+              : next.withSnapshot(Objects.requireNonNull(result.installed())));
     } else if (result.displaced() != null) {
       // A non-atomic replace left the name vacant, so whoever took it has not seen the old file.
       table.setRow(task, null);

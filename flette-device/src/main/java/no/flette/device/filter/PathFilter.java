@@ -64,11 +64,12 @@ public final class PathFilter {
   }
 
   /** Returns the filter without a selection that these versions of the ignore file define. */
-public static PathFilter parseIgnoreFiles(List<byte[]> contents) {
-return new PathFilter(Selection.ALL, true, contents.stream().map(IgnoreFile::parseRules).toList(), false);
-}
+  public static PathFilter parseIgnoreFiles(List<byte[]> contents) {
+    return new PathFilter(
+        Selection.ALL, true, contents.stream().map(IgnoreFile::parseRules).toList(), false);
+  }
 
-public boolean hasOnlyDefaults() {
+  public boolean hasOnlyDefaults() {
     return ignoreFiles.isEmpty() && selection.isAll();
   }
 

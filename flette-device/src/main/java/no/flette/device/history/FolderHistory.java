@@ -1,6 +1,5 @@
 package no.flette.device.history;
 
-import java.util.function.Consumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import no.flette.core.Dot;
 import no.flette.core.Hash;
@@ -148,12 +148,15 @@ public final class FolderHistory implements HistoryApi {
     }
     Dot dot = source instanceof VersionId(String versionId) ? parseVersionId(versionId) : null;
     boolean isDryRun = source instanceof Time time && time.isDryRun();
-NewPathRemover remover = createRemover(path, source);
-if (output != null && (isDryRun || remover != null)) { throw new IOException("a restore to an output has no dry run, and removes nothing"); }
-WorkingCopyDestination workingCopy = new WorkingCopyDestination(context, isDryRun ? restorations.createDryRun() : restorations);
-CompletableFuture<Void> isReady;
+    NewPathRemover remover = createRemover(path, source);
+    if (output != null && (isDryRun || remover != null)) {
+      throw new IOException("a restore to an output has no dry run, and removes nothing");
+    }
+    WorkingCopyDestination workingCopy =
+        new WorkingCopyDestination(context, isDryRun ? restorations.createDryRun() : restorations);
+    CompletableFuture<Void> isReady;
     RestoreRun run;
-    
+
     if (output == null) {
       run = addRestore(workingCopy, source, remover == null ? _ -> {} : remover::keepPath);
       isReady = awaitWorkingCopy(run, dot != null || context.index().getEntry(path).hasLiveFile());
@@ -168,7 +171,18 @@ CompletableFuture<Void> isReady;
             .thenCompose(scope ->
                 dot != null
                     ? restoreVersion(run, scope, dot)
-                    : restoreTime(run, scope, (Time) source, undoneBurst, output == null && remover == null, "")).thenCompose(_ -> remover == null ? completedFuture(null) : remover.removePaths(newPath -> run.countRemoval(newPath, workingCopy.removePath(newPath)))));
+                    : restoreTime(
+                        run,
+                        scope,
+                        (Time) source,
+                        undoneBurst,
+                        output == null && remover == null,
+                        ""))
+            .thenCompose(_ ->
+                remover == null
+                    ? completedFuture(null)
+                    : remover.removePaths(
+                        newPath -> run.countRemoval(newPath, workingCopy.removePath(newPath)))));
     if (output == null && !isDryRun && source instanceof Time time) {
       context
           .getScheduler()
@@ -221,13 +235,18 @@ CompletableFuture<Void> isReady;
   }
 
   /** With a remover, moved files get their former paths back, and lose the present ones. */
-private @Nullable NewPathRemover createRemover(String path, Source source) throws IOException {
-if (!(source instanceof Time time && time.removesNewPaths())) { return null; }
-if (time.isMissingOnly() || time.allowsPartialView()) { throw new IOException("only a complete restore from a complete history can remove new paths"); }
-return new NewPathRemover(context, path);
-}
+  private @Nullable NewPathRemover createRemover(String path, Source source) throws IOException {
+    if (!(source instanceof Time time && time.removesNewPaths())) {
+      return null;
+    }
+    if (time.isMissingOnly() || time.allowsPartialView()) {
+      throw new IOException("only a complete restore from a complete history can remove new paths");
+    }
+    return new NewPathRemover(context, path);
+  }
 
-private RestoreRun addRestore(Destination destination, Source source, Consumer<String> targetListener) throws IOException {
+  private RestoreRun addRestore(
+      Destination destination, Source source, Consumer<String> targetListener) throws IOException {
     List<RestoreStatus> finished =
         restoresById.values().stream()
             .map(RestoreRun::getStatus)

@@ -66,11 +66,19 @@ public interface HistoryApi {
    * @param isMissingOnly whether paths that exist now are left as they are
    * @param allowsPartialView whether to continue although changes may be missing from the history
    * @param removesNewPaths whether paths that did not exist then are deleted
-* @param isDryRun whether the changes are only listed
-*/
-record Time(long timeMillis, boolean isMissingOnly, boolean allowsPartialView, boolean removesNewPaths, boolean isDryRun) implements Source {
-public Time(long timeMillis, boolean isMissingOnly, boolean allowsPartialView) { this(timeMillis, isMissingOnly, allowsPartialView, false, false); }
-}
+   * @param isDryRun whether the changes are only listed
+   */
+  record Time(
+      long timeMillis,
+      boolean isMissingOnly,
+      boolean allowsPartialView,
+      boolean removesNewPaths,
+      boolean isDryRun)
+      implements Source {
+    public Time(long timeMillis, boolean isMissingOnly, boolean allowsPartialView) {
+      this(timeMillis, isMissingOnly, allowsPartialView, false, false);
+    }
+  }
 
   /** The new entry {@code name} in {@code directory}. */
   record Output(FileSystem directory, String name) {}
@@ -80,23 +88,25 @@ public Time(long timeMillis, boolean isMissingOnly, boolean allowsPartialView) {
    *
    * @param skipped the first of the {@code skippedCount} paths that could not be restored
    * @param planned the first changes that a dry run found, once it is done
-* @param error why the restore as a whole stopped
+   * @param error why the restore as a whole stopped
    */
   record RestoreStatus(
       String id,
       boolean isDone,
       long totalCount,
-      long restoredCount, long removedCount,
+      long restoredCount,
+      long removedCount,
       long unchangedCount,
       long skippedCount,
-      List<SkippedPath> skipped, List<PlannedChange> planned,
+      List<SkippedPath> skipped,
+      List<PlannedChange> planned,
       List<String> warnings,
       @Nullable String error) {}
 
   /** A path that a restore would write or remove. */
-record PlannedChange(String path, boolean isRemoval) {}
+  record PlannedChange(String path, boolean isRemoval) {}
 
-/** A path that a restore left as it was. */
+  /** A path that a restore left as it was. */
   record SkippedPath(String path, String reason) {}
 
   /** A restore that continues until it is done or the device stops. */

@@ -1,60 +1,82 @@
 package no.flette.device.history;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import no.flette.platform.AsyncLoop;
-import java.util.concurrent.CompletableFuture;
 import java.util.Deque;
-import no.flette.device.work.FolderContext;
-import java.util.function.Function;
-import no.flette.platform.Futures;
-import no.flette.core.Hash;
-import no.flette.platform.Lane;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.LongStream;
-import no.flette.platform.Scheduler;
-import java.nio.charset.StandardCharsets;
+import no.flette.core.Hash;
 import no.flette.device.index.Entry;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.AsyncLoop;
+import no.flette.platform.Futures;
+import no.flette.platform.Lane;
+import no.flette.platform.Scheduler;
 
 /** Removes the live paths at and below a root that are not in a restored tree. */
 final class NewPathRemover {
-private static final int PAGE_ENTRY_COUNT = 256;
+  private static final int PAGE_ENTRY_COUNT = 256;
 
-private final FolderContext context;
-private final String root;
+  private final FolderContext context;
+  private final String root;
 
-/** Hashes keep a large tree small in memory. A collision can only leave a path in place. */
-private final LongStream.Builder keptHashes = LongStream.builder();
+  /** Hashes keep a large tree small in memory. A collision can only leave a path in place. */
+  private final LongStream.Builder keptHashes = LongStream.builder();
 
-private final Deque<String> newDirectories = new ArrayDeque<>();
-private String lastPath = "";
+  private final Deque<String> newDirectories = new ArrayDeque<>();
+  private String lastPath = "";
 
-NewPathRemover(FolderContext context, String root) {
-this.context = context;
-this.root = root;
-}
+  NewPathRemover(FolderContext context, String root) {
+    this.context = context;
+    this.root = root;
+  }
 
-void keepPath(String path) { keptHashes.add(hashPath(path)); }
+  void keepPath(String path) {
+    keptHashes.add(hashPath(path));
+  }
 
-/** Removes the files, and then the directories, children first. Call once, after the restore. */
-CompletableFuture<Void> removePaths(Function<String, CompletableFuture<Void>> removePath) {
-Scheduler scheduler = context.getScheduler();
-return scheduler.offloadWork(Lane.BULK, () -> keptHashes.build().sorted().toArray())
-.thenCompose(hashes -> AsyncLoop.repeatStep(scheduler, () -> removeFilesOfPage(hashes, removePath)))
-.thenCompose(_ -> AsyncLoop.repeatStep(scheduler, () -> newDirectories.isEmpty() ? CompletableFuture.completedFuture(false) : removePath.apply(newDirectories.removeLast()).thenApply(_ -> true)));
-}
+  /** Removes the files, and then the directories, children first. Call once, after the restore. */
+  CompletableFuture<Void> removePaths(Function<String, CompletableFuture<Void>> removePath) {
+    Scheduler scheduler = context.getScheduler();
+    return scheduler
+        .offloadWork(Lane.BULK, () -> keptHashes.build().sorted().toArray())
+        .thenCompose(
+            hashes -> AsyncLoop.repeatStep(scheduler, () -> removeFilesOfPage(hashes, removePath)))
+        .thenCompose(_ ->
+            AsyncLoop.repeatStep(
+                scheduler,
+                () ->
+                    newDirectories.isEmpty()
+                        ? CompletableFuture.completedFuture(false)
+                        : removePath.apply(newDirectories.removeLast()).thenApply(_ -> true)));
+  }
 
-private CompletableFuture<Boolean> removeFilesOfPage(long[] sortedHashes, Function<String, CompletableFuture<Void>> removePath) {
-List<Entry> entries = root.isEmpty() ? context.index().listEntriesAfter(lastPath, PAGE_ENTRY_COUNT) : context.index().listDescendants(root, lastPath, PAGE_ENTRY_COUNT);
-List<CompletableFuture<Void>> removals = new ArrayList<>();
-for (Entry entry : entries) {
-lastPath = entry.path();
-if (!entry.isLive() || Arrays.binarySearch(sortedHashes, hashPath(entry.path())) >= 0) { continue; }
-if (entry.isLocalDirectory()) { newDirectories.add(entry.path()); } else { removals.add(removePath.apply(entry.path())); }
-}
-return Futures.awaitAll(removals).thenApply(_ -> !entries.isEmpty());
-}
+  private CompletableFuture<Boolean> removeFilesOfPage(
+      long[] sortedHashes, Function<String, CompletableFuture<Void>> removePath) {
+    List<Entry> entries =
+        root.isEmpty()
+            ? context.index().listEntriesAfter(lastPath, PAGE_ENTRY_COUNT)
+            : context.index().listDescendants(root, lastPath, PAGE_ENTRY_COUNT);
+    List<CompletableFuture<Void>> removals = new ArrayList<>();
+    for (Entry entry : entries) {
+      lastPath = entry.path();
+      if (!entry.isLive() || Arrays.binarySearch(sortedHashes, hashPath(entry.path())) >= 0) {
+        continue;
+      }
+      if (entry.isLocalDirectory()) {
+        newDirectories.add(entry.path());
+      } else {
+        removals.add(removePath.apply(entry.path()));
+      }
+    }
+    return Futures.awaitAll(removals).thenApply(_ -> !entries.isEmpty());
+  }
 
-private static long hashPath(String path) { return Hash.computeHash(path.getBytes(StandardCharsets.UTF_8)).word0(); }
+  private static long hashPath(String path) {
+    return Hash.computeHash(path.getBytes(StandardCharsets.UTF_8)).word0();
+  }
 }

@@ -1,6 +1,5 @@
 package no.flette.device.history;
 
-import java.util.function.Consumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import no.flette.core.PathKeys;
 import no.flette.core.Projection;
 import no.flette.core.Sibling;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class RestoreRun implements HistoryApi.Restore {
   private static final int MAX_INTERACTIVE_PATH_COUNT = 16;
   private static final int MAX_REPORTED_PATH_COUNT = 100;
-private static final int MAX_PLANNED_PATH_COUNT = 100_000;
+  private static final int MAX_PLANNED_PATH_COUNT = 100_000;
 
   /** The paths started per loop task, so that a restore does not delay a save. */
   private static final int SLICE_SIZE = 256;
@@ -38,9 +38,9 @@ private static final int MAX_PLANNED_PATH_COUNT = 100_000;
   private final FolderContext context;
   private final Destination destination;
   private final boolean isMissingOnly;
-private final boolean isDryRun;
-private final Consumer<String> targetListener;
-private final List<HistoryApi.PlannedChange> planned = new ArrayList<>();
+  private final boolean isDryRun;
+  private final Consumer<String> targetListener;
+  private final List<HistoryApi.PlannedChange> planned = new ArrayList<>();
   private final CompletableFuture<RestoreStatus> completion = new CompletableFuture<>();
   private final Map<String, CompletableFuture<Boolean>> directoriesByPath = new HashMap<>();
   private final List<SkippedPath> skipped = new ArrayList<>();
@@ -55,18 +55,23 @@ private final List<HistoryApi.PlannedChange> planned = new ArrayList<>();
   private int runningCount;
   private long totalCount;
   private long restoredCount;
-private long removedCount;
+  private long removedCount;
   private long unchangedCount;
   private long skippedCount;
 
   /** {@code targetListener} receives each path of the restored tree, even if it is skipped. */
-RestoreRun(String id, FolderContext context, Destination destination, HistoryApi.Source source, Consumer<String> targetListener) {
+  RestoreRun(
+      String id,
+      FolderContext context,
+      Destination destination,
+      HistoryApi.Source source,
+      Consumer<String> targetListener) {
     this.id = id;
     this.context = context;
     this.destination = destination;
     this.isMissingOnly = source instanceof HistoryApi.Time time && time.isMissingOnly();
-this.isDryRun = source instanceof HistoryApi.Time time && time.isDryRun();
-this.targetListener = targetListener;
+    this.isDryRun = source instanceof HistoryApi.Time time && time.isDryRun();
+    this.targetListener = targetListener;
   }
 
   @Override
@@ -95,12 +100,14 @@ this.targetListener = targetListener;
   }
 
   /** Counts the result of {@code removal}. Never fails. */
-CompletableFuture<Void> countRemoval(String path, CompletableFuture<Boolean> removal) {
-totalCount++;
-return FolderContext.recoverFromFailure(removal.thenAccept(isChanged -> countPath(path, isChanged, true)), error -> skipPath(path, error));
-}
+  CompletableFuture<Void> countRemoval(String path, CompletableFuture<Boolean> removal) {
+    totalCount++;
+    return FolderContext.recoverFromFailure(
+        removal.thenAccept(isChanged -> countPath(path, isChanged, true)),
+        error -> skipPath(path, error));
+  }
 
-/** Ends the restore when {@code work}, which calls {@link #restorePaths}, has ended. */
+  /** Ends the restore when {@code work}, which calls {@link #restorePaths}, has ended. */
   void finishAfter(CompletableFuture<Void> work) {
     context
         .getScheduler()
@@ -120,9 +127,12 @@ return FolderContext.recoverFromFailure(removal.thenAccept(isChanged -> countPat
         id,
         isDone,
         totalCount,
-        restoredCount, removedCount, unchangedCount,
+        restoredCount,
+        removedCount,
+        unchangedCount,
         skippedCount,
-        List.copyOf(skipped), isDone ? List.copyOf(planned) : List.of(),
+        List.copyOf(skipped),
+        isDone ? List.copyOf(planned) : List.of(),
         List.copyOf(warnings),
         error);
   }
@@ -168,13 +178,18 @@ return FolderContext.recoverFromFailure(removal.thenAccept(isChanged -> countPat
   }
 
   private void countPath(String path, boolean isChanged, boolean isRemoval) {
-if (!isChanged) { unchangedCount++; return; }
-restoredCount += isRemoval ? 0 : 1;
-removedCount += isRemoval ? 1 : 0;
-if (isDryRun && planned.size() < MAX_PLANNED_PATH_COUNT) { planned.add(new HistoryApi.PlannedChange(path, isRemoval)); }
-}
+    if (!isChanged) {
+      unchangedCount++;
+      return;
+    }
+    restoredCount += isRemoval ? 0 : 1;
+    removedCount += isRemoval ? 1 : 0;
+    if (isDryRun && planned.size() < MAX_PLANNED_PATH_COUNT) {
+      planned.add(new HistoryApi.PlannedChange(path, isRemoval));
+    }
+  }
 
-private void skipPath(String path, IOException error) {
+  private void skipPath(String path, IOException error) {
     hasUnavailableContent |= error instanceof ContentUnavailableException;
     if (skippedCount++ < MAX_REPORTED_PATH_COUNT) {
       skipped.add(new SkippedPath(path, Errors.describeError(error)));
@@ -188,7 +203,7 @@ private void skipPath(String path, IOException error) {
 
   private CompletableFuture<Boolean> restorePath(String path, List<Version> versions) {
     targetListener.accept(path);
-Entry current = destination.getEntry(path);
+    Entry current = destination.getEntry(path);
     String descendant = remaining.ceilingKey(path + "/");
     Projection former =
         Projection.projectVersions(
@@ -204,7 +219,7 @@ Entry current = destination.getEntry(path);
     }
     for (RestorePlanner.Step step : RestorePlanner.planSteps(former, current)) {
       targetListener.accept(step.path());
-RestorePlanner.Step allowed =
+      RestorePlanner.Step allowed =
           new RestorePlanner.Step(step.path(), step.version(), step.mayReplace() && !isMissingOnly);
       isChanged =
           ensureDirectory(PathKeys.getParent(step.path()), null)
@@ -233,7 +248,7 @@ RestorePlanner.Step allowed =
     CompletableFuture<Boolean> created =
         path.isEmpty() ? completedFuture(false) : directoriesByPath.get(path);
     if (created == null) {
-targetListener.accept(path);
+      targetListener.accept(path);
       created =
           ensureDirectory(PathKeys.getParent(path), null)
               .thenCompose(_ -> destination.createDirectory(path, version, getLane()));

@@ -54,10 +54,10 @@ final class WorkingCopyDestination implements Destination {
   }
 
   CompletableFuture<Boolean> removePath(String path) {
-return retryWhileBusy(() -> restorations.removePath(path, Lane.BULK));
-}
+    return retryWhileBusy(() -> restorations.removePath(path, Lane.BULK));
+  }
 
-@Override
+  @Override
   public CompletableFuture<Void> syncWrites() {
     CompletableFuture<Void> synced = new CompletableFuture<>();
     context.syncIndex(Lane.INTERACTIVE, () -> synced.complete(null));

@@ -1,6 +1,5 @@
 package no.flette.grid.client;
 
-import no.flette.grid.proto.DeviceReport;
 import java.io.Closeable;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -14,6 +13,7 @@ import no.flette.grid.history.LogSearch;
 import no.flette.grid.log.FolderLog;
 import no.flette.grid.pool.Direction;
 import no.flette.grid.pool.ServerPool;
+import no.flette.grid.proto.DeviceReport;
 import no.flette.grid.reader.SegmentLoader;
 import no.flette.grid.transfer.ShareTransfer;
 import no.flette.grid.trust.FolderPermissions;
@@ -32,7 +32,7 @@ public final class GridClient implements Closeable {
   private final MembershipStore membershipStore;
   private final ServerPool pool;
   private final BlockMemory memory;
-private final ReportSender reportSender;
+  private final ReportSender reportSender;
   private final SharedBudget backlogBudget = SegmentLoader.createBacklogBudget();
   private final Map<FolderId, OpenFolder> folders = new LinkedHashMap<>();
 
@@ -48,7 +48,7 @@ private final ReportSender reportSender;
     this.pool = new ServerPool(environment, network, identity.getFingerprint(), membershipStore);
     this.memory = new BlockMemory(environment, Runtime.getRuntime().maxMemory());
     this.reportSender = new ReportSender(pool);
-pool.startLinks();
+    pool.startLinks();
   }
 
   /** Starts or stops all network traffic. */
@@ -71,9 +71,11 @@ pool.startLinks();
   }
 
   /** Gives {@code report} to the reachable servers. Call it periodically. */
-public void sendReport(DeviceReport report) { reportSender.sendReport(report); }
+  public void sendReport(DeviceReport report) {
+    reportSender.sendReport(report);
+  }
 
-/** Returns the folder's log; the same instance on every call. */
+  /** Returns the folder's log; the same instance on every call. */
   public FolderLog openLog(FolderId folderId) {
     return folders.computeIfAbsent(folderId, this::openFolder).log();
   }

@@ -82,9 +82,11 @@ public final class OpenNotices {
     }
   }
 
-  public List<String> getOwnOpenPaths() { return openPaths; }
+  public List<String> getOwnOpenPaths() {
+    return openPaths;
+  }
 
-/** Returns the open paths of the other devices, by device name. */
+  /** Returns the open paths of the other devices, by device name. */
   public Map<String, List<String>> listOpenPaths() {
     receivedByDevice.values().removeIf(this::isExpired);
     Map<String, List<String>> paths = new TreeMap<>();

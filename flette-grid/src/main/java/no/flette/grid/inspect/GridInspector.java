@@ -1,25 +1,25 @@
 package no.flette.grid.inspect;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import no.flette.grid.proto.DeviceContact;
 import java.io.IOException;
-import no.flette.grid.proto.ListDevices;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.BinaryOperator;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.inspect.GridStatus.State;
 import no.flette.grid.inspect.InspectionLinks.Answer;
+import no.flette.grid.proto.DeviceContact;
 import no.flette.grid.proto.GetStatus;
+import no.flette.grid.proto.ListDevices;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.ServerStatus;
 import no.flette.grid.trust.DeviceInfo;
@@ -73,13 +73,18 @@ public final class GridInspector {
   }
 
   /** Returns, by device name, the latest contact that any server reports. Fails if none answers. */
-public CompletableFuture<Map<String, DeviceContact>> readContacts() {
-Request.Builder request = Request.newBuilder().setListDevices(ListDevices.getDefaultInstance());
-return runInspection(STATUS_ATTEMPT_COUNT, links -> links.sendToEach(links.listNumbers(), _ -> request))
-.thenCompose(answers -> answers.stream().allMatch(Answer::isFailure) ? CompletableFuture.failedFuture(new IOException("none of the %d servers answered".formatted(answers.size()))) : CompletableFuture.completedFuture(mergeContacts(answers)));
-}
+  public CompletableFuture<Map<String, DeviceContact>> readContacts() {
+    Request.Builder request = Request.newBuilder().setListDevices(ListDevices.getDefaultInstance());
+    return runInspection(
+            STATUS_ATTEMPT_COUNT, links -> links.sendToEach(links.listNumbers(), _ -> request))
+        .thenCompose(answers ->
+            answers.stream().allMatch(Answer::isFailure)
+                ? CompletableFuture.failedFuture(
+                    new IOException("none of the %d servers answered".formatted(answers.size())))
+                : CompletableFuture.completedFuture(mergeContacts(answers)));
+  }
 
-/**
+  /**
    * Reads every share of every retained version: of all folders for a server, of its own for a
    * device.
    */
@@ -95,8 +100,13 @@ return runInspection(STATUS_ATTEMPT_COUNT, links -> links.sendToEach(links.listN
         links -> {
           Membership current = membership.getMembership();
           Optional<DeviceInfo> device = current.findDevice(identity.getFingerprint());
-          List<FolderId> storedIds = current.listFolders().stream().map(FolderInfo::id).filter(id -> !current.isPurged(id)).toList();
-List<FolderId> folderIds = storedIds.stream()
+          List<FolderId> storedIds =
+              current.listFolders().stream()
+                  .map(FolderInfo::id)
+                  .filter(id -> !current.isPurged(id))
+                  .toList();
+          List<FolderId> folderIds =
+              storedIds.stream()
                   .filter(id -> device.isEmpty() || current.canRead(device.get().name(), id))
                   .toList();
           int skippedCount = storedIds.size() - folderIds.size();
@@ -122,12 +132,17 @@ List<FolderId> folderIds = storedIds.stream()
   }
 
   private static Map<String, DeviceContact> mergeContacts(List<Answer> answers) {
-Comparator<DeviceContact> order = Comparator.comparing(DeviceContact::getIsConnected).thenComparingLong(DeviceContact::getTimeMillis);
-return answers.stream().flatMap(answer -> answer.response().getDevices().getEntriesList().stream())
-.collect(Collectors.toMap(DeviceContact::getDevice, contact -> contact, BinaryOperator.maxBy(order)));
-}
+    Comparator<DeviceContact> order =
+        Comparator.comparing(DeviceContact::getIsConnected)
+            .thenComparingLong(DeviceContact::getTimeMillis);
+    return answers.stream()
+        .flatMap(answer -> answer.response().getDevices().getEntriesList().stream())
+        .collect(
+            Collectors.toMap(
+                DeviceContact::getDevice, contact -> contact, BinaryOperator.maxBy(order)));
+  }
 
-private static GridStatus createStatus(List<ServerInfo> servers, List<Answer> answers) {
+  private static GridStatus createStatus(List<ServerInfo> servers, List<Answer> answers) {
     List<GridStatus.Server> result = new ArrayList<>();
     for (int index = 0; index < servers.size(); index++) {
       result.add(describeServer(servers.get(index), answers.get(index)));

@@ -1,6 +1,5 @@
 package no.flette.grid.trust;
 
-import no.flette.grid.proto.RetirementFact;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import no.flette.grid.proto.FolderFact;
 import no.flette.grid.proto.GrantFact;
 import no.flette.grid.proto.GrantFact.Access;
 import no.flette.grid.proto.KeyFact;
+import no.flette.grid.proto.RetirementFact;
 import no.flette.grid.proto.ServerFact;
 import no.flette.platform.net.Address;
 import no.flette.platform.net.Fingerprint;
@@ -28,7 +28,7 @@ final class FactIndex {
   /** The facts about one folder, which may arrive before the folder's own fact. */
   static final class FolderFacts {
     @Nullable FolderFact folder;
-RetirementFact retirement = RetirementFact.getDefaultInstance();
+    RetirementFact retirement = RetirementFact.getDefaultInstance();
     final Map<String, GrantFact> grants = new TreeMap<>();
     final Map<String, KeyFact> newestKeys = new HashMap<>();
     final Set<String> pastWriters = new HashSet<>();
@@ -65,7 +65,7 @@ RetirementFact retirement = RetirementFact.getDefaultInstance();
       case REVOKED_DEVICE -> revokedDevices.add(fact.getRevokedDevice());
       case FOLDER -> ensureFolder(fact.getFolder().getFolderId()).folder = fact.getFolder();
       case GRANT -> applyGrant(fact.getGrant());
-case RETIREMENT -> applyRetirement(fact.getRetirement());
+      case RETIREMENT -> applyRetirement(fact.getRetirement());
       case EPOCH ->
           ensureFolder(fact.getEpoch().getFolderId())
               .wrappedPreviousKeys
@@ -124,11 +124,13 @@ case RETIREMENT -> applyRetirement(fact.getRetirement());
   }
 
   private void applyRetirement(RetirementFact retirement) {
-FolderFacts facts = ensureFolder(retirement.getFolderId());
-if (!facts.retirement.getIsPurged()) { facts.retirement = retirement; }
-}
+    FolderFacts facts = ensureFolder(retirement.getFolderId());
+    if (!facts.retirement.getIsPurged()) {
+      facts.retirement = retirement;
+    }
+  }
 
-private void applyGrant(GrantFact grant) {
+  private void applyGrant(GrantFact grant) {
     FolderFacts facts = ensureFolder(grant.getFolderId());
     facts.grants.merge(
         grant.getDevice(),

@@ -1,6 +1,5 @@
 package no.flette.grid.trust;
 
-import no.flette.grid.proto.RetirementFact;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,6 +26,7 @@ import no.flette.grid.proto.FolderFact;
 import no.flette.grid.proto.GrantFact.Access;
 import no.flette.grid.proto.KeyFact;
 import no.flette.grid.proto.MembershipProto;
+import no.flette.grid.proto.RetirementFact;
 import no.flette.grid.proto.Signed;
 import no.flette.grid.trust.FactIndex.FolderFacts;
 import no.flette.grid.trust.Secrets.Purpose;
@@ -274,15 +274,21 @@ public final class Membership {
   }
 
   /** Returns when {@code folder} was retired, or 0 if it is in use. */
-public long getRetirementMillis(FolderId folder) { return getRetirement(folder).getTimeMillis(); }
+  public long getRetirementMillis(FolderId folder) {
+    return getRetirement(folder).getTimeMillis();
+  }
 
-/** Returns whether the grants of {@code folder} are suspended. */
-public boolean isRetired(FolderId folder) { return getRetirementMillis(folder) != 0; }
+  /** Returns whether the grants of {@code folder} are suspended. */
+  public boolean isRetired(FolderId folder) {
+    return getRetirementMillis(folder) != 0;
+  }
 
-/** Returns whether {@code folder} is retired permanently, so that servers delete its data. */
-public boolean isPurged(FolderId folder) { return getRetirement(folder).getIsPurged(); }
+  /** Returns whether {@code folder} is retired permanently, so that servers delete its data. */
+  public boolean isPurged(FolderId folder) {
+    return getRetirement(folder).getIsPurged();
+  }
 
-public boolean canRead(String device, FolderId folder) {
+  public boolean canRead(String device, FolderId folder) {
     return !isRetired(folder) && index.getAccess(device, folder.value()) != Access.NONE;
   }
 
@@ -323,11 +329,11 @@ public boolean canRead(String device, FolderId folder) {
   }
 
   private RetirementFact getRetirement(FolderId folder) {
-FolderFacts facts = index.folders.get(folder.value());
-return facts == null ? RetirementFact.getDefaultInstance() : facts.retirement;
-}
+    FolderFacts facts = index.folders.get(folder.value());
+    return facts == null ? RetirementFact.getDefaultInstance() : facts.retirement;
+  }
 
-private static Hash computeDigest(Signed statement) {
+  private static Hash computeDigest(Signed statement) {
     return DigestDomain.STATEMENT.computeDigest(statement.getPayload());
   }
 

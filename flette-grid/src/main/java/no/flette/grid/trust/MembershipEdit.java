@@ -1,6 +1,5 @@
 package no.flette.grid.trust;
 
-import no.flette.grid.proto.RetirementFact;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import no.flette.grid.proto.FolderFact;
 import no.flette.grid.proto.GrantFact;
 import no.flette.grid.proto.GrantFact.Access;
 import no.flette.grid.proto.KeyFact;
+import no.flette.grid.proto.RetirementFact;
 import no.flette.grid.proto.ServerFact;
 import no.flette.grid.proto.Signed;
 import no.flette.grid.proto.Statement;
@@ -197,26 +197,27 @@ public final class MembershipEdit {
   }
 
   /** Suspends all grants of a folder. Nothing is deleted. */
-public void retireFolder(FolderId folder, long wallMillis) throws IOException {
-addRetirement(folder, RetirementFact.newBuilder().setTimeMillis(wallMillis));
-}
+  public void retireFolder(FolderId folder, long wallMillis) throws IOException {
+    addRetirement(folder, RetirementFact.newBuilder().setTimeMillis(wallMillis));
+  }
 
-public void cancelRetirement(FolderId folder) throws IOException {
-addRetirement(folder, RetirementFact.newBuilder());
-}
+  public void cancelRetirement(FolderId folder) throws IOException {
+    addRetirement(folder, RetirementFact.newBuilder());
+  }
 
-/**
- * Makes the servers delete a retired folder. This is a statement of its own and not a deadline, because a server that missed a cancellation would act on a deadline.
- */
-public void purgeFolder(FolderId folder) throws IOException {
-RetirementFact retirement = index.ensureFolder(folder.value()).retirement;
-if (retirement.getTimeMillis() == 0) {
-throw new IOException("the folder is in use; run 'flette admin retire-folder' first");
-}
-addRetirement(folder, retirement.toBuilder().setIsPurged(true));
-}
+  /**
+   * Makes the servers delete a retired folder. This is a statement of its own and not a deadline,
+   * because a server that missed a cancellation would act on a deadline.
+   */
+  public void purgeFolder(FolderId folder) throws IOException {
+    RetirementFact retirement = index.ensureFolder(folder.value()).retirement;
+    if (retirement.getTimeMillis() == 0) {
+      throw new IOException("the folder is in use; run 'flette admin retire-folder' first");
+    }
+    addRetirement(folder, retirement.toBuilder().setIsPurged(true));
+  }
 
-/** Sets a device's access to a folder and gives it the keys of all epochs so far. */
+  /** Sets a device's access to a folder and gives it the keys of all epochs so far. */
   public void grantAccess(String name, FolderId folder, boolean canWrite) throws IOException {
     DeviceInfo device = getDevice(name);
     long folderId = getFolderFact(folder).getFolderId();
@@ -286,15 +287,16 @@ addRetirement(folder, retirement.toBuilder().setIsPurged(true));
     addFact(Fact.newBuilder().setFolder(folder.setRetentionMillis(retention.toMillis())));
   }
 
-  private void addRetirement(FolderId folder, RetirementFact.Builder retirement) throws IOException {
-long folderId = getFolderFact(folder).getFolderId();
-if (index.ensureFolder(folderId).retirement.getIsPurged()) {
-throw new IOException("the folder is purged, which cannot be undone");
-}
-addFact(Fact.newBuilder().setRetirement(retirement.setFolderId(folderId)));
-}
+  private void addRetirement(FolderId folder, RetirementFact.Builder retirement)
+      throws IOException {
+    long folderId = getFolderFact(folder).getFolderId();
+    if (index.ensureFolder(folderId).retirement.getIsPurged()) {
+      throw new IOException("the folder is purged, which cannot be undone");
+    }
+    addFact(Fact.newBuilder().setRetirement(retirement.setFolderId(folderId)));
+  }
 
-private void addGrant(String device, long folderId, Access access) {
+  private void addGrant(String device, long folderId, Access access) {
     GrantFact previous = index.ensureFolder(folderId).grants.get(device);
     int generation =
         (previous == null ? 0 : previous.getGeneration()) + (access == Access.NONE ? 1 : 0);

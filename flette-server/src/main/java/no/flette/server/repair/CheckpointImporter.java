@@ -75,8 +75,10 @@ final class CheckpointImporter {
     } catch (FormatException failure) {
       return CompletableFuture.failedFuture(failure);
     }
-    if (peers.getMembership().isPurged(checkpoint.folder())) { return CompletableFuture.completedFuture(null); }
-CompletableFuture<Void> running = transfers.get(checkpoint.id());
+    if (peers.getMembership().isPurged(checkpoint.folder())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> running = transfers.get(checkpoint.id());
     if (running != null) {
       return running.thenCompose(_ -> importCheckpoint(peer, status));
     }

@@ -56,7 +56,8 @@ final class CommitImporter {
     for (LogPage.Entry entry : page.getEntriesList()) {
       CommitKey key = CommitKey.of(entry.getKey());
       if (checkpoints.getBaseVector(key.folderId()).containsDot(key.getLastDot())
-          || peers.getMembership().isPurged(key.folderId()) || commits.isStoredAsHolder(key, entry.getHolders())) {
+          || peers.getMembership().isPurged(key.folderId())
+          || commits.isStoredAsHolder(key, entry.getHolders())) {
         continue;
       }
       StoredCommit stored = commits.findCommit(key);

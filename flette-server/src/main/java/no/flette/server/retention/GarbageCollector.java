@@ -1,6 +1,5 @@
 package no.flette.server.retention;
 
-import no.flette.server.feed.CommitLog;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import no.flette.grid.FolderId;
@@ -9,6 +8,7 @@ import no.flette.platform.Clock;
 import no.flette.platform.Scheduler;
 import no.flette.server.config.ServerConfig;
 import no.flette.server.feed.CheckpointLog;
+import no.flette.server.feed.CommitLog;
 import no.flette.server.repair.CheckpointPolls;
 import no.flette.server.repair.Peers;
 import no.flette.server.repair.RateLimiter;
@@ -25,7 +25,7 @@ public final class GarbageCollector {
   private final Peers peers;
   private final ShareStore store;
   private final CommitLog commitLog;
-private final CheckpointLog checkpointLog;
+  private final CheckpointLog checkpointLog;
   private final RepairServices repairServices;
   private final BackgroundJob compaction;
   private final Map<FolderId, FolderJobs> folders = new LinkedHashMap<>();
@@ -35,14 +35,15 @@ private final CheckpointLog checkpointLog;
       Clock clock,
       Peers peers,
       ShareStore store,
-      CommitLog commitLog, CheckpointLog checkpointLog,
+      CommitLog commitLog,
+      CheckpointLog checkpointLog,
       RepairServices repairServices,
       ServerConfig config) {
     this.scheduler = scheduler;
     this.clock = clock;
     this.peers = peers;
     this.store = store;
-this.commitLog = commitLog;
+    this.commitLog = commitLog;
     this.checkpointLog = checkpointLog;
     this.repairServices = repairServices;
     VolumeCompactor compactor = store.getCompactor();
@@ -55,8 +56,8 @@ this.commitLog = commitLog;
   /** Must precede {@link RepairServices#startServices}, whose first event wakes every job. */
   public void startCollection() {
     store.getReferences().setListener(folderId -> getJobs(folderId).wakeCollection());
-// A write that was in progress during a purge can complete after it.
-commitLog.addListener(commit -> getJobs(commit.folder()).wakePurge());
+    // A write that was in progress during a purge can complete after it.
+    commitLog.addListener(commit -> getJobs(commit.folder()).wakePurge());
     checkpointLog.addListener(folderId -> getJobs(folderId).wakeCheckpointJobs());
     repairServices.addPeerListener(this::wakeAllJobs);
   }
@@ -82,49 +83,60 @@ commitLog.addListener(commit -> getJobs(commit.folder()).wakePurge());
 
   private final class FolderJobs {
     private final FolderId folderId;
-private final RangeCollector rangeCollector;
+    private final RangeCollector rangeCollector;
     private final BackgroundJob collection;
     private final BackgroundJob preparedCollection;
     private final BackgroundJob writerCheck;
     private final BackgroundJob selection;
     private final BackgroundJob application;
-private final BackgroundJob purge;
+    private final BackgroundJob purge;
 
     FolderJobs(FolderId folderId) {
       this.folderId = folderId;
-Index index = store.getIndex();
+      Index index = store.getIndex();
       rangeCollector =
           new RangeCollector(clock, folderId, peers, store, repairServices.getRecovery());
       collection = new BackgroundJob(scheduler, index, rangeCollector);
-      preparedCollection =
-          createRetentionJob(new PreparedCollector(clock, folderId, peers, store));
+      preparedCollection = createRetentionJob(new PreparedCollector(clock, folderId, peers, store));
       CheckpointPolls polls = new CheckpointPolls(scheduler, clock, peers, checkpointLog);
       CheckpointIndex checkpoints = store.getCheckpoints();
-      writerCheck =
-          createRetentionJob(new FormerWriterCheck(folderId, checkpoints, polls));
-      selection =
-          createRetentionJob(new CheckpointSelector(folderId, checkpoints, polls));
+      writerCheck = createRetentionJob(new FormerWriterCheck(folderId, checkpoints, polls));
+      selection = createRetentionJob(new CheckpointSelector(folderId, checkpoints, polls));
       application =
           createRetentionJob(new BaseApplier(folderId, store, polls, this::handlePinChange));
-purge = new BackgroundJob(scheduler, index, new FolderPurge(folderId, store, this::handlePinChange));
+      purge =
+          new BackgroundJob(
+              scheduler, index, new FolderPurge(folderId, store, this::handlePinChange));
     }
 
     void wakeCheckpointJobs() {
       writerCheck.requestRun();
       selection.requestRun();
       application.requestRun();
-wakePurge();
-}
+      wakePurge();
+    }
 
-void wakeCollection() { collection.requestRun(); wakePurge(); }
+    void wakeCollection() {
+      collection.requestRun();
+      wakePurge();
+    }
 
-void wakePurge() { if (isPurged()) { purge.requestRun(); } }
+    void wakePurge() {
+      if (isPurged()) {
+        purge.requestRun();
+      }
+    }
 
-private BackgroundJob createRetentionJob(BackgroundJob.Step step) {
-return new BackgroundJob(scheduler, store.getIndex(), () -> isPurged() ? BackgroundJob.continueAfter(BackgroundJob.IDLE) : step.runStep());
-}
+    private BackgroundJob createRetentionJob(BackgroundJob.Step step) {
+      return new BackgroundJob(
+          scheduler,
+          store.getIndex(),
+          () -> isPurged() ? BackgroundJob.continueAfter(BackgroundJob.IDLE) : step.runStep());
+    }
 
-private boolean isPurged() { return peers.getMembership().isPurged(folderId); }
+    private boolean isPurged() {
+      return peers.getMembership().isPurged(folderId);
+    }
 
     private void handlePinChange() {
       repairServices.handlePinChange();

@@ -23,7 +23,8 @@ public record ServerContext(
     CheckpointLog checkpointLog,
     RepairServices repairServices,
     GarbageCollector collector,
-    NoticeRelay notices, ContactService contacts) {
+    NoticeRelay notices,
+    ContactService contacts) {
   /**
    * Looks at the disk first, so that a volume which has just vanished shows as a pending repair.
    */

@@ -36,7 +36,8 @@ import no.flette.server.store.DiskFullException;
 public final class Session implements RpcChannel.Handler {
   private static final List<Request.BodyCase> INSPECTION_REQUESTS =
       List.of(
-          Request.BodyCase.GET_STATUS, Request.BodyCase.LIST_DEVICES,
+          Request.BodyCase.GET_STATUS,
+          Request.BodyCase.LIST_DEVICES,
           Request.BodyCase.LIST_SEGMENTS,
           Request.BodyCase.LIST_CHECKPOINTS,
           Request.BodyCase.GET_CHECKPOINT_HEADER,
@@ -92,9 +93,9 @@ public final class Session implements RpcChannel.Handler {
       context.notices().forwardNotice(channel, device.name(), folderId, notification.getNotice());
     }
     if (notification.hasDeviceReport() && peer instanceof DeviceInfo device) {
-context.contacts().recordReport(device.name(), channel, notification.getDeviceReport());
-}
-Subscription subscription = subscriptions.get(folderId);
+      context.contacts().recordReport(device.name(), channel, notification.getDeviceReport());
+    }
+    Subscription subscription = subscriptions.get(folderId);
     if (subscription != null && notification.hasFeedCredit()) {
       FeedCredit credit = notification.getFeedCredit();
       subscription.addCredit(credit.getCredit(), credit.getIsBacklogPaused());
@@ -105,7 +106,9 @@ Subscription subscription = subscriptions.get(folderId);
   public void onClose(IOException cause) {
     context.membership().removeListener(membershipListener);
     context.notices().removeChannel(channel);
-if (peer instanceof DeviceInfo device) { context.contacts().recordDisconnect(device.name(), channel); }
+    if (peer instanceof DeviceInfo device) {
+      context.contacts().recordDisconnect(device.name(), channel);
+    }
     context.repairServices().getRecovery().removeListener(recoveryListener);
     context.repairServices().getNotifier().removeChannel(channel);
     if (hasReceivedCommit) {
@@ -182,7 +185,7 @@ if (peer instanceof DeviceInfo device) { context.contacts().recordDisconnect(dev
           checkpoints.getHeader(folderId, request.getGetCheckpointHeader());
       case LIST_PREPARED -> segments.listPrepared(folderId);
       case LIST_DEVICES -> context.contacts().listContacts(context.membership().getMembership());
-case READ_LOG -> readLog(request.getReadLog());
+      case READ_LOG -> readLog(request.getReadLog());
       case GET_SEGMENTS -> inventory.getSegments(request.getGetSegments());
       case LIST_SEGMENTS -> inventory.listSegments(folderId, request.getListSegments());
 

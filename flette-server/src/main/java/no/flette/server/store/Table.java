@@ -58,8 +58,8 @@ public enum Table {
   SHARE_BYTES('Z'),
   /** Folder, first word of a key fingerprint: that node's recent uploads. */
   UPLOAD_BYTES('u'),
-/** First word of the hash of a device's name: its last contact. */
-DEVICE_CONTACT('d');
+  /** First word of the hash of a device's name: its last contact. */
+  DEVICE_CONTACT('d');
 
   private final byte prefix;
 

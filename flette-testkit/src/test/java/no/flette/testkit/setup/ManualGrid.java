@@ -147,12 +147,16 @@ final class ManualGrid implements Closeable {
   }
 
   void startDaemon(String nodeName, String kind) throws IOException {
+    startDaemon(nodeName, kind, Map.of());
+  }
+
+  void startDaemon(String nodeName, String kind, Map<String, String> environment)
+      throws IOException {
+    ProcessBuilder builder = createProcess(nodeName, kind, "run");
+    builder.environment().putAll(environment);
     daemons.put(
         nodeName,
-        createProcess(nodeName, kind, "run")
-            .redirectErrorStream(true)
-            .redirectOutput(getLogFile(nodeName).toFile())
-            .start());
+        builder.redirectErrorStream(true).redirectOutput(getLogFile(nodeName).toFile()).start());
   }
 
   void killDaemon(String nodeName) {

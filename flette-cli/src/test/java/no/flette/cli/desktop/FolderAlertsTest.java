@@ -1,0 +1,38 @@
+package no.flette.cli.desktop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class FolderAlertsTest {
+  private final FolderAlerts alerts = new FolderAlerts("a");
+
+  @Test
+  void conflictIsReportedOnceAndALaterOneAfterTheInterval() {
+    assertThat(addSample(0, null, "one")).containsExactly("a/one");
+    assertThat(addSample(5, null, "two")).isEmpty();
+    assertThat(addSample(30, null, "two")).containsExactly("a/two");
+    assertThat(addSample(90, null, "two")).isEmpty();
+  }
+
+  @Test
+  void saveProblemIsReportedOnceAndOnlyIfItLasts() {
+    assertThat(addSample(0, "offline")).isEmpty();
+    assertThat(addSample(25, null)).isEmpty();
+    assertThat(addSample(30, "offline")).isEmpty();
+    assertThat(addSample(60, "offline")).containsExactly("a: offline");
+    assertThat(addSample(120, "offline")).isEmpty();
+  }
+
+  private List<String> addSample(int seconds, @Nullable String problem, String... conflictPaths) {
+    FolderAlerts.Sample sample =
+        new FolderAlerts.Sample(
+            conflictPaths.length, List.of(conflictPaths), List.of(), List.of(), List.of(), problem);
+    return alerts.addSample(sample, TimeUnit.SECONDS.toNanos(seconds)).stream()
+        .map(Alert::body)
+        .toList();
+  }
+}
