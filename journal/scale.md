@@ -58,7 +58,7 @@ of 1.9 means little.
 ## 1,000 devices
 
 The simulator runs 1,000 devices and 100 servers with production code. It counts messages exactly and no CPU time, so
-[capacity.md](../docs/capacity.md#1000-devices) combines its counts with the CPU times of the real runs. The servers' 0.13 ms per
+[capacity.md](../docs/performance.md#1000-devices) combines its counts with the CPU times of the real runs. The servers' 0.13 ms per
 further message comes from two points: 107 ms per save at 482 messages, and 70 ms at 194.
 
 The window matters. With 12 s, 130 devices cost 238 messages per save at `243a382`, against 194 before. Barriers and commit lookups
