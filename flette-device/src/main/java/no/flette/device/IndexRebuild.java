@@ -15,6 +15,7 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexCursor;
 import no.flette.device.index.LocalFile;
 import no.flette.device.rebuild.HistorySearch;
+import no.flette.device.rebuild.LogReplay;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.reconcile.Step;
@@ -39,8 +40,8 @@ final class IndexRebuild {
   /** How long a device that reaches too few servers for a barrier delays its installs (P5). */
   private static final Duration PARTIAL_VIEW_DELAY = Duration.ofSeconds(10);
 
-  /** How long missing files may delay the hashing, which this device's new files wait for. */
-  private static final Duration MAX_HASHING_DELAY = Duration.ofSeconds(40);
+  /** How long slow downloads may delay the hashing, which this device's new files wait for. */
+  private static final Duration MAX_HASHING_DELAY = Duration.ofSeconds(30);
 
   private static final Duration UNREADABLE_POLL_INTERVAL = Duration.ofSeconds(2);
   private static final int PAGE_ENTRY_COUNT = 256;
@@ -85,6 +86,7 @@ final class IndexRebuild {
       scheduler.observeFuture(
           loaded.thenCompose(_ -> context.log().awaitBarrier()), _ -> finishReplay());
       scheduler.observeFuture(loaded, _ -> schedulePartialView());
+      pollInstallRate();
     } else {
       rebuilt.complete(null);
     }
@@ -255,6 +257,17 @@ final class IndexRebuild {
     scheduler.observeFuture(
         context.generations().awaitWork(Generations.Kind.INSTALLATION), _ -> resumeHashing());
     scheduler.scheduleTask(MAX_HASHING_DELAY, this::resumeHashing);
+  }
+
+  private void pollInstallRate() {
+    boolean wasPostponed = rebuild.replay().postponesHashing();
+    rebuild.replay().updateInstallRate();
+    if (wasPostponed && !rebuild.replay().postponesHashing()) {
+      engine.endWaits(WaitCondition.LOG_REPLAY);
+    }
+    if (index.getMetadata().isHashing() || rebuild.replay().isInstallingQuickly()) {
+      scheduler.scheduleTask(LogReplay.RATE_PERIOD, this::pollInstallRate);
+    }
   }
 
   private void resumeHashing() {

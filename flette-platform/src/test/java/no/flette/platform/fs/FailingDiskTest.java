@@ -18,6 +18,11 @@ import org.junit.jupiter.api.io.TempDir;
 /** Uses ext4 on a loop device whose backing store is full. Skipped without the right to mount. */
 @EnabledOnOs(OS.LINUX)
 class FailingDiskTest {
+  /**
+   * A loop device reports a partly written request as a success, so no request may span a batch.
+   */
+  private static final int FILE_BYTES = 64 << 10;
+
   @TempDir Path directory;
 
   @Test
@@ -26,14 +31,14 @@ class FailingDiskTest {
       assumeTrue(
           runShell(
               """
-              mkdir store disk && mount -t tmpfs -o size=16m tmpfs store &&
+              mkdir store disk && mount -t tmpfs -o size=32m tmpfs store &&
               truncate -s 64m store/image && mkfs.ext4 -q -b 4096 -O ^has_journal store/image &&
               mount -o loop store/image disk
               """));
       Path disk = directory.toRealPath().resolve("disk");
       List<String> paths = IntStream.range(0, 200).mapToObj(Integer::toString).toList();
       for (String path : paths) {
-        Files.write(disk.resolve(path), new byte[8192]);
+        Files.write(disk.resolve(path), new byte[FILE_BYTES]);
       }
       // The files' zeroed blocks lose their backing, while the metadata stays writable.
       assertThat(
@@ -41,7 +46,7 @@ class FailingDiskTest {
                   "sync -f disk && fallocate -d store/image && (cat /dev/zero >store/fill; true)"))
           .isTrue();
       for (String path : paths) {
-        Files.writeString(disk.resolve(path), "x".repeat(8192), StandardOpenOption.WRITE);
+        Files.writeString(disk.resolve(path), "x".repeat(FILE_BYTES), StandardOpenOption.WRITE);
       }
       LinuxRoot root = new LinuxRoot(disk.toString());
       assertThatIOException()
