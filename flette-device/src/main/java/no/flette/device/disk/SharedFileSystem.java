@@ -1,6 +1,7 @@
 package no.flette.device.disk;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -186,8 +187,8 @@ public final class SharedFileSystem implements FileSystem {
   }
 
   @Override
-  public Set<String> listMappedFiles() throws IOException {
-    return delegate.listMappedFiles();
+  public Set<String> listMappedFiles(Duration maxAge) throws IOException {
+    return delegate.listMappedFiles(maxAge);
   }
 
   private static boolean isUserPath(String path) {

@@ -108,7 +108,7 @@ public final class ChangeMonitor implements Closeable {
             }),
         _ -> {},
         _ -> scanInstead.run());
-    return Futures.awaitAll(List.of(flushed, pollFiles()));
+    return Futures.awaitAll(List.of(flushed, pollFiles(Duration.ZERO)));
   }
 
   @Override
@@ -197,14 +197,14 @@ public final class ChangeMonitor implements Closeable {
     }
   }
 
-  private CompletableFuture<Void> pollFiles() {
-    return Futures.awaitAll(List.of(hardLinks.pollFiles(), mappings.pollFiles()));
+  private CompletableFuture<Void> pollFiles(Duration maxListingAge) {
+    return Futures.awaitAll(List.of(hardLinks.pollFiles(), mappings.pollFiles(maxListingAge)));
   }
 
   private void schedulePoll() {
     Scheduler scheduler = context.getScheduler();
     scheduler.scheduleTask(
-        POLL_INTERVAL, () -> scheduler.observeFuture(pollFiles(), _ -> schedulePoll()));
+        POLL_INTERVAL, () -> scheduler.observeFuture(pollFiles(POLL_INTERVAL.dividedBy(2)), _ -> schedulePoll()));
   }
 
   private void scheduleFullScan() {

@@ -1,6 +1,7 @@
 package no.flette.device.scan;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -40,11 +41,11 @@ final class MappingPoller {
   }
 
   /** Completes when a scan is requested for each mapped file that differs from the index. */
-  CompletableFuture<Void> pollFiles() {
+  CompletableFuture<Void> pollFiles(Duration maxListingAge) {
     return FolderContext.recoverFromFailure(
         context
             .getScheduler()
-            .offloadWork(Lane.INTERACTIVE, context.getFileSystem()::listMappedFiles)
+            .offloadWork(Lane.INTERACTIVE, () -> context.getFileSystem().listMappedFiles(maxListingAge))
             .thenCompose(this::verifyFiles),
         error ->
             LoggerFactory.getLogger(MappingPoller.class)

@@ -1,6 +1,7 @@
 package no.flette.platform.fs;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -145,9 +146,10 @@ public interface FileSystem {
   }
 
   /**
-   * Returns the files with a shared, writable memory mapping, as far as the system reports them.
+   * Returns the files with a shared, writable memory mapping, as far as the system reports them. The
+   * result may be {@code maxAge} old, which lets all trees share one listing of the processes.
    */
-  default Set<String> listMappedFiles() throws IOException {
+  default Set<String> listMappedFiles(Duration maxAge) throws IOException {
     return Set.of();
   }
 }

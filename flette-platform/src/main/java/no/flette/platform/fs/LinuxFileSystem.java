@@ -3,6 +3,7 @@ package no.flette.platform.fs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.util.ArrayList;
@@ -248,8 +249,8 @@ final class LinuxFileSystem implements FileSystem {
   }
 
   @Override
-  public Set<String> listMappedFiles() throws IOException {
-    return LinuxMappings.listFilesBelow(root.resolvePath(""));
+  public Set<String> listMappedFiles(Duration maxAge) throws IOException {
+    return LinuxMappings.listFilesBelow(root.resolvePath(""), maxAge);
   }
 
   private int runOwnRead(String path, Read read) throws IOException {

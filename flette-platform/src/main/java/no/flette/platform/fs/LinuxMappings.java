@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,30 +21,57 @@ final class LinuxMappings {
   /** The first write through a mapping is a page fault, so equal counters mean no new paths. */
   private record Mappings(List<String> counters, List<String> paths) {}
 
-  /** All trees share this cache. Each listing replaces it. */
-  private static volatile Map<Path, Mappings> mappingsByProcess = Map.of();
+  // All trees share the latest listing.
+  private static Map<Path, Mappings> mappingsByProcess = Map.of();
+  private static long listingStartNanos;
 
   private LinuxMappings() {}
 
   /** Returns the mapped files below the canonical path {@code rootPath}, relative to it. */
-  static Set<String> listFilesBelow(String rootPath) throws IOException {
+  static Set<String> listFilesBelow(String rootPath, Duration maxAge) throws IOException {
+    String prefix = rootPath + "/";
+    return getListing(System.nanoTime() - maxAge.toNanos()).values().stream()
+        .flatMap(mappings -> mappings.paths().stream())
+        .filter(path -> path.startsWith(prefix))
+        .map(path -> path.substring(prefix.length()))
+        .collect(Collectors.toSet());
+  }
+
+  private static synchronized Map<Path, Mappings> getListing(long minStartNanos) throws IOException {
+    if (mappingsByProcess.isEmpty() || listingStartNanos - minStartNanos < 0) {
+      long startNanos = System.nanoTime();
+      mappingsByProcess = readProcesses();
+      listingStartNanos = startNanos;
+    }
+    return mappingsByProcess;
+  }
+
+  private static Map<Path, Mappings> readProcesses() throws IOException {
+    Set<String> kernelThreadIds = readKernelThreadIds();
     Map<Path, Mappings> current = new HashMap<>();
     try (DirectoryStream<Path> processes = Files.newDirectoryStream(Path.of("/proc"), "[0-9]*")) {
       for (Path process : processes) {
         try {
-          current.put(process, readMappings(process));
+          if (!kernelThreadIds.contains(process.getFileName().toString())) {
+            current.put(process, readMappings(process));
+          }
         } catch (IOException _) {
           // The process has ended, or belongs to another user.
         }
       }
     }
-    mappingsByProcess = current;
-    String prefix = rootPath + "/";
-    return current.values().stream()
-        .flatMap(mappings -> mappings.paths().stream())
-        .filter(path -> path.startsWith(prefix))
-        .map(path -> path.substring(prefix.length()))
-        .collect(Collectors.toSet());
+    return current;
+  }
+
+  /** Most entries of /proc are kernel threads, which have no mappings. */
+  private static Set<String> readKernelThreadIds() {
+    try {
+      return readText(Path.of("/proc/2/comm")).equals("kthreadd\n")
+          ? Set.copyOf(List.of(readText(Path.of("/proc/2/task/2/children")).split(" ", -1)))
+          : Set.of();
+    } catch (IOException _) {
+      return Set.of(); // A container has none, and the kernel may lack CONFIG_PROC_CHILDREN.
+    }
   }
 
   private static Mappings readMappings(Path process) throws IOException {
