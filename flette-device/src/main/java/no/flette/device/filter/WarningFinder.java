@@ -1,7 +1,6 @@
 package no.flette.device.filter;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -22,14 +21,14 @@ public record WarningFinder(FileSystem fileSystem, PathFilter filter) {
 
   private static final Pattern ABSOLUTE_PATH = Pattern.compile("[/\\\\]|[A-Za-z]:");
 
-  /** Returns the warnings about the children of {@code directory}. */
-  public List<PathWarning> listWarnings(String directory, List<DirectoryEntry> entries) {
-    List<PathWarning> warnings = new ArrayList<>();
-    for (DirectoryEntry entry : entries) {
-      findWarning(PathKeys.joinPath(directory, entry.name()), entry.stat(), entries)
-          .ifPresent(warnings::add);
-    }
-    return warnings;
+  /**
+   * Returns true only for a file that no default rule and no warning concerns in any directory. A
+   * scan need not build the path of such a file.
+   */
+  public static boolean isOrdinaryFile(String name, FileStat stat) {
+    return stat.type() == FileStat.Type.FILE
+        && !name.startsWith(".")
+        && IgnoreRules.classifyName(name, false) == IgnoreRules.Tier.SYNCED;
   }
 
   /**

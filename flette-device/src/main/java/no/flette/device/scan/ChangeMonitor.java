@@ -204,7 +204,8 @@ public final class ChangeMonitor implements Closeable {
   private void schedulePoll() {
     Scheduler scheduler = context.getScheduler();
     scheduler.scheduleTask(
-        POLL_INTERVAL, () -> scheduler.observeFuture(pollFiles(POLL_INTERVAL.dividedBy(2)), _ -> schedulePoll()));
+        POLL_INTERVAL,
+        () -> scheduler.observeFuture(pollFiles(POLL_INTERVAL.dividedBy(2)), _ -> schedulePoll()));
   }
 
   private void scheduleFullScan() {

@@ -45,7 +45,8 @@ final class MappingPoller {
     return FolderContext.recoverFromFailure(
         context
             .getScheduler()
-            .offloadWork(Lane.INTERACTIVE, () -> context.getFileSystem().listMappedFiles(maxListingAge))
+            .offloadWork(
+                Lane.INTERACTIVE, () -> context.getFileSystem().listMappedFiles(maxListingAge))
             .thenCompose(this::verifyFiles),
         error ->
             LoggerFactory.getLogger(MappingPoller.class)

@@ -48,14 +48,21 @@ sealed interface Observation {
         PathFilter filter,
         String directory,
         List<DirectoryEntry> entries,
-        List<PathWarning> warnings,
+        WarningFinder finder,
         @Nullable String watchProblem) {
+      List<PathWarning> warnings = new ArrayList<>();
       long digest = 0;
       List<DirectoryEntry> subdirectories = new ArrayList<>();
       boolean hasSideFiles = false;
       for (DirectoryEntry entry : entries) {
         FileStat stat = Objects.requireNonNullElse(entry.stat(), UNREADABLE_STAT);
+        if (WarningFinder.isOrdinaryFile(entry.name(), stat)) {
+          hasSideFiles |= SideFileState.isRevitLog(entry.name());
+          digest += DirectoryDigests.hashChild(entry.name(), stat);
+          continue;
+        }
         String path = PathKeys.joinPath(directory, entry.name());
+        finder.findWarning(path, entry.stat(), entries).ifPresent(warnings::add);
         hasSideFiles |= SideFileState.isSideFile(filter, path);
         if (!filter.isIgnoredByDefault(path, stat.type() == FileStat.Type.DIRECTORY)) {
           digest += DirectoryDigests.hashChild(entry.name(), stat);
@@ -95,8 +102,7 @@ sealed interface Observation {
         watchProblem = Errors.describeError(e);
       }
       List<DirectoryEntry> entries = fileSystem.listDirectory(diskPath);
-      return Listing.summarizeEntries(
-          filter, diskPath, entries, finder.listWarnings(diskPath, entries), watchProblem);
+      return Listing.summarizeEntries(filter, diskPath, entries, finder, watchProblem);
     } catch (IOException e) {
       return new Unreadable(Errors.describeError(e));
     }

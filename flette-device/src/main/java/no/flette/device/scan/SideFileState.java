@@ -84,7 +84,7 @@ public final class SideFileState {
     }
   }
 
-  private static boolean isRevitLog(String name) {
+  static boolean isRevitLog(String name) {
     return name.toLowerCase(Locale.ROOT).endsWith(".slog");
   }
 }

@@ -146,8 +146,8 @@ public interface FileSystem {
   }
 
   /**
-   * Returns the files with a shared, writable memory mapping, as far as the system reports them. The
-   * result may be {@code maxAge} old, which lets all trees share one listing of the processes.
+   * Returns the files with a shared, writable memory mapping, as far as the system reports them.
+   * The result may be {@code maxAge} old, which lets all trees share one listing of the processes.
    */
   default Set<String> listMappedFiles(Duration maxAge) throws IOException {
     return Set.of();

@@ -37,7 +37,8 @@ final class LinuxMappings {
         .collect(Collectors.toSet());
   }
 
-  private static synchronized Map<Path, Mappings> getListing(long minStartNanos) throws IOException {
+  private static synchronized Map<Path, Mappings> getListing(long minStartNanos)
+      throws IOException {
     if (mappingsByProcess.isEmpty() || listingStartNanos - minStartNanos < 0) {
       long startNanos = System.nanoTime();
       mappingsByProcess = readProcesses();
