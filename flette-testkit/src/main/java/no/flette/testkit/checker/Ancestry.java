@@ -115,7 +115,7 @@ final class Ancestry {
       }
     }
     for (Version source : versionsByContentId.getOrDefault(key.contentId(), List.of())) {
-      if (paths.canFollow(source.key.file(), key.file())) {
+      if (paths.canFollow(source.key.file(), shown.file())) {
         Version moved = addVersion(key, source.writers.getFirst());
         moved.hasFollowedRename = true;
         return Optional.of(moved);

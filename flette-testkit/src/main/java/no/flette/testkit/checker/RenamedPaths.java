@@ -46,8 +46,12 @@ final class RenamedPaths {
   boolean canFollow(String source, String file) {
     String[] sourceNames = splitPath(source);
     String[] names = splitPath(file);
-    return findOrigin(source).equals(findOrigin(file))
-        && IntStream.range(0, names.length)
+    if (!findOrigin(source).equals(findOrigin(file))) {
+      return false;
+    }
+    // A device that defers a rename shows newer versions as copies beside the old name.
+    return FileNames.isCopy(file)
+        || IntStream.range(0, names.length)
             .allMatch(index ->
                 names[index].equals(sourceNames[index])
                     || oldNamesByNewName.containsKey(names[index]));

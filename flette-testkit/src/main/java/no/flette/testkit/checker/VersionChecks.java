@@ -55,7 +55,7 @@ final class VersionChecks {
     for (DeviceView view : views.values()) {
       BitSet showingScans = new BitSet();
       for (Version alias : ancestry.listAliases(version)) {
-        if (ancestry.paths.canFollow(version.key.file(), alias.key.file())) {
+        if (!writer.getKind().isRename() || !writer.displaced().contains(alias.key)) {
           showingScans.or(view.findShowingScans(alias));
         }
       }
