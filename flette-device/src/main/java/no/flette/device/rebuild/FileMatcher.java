@@ -23,9 +23,11 @@ public final class FileMatcher {
   private static final int COPY_NAME_COUNT = 4;
 
   private final FolderIndex index;
+  private final LogReplay replay;
   private ShownVersionTable shownVersions = ShownVersionTable.EMPTY;
 
-  public FileMatcher(FolderIndex index) {
+  public FileMatcher(FolderIndex index, LogReplay replay) {
+    this.replay = replay;
     this.index = index;
   }
 
@@ -90,11 +92,15 @@ public final class FileMatcher {
     }
   }
 
-  /** A dot that is known and not live is dead, so the grid need not retain its version. */
+  /**
+   * A dot that is known and not live is dead, so the grid need not retain its version. During the
+   * replay, a move that is still missing can hide a live dot.
+   */
   private Step.@Nullable Match matchReplacedVersion(Entry entry, LocalFile file) {
     Dot dot = shownVersions.findDot(entry.path(), file.snapshot());
     return dot != null
-            && (index.getKnowledge().containsDot(dot) || entry.state().pending().containsDot(dot))
+            && !replay.isRunning()
+            && index.getKnowledge().containsDot(dot)
             && entry.getLive().stream().noneMatch(version -> version.dot().equals(dot))
         ? new Step.Match(
             new LocalFile(null, DotSet.of(dot), null, file.snapshot(), file.diskName(), false),

@@ -6,7 +6,7 @@ import no.flette.platform.Clock;
 /** The state of the rebuild of one folder's index, which is also how existing files join. */
 public record Rebuild(RebuildScope scope, LogReplay replay, FileMatcher matcher) {
   public static Rebuild loadState(FolderIndex index, Clock clock) {
-    return new Rebuild(
-        new RebuildScope(index), new LogReplay(index, clock), new FileMatcher(index));
+    LogReplay replay = new LogReplay(index, clock);
+    return new Rebuild(new RebuildScope(index), replay, new FileMatcher(index, replay));
   }
 }
