@@ -17,7 +17,7 @@ import no.flette.platform.Futures;
 
 /** Keeps a folder's {@link DeleteTable} complete, and within the retention period. */
 public final class DeleteLog {
-  private static final Duration PRUNE_INTERVAL = Duration.ofHours(1);
+  private static final int PRUNES_PER_RETENTION = 100;
 
   private final Environment environment;
   private final FolderIndex index;
@@ -94,7 +94,7 @@ public final class DeleteLog {
     if (!deletes.isEmpty()) {
       table.addDeletes(deletes);
       observer.accept(deletes);
-      if (getOldestMillis() - prunedMillis > PRUNE_INTERVAL.toMillis()) {
+      if (getOldestMillis() - prunedMillis > getRetention.get().toMillis() / PRUNES_PER_RETENTION) {
         prunedMillis = getOldestMillis();
         environment.scheduler().observeFuture(table.removeDeletesBefore(prunedMillis), _ -> {});
       }
