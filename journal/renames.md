@@ -35,11 +35,12 @@ A rename must survive a concurrent delete of the renamed entry, while a delete o
 succeed. The merge cannot tell these apart per file: it would need a tombstone that says how much was deleted. So devices
 decide. A deleter that has merged the move publishes nothing. Otherwise the renamer publishes its bytes again.
 
-That needed three supports, each found by a failing case:
+That needs four supports:
 
 - A directory's delete is sealed with the first delete below it. Otherwise the renamer removes the files before it learns
   that their directory was deleted too.
-- A move with a directory keeps the file's locations of a smaller depth. Otherwise `mv P/x Q/x; mv Q R` lost `x` to `rm -r P`.
+- A move with a directory keeps the file's locations of a smaller depth. Otherwise `mv P/x Q/x; mv Q R` would lose `x` to `rm -r P`.
+- A location names the versions that its user moved. Otherwise a deleter kept its own later edit, which it had deleted.
 - Moves and deletes wait for the log after a reconnect. A laptop had its rename acknowledged and stopped before it merged
   the delete, which left the file under neither name until the laptop's next start.
 
@@ -55,6 +56,9 @@ path instead keeps the writer's context, minus what the writer showed there, unt
   the merge depended on order. The random comparison in `HomeStatesTest` found it.
 - Moving everything that the index has below a renamed directory seemed right. A device that was stopped merges the log
   before its scan ends, and so moved entries that its user had never seen; crossed moves ended as `E/D/E`.
+- A delete at the old path was skipped if the new path had a copy. A failed local move downloaded that copy while the delete
+  was still settling, and 3 of 1,200 simulator seeds lost the delete. The new path now waits for a removed source.
+- Size and modification time seemed enough without inode numbers. Two files written together were swapped, so small files are hashed.
 - An inode number alone does not identify a file, because ext4 gives it to the next new file. The birth time decides.
 
 ## Cost

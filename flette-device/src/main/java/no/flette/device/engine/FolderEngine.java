@@ -170,6 +170,14 @@ public final class FolderEngine {
     return renames.claimDirectory(path, stat, diskName, generation);
   }
 
+  /** Reports an absent path at once, because its new name does not wait for a deferred scan. */
+  public void addRenameSource(Entry entry, long generation) {
+    PathTask task = table.findTask(entry.path());
+    if (task != null && task.status != PathTask.Status.IDLE && entry.local() != null) {
+      renames.pairChange(entry, null, generation);
+    }
+  }
+
   /** Reports a directory that is not part of a rename. */
   public void observeDirectory(String path, FileStat stat) {
     renames.observeDirectory(path, stat);

@@ -105,7 +105,7 @@ final class RenameCandidates {
   /** Returns the directories that the new directory with {@code stat} may be. */
   List<RenameProbe.Source> listDirectorySources(String targetPath, FileStat stat, long nowNanos) {
     DirectoryInodes.Directory known = index.getMoves().inodes().findDirectory(stat.inode());
-    if (known != null) {
+    if (known != null && index.isLocalDirectory(known.path())) {
       FileStat before =
           new FileStat(stat.type(), 0, 0, known.changeNanos(), stat.inode(), false, false);
       return findSource(known.path(), before).stream().toList();

@@ -120,9 +120,13 @@ final class RenameDetector {
 
   /** Reports that a scan found {@code stat}, or nothing, where that differs from the index. */
   void observeChange(PathTask task, Entry entry, @Nullable FileStat stat) {
-    long generation = task.getChange().generation;
+
     task.getChange().mayBeRenamed =
         stat != null && !context.workingCopy().isRecent(stat.modifiedNanos(), MIN_RENAMED_FILE_AGE);
+    pairChange(entry, stat, task.getChange().generation);
+  }
+
+  void pairChange(Entry entry, @Nullable FileStat stat, long generation) {
     RenameCandidates candidates = state.renameCandidates();
     for (String path : candidates.addChange(entry, stat, context.getMonotonicNanos())) {
       List<String> sourcePaths = candidates.listFileSources(path);

@@ -291,6 +291,7 @@ final class StepRunner {
     task.install.recordOutcome(Outcome.of(Outcome.Kind.OBSOLETE), context.getScheduler());
     fetches.discardContent(task);
     table.removeTask(task);
+    state.renameCandidates().removePath(task.path);
     if (table.getCounts().getCount(TaskCounts.Group.ROW_CHANGES) == 0
         && !state.scans().hasPendingListings()) {
       state.renamePairs().clearCandidates();

@@ -80,6 +80,10 @@ public record Entry(
     return local != null && local.copy() == null ? local : null;
   }
 
+  boolean isRemoved() {
+    return local != null && local.isRemoved();
+  }
+
   public boolean isLocalDirectory() {
     return local != null && local.isDirectory();
   }

@@ -308,8 +308,13 @@ public final class FolderIndex implements FolderState, Closeable {
     Entry changed = entry.withLocal(local);
     List<String> sourcePaths = entry.placement().sourcePaths();
     if (!sourcePaths.isEmpty()) {
+      // A source that the user had removed by now is a delete of the file, and not of a duplicate.
       changed =
-          changed.withSourcePaths(sourcePaths.stream().filter(homeStates::hasLocalFile).toList());
+          changed.withSourcePaths(
+              sourcePaths.stream()
+                  .filter(
+                      source -> homeStates.hasLocalFile(source) && !getEntry(source).isRemoved())
+                  .toList());
     }
     putEntry(entry, changed, _ -> {});
     unmatchedCopies.updatePath(entry, changed);

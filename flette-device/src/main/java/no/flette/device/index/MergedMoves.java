@@ -1,7 +1,6 @@
 package no.flette.device.index;
 
 import java.util.Objects;
-import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.FileState;
 import no.flette.core.MoveRules;
@@ -32,20 +31,23 @@ public record MergedMoves(FolderIndex index) {
     return null;
   }
 
-  /** Returns whether the main file at {@code path} has moved, and its new path has a copy of it. */
+  /** Returns whether the main file at {@code path} has moved, and was copied to its new path. */
   public boolean isShownAtTarget(String path) {
     String target = findTarget(path);
-    return target != null && Objects.equals(findShownId(target), findShownId(path));
+    return target != null
+        && index.getEntry(target).placement().sourcePaths().contains(path)
+        && Objects.equals(findShownId(target), findShownId(path));
   }
 
-  /** Returns whether the removal of the main file at {@code path} must not be published. */
-  public boolean survivesDelete(String path, DotSet base) {
-    FileState file = findShownFile(path);
+  /** Returns whether the removal of {@code removed}, a file of {@code path}, is not published. */
+  public boolean survivesDelete(String path, LocalFile removed) {
+    Version version = removed.version();
+    FileState file = version == null ? null : index.findFile(version.getFileId(path));
     return file != null
         && !file.getPath().equals(path)
         && (isShownAtTarget(path)
             || MoveRules.survivesLocalDelete(
-                file, path, base, root -> root.equals(path) || isRemoved(root)));
+                file, path, removed.base(), root -> root.equals(path) || isRemoved(root)));
   }
 
   /** Returns the file at {@code path} if a merged delete of it loses to a move by this device. */

@@ -160,7 +160,7 @@ public final class Sealer {
       addEdit(
           draft.path(), new Edit(draft.item(), file.base(), file.version(), draft.saveMillis()));
     } else {
-      if (!file.copy().isIncoming()) {
+      if (!file.copy().isIncoming() && needsDelete(file.copy().ownerPath(), file)) {
         // Changing a conflict copy deletes its sibling, unless the main file shows that sibling
         // too.
         LocalFile main = index.getEntry(file.copy().ownerPath()).getMain();
@@ -209,7 +209,7 @@ public final class Sealer {
                 .map(index::findFile)
                 .allMatch(
                     state -> state == null || state.getDots().intersect(file.base()).isEmpty());
-    return !isDeleted && !new MergedMoves(index).survivesDelete(path, file.base());
+    return !isDeleted && !new MergedMoves(index).survivesDelete(path, file);
   }
 
   private void addEdit(String path, Edit edit) {

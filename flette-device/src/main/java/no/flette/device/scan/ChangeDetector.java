@@ -149,6 +149,7 @@ public final class ChangeDetector {
   }
 
   void compareAbsent(Entry entry, Lane lane, long generation) {
+    engine.addRenameSource(entry, generation);
     if (engine.deferScanDuringSwap(entry.path(), generation)) {
       return;
     }

@@ -127,6 +127,18 @@ class ConcurrentRenameScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of(conflictPath, "from alpha"));
   }
 
+  @Test
+  void renamedConflictSurvivesALaterPublishedDelete() throws IOException {
+    createConflict("D/p.dwg");
+    setPaused(beta, true);
+    beta.getDisk().deleteRecursively("D");
+    gamma.getDisk().renamePath("D", "F");
+    runFor(5);
+
+    setPaused(beta, false);
+    assertConflictEverywhere("F/p.dwg", "from alpha", "from beta");
+  }
+
   private void runSteps(SimulatedDevice device, String steps) throws IOException {
     for (String step : steps.split("; ", -1)) {
       String[] words = step.split(" ", -1);

@@ -109,10 +109,7 @@ class RenameScenarioTest extends BaseScenarioTest {
 
   @Test
   void openDocumentKeepsItsPathUntilItIsClosed() throws IOException {
-    writeAndSync(alpha, "old/plan.dwg", "original");
-    beta.writeText("old/plan.dwl", "lock");
-    alpha.getDisk().renamePath("old", "new");
-    runFor(5);
+    renameOpenDocument();
     assertThat(beta.readText("old/plan.dwg")).isEqualTo("original");
     assertThat(beta.readText("new/plan.dwg")).isEqualTo("original");
     beta.getDisk().deleteFile("old/plan.dwl");
@@ -152,10 +149,7 @@ class RenameScenarioTest extends BaseScenarioTest {
 
   @Test
   void saveOfAnOpenDocumentFollowsTheRename() throws IOException {
-    writeAndSync(alpha, "old/plan.dwg", "original");
-    beta.writeText("old/plan.dwl", "lock");
-    alpha.getDisk().renamePath("old", "new");
-    runFor(5);
+    renameOpenDocument();
 
     beta.writeText("old/plan.dwg", "saved");
     runFor(5);
@@ -166,10 +160,7 @@ class RenameScenarioTest extends BaseScenarioTest {
 
   @Test
   void deleteOfADocumentThatRemainedAtItsOldPathDeletesNothing() throws IOException {
-    writeAndSync(alpha, "old/plan.dwg", "original");
-    beta.writeText("old/plan.dwl", "lock");
-    alpha.getDisk().renamePath("old", "new");
-    runFor(5);
+    renameOpenDocument();
 
     beta.getDisk().deleteFile("old/plan.dwg");
     beta.getDisk().deleteFile("old/plan.dwl");
@@ -308,6 +299,13 @@ class RenameScenarioTest extends BaseScenarioTest {
       assertThat(beta.getFolderStatus().queuedCount()).isZero();
     }
     assertEverywhere(Map.of("new", "original"));
+  }
+
+  private void renameOpenDocument() throws IOException {
+    writeAndSync(alpha, "old/plan.dwg", "original");
+    beta.writeText("old/plan.dwl", "lock");
+    alpha.getDisk().renamePath("old", "new");
+    runFor(5);
   }
 
   /** Returns the inode numbers of the device's files, in the order of their paths. */
