@@ -157,6 +157,7 @@ final class FolderSync implements Closeable {
       rebuild.reportNewRules();
       // Waits must cover the paths that the old rules blocked.
       scans.scanTree("", Lane.BULK, Generations.OLDEST);
+      engine.reportNewRules();
       engine.requestSweep(Generations.OLDEST);
     }
   }

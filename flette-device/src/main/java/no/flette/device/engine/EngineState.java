@@ -35,6 +35,7 @@ record EngineState(
     DeleteBurst deleteBurst,
     RestoreBurst restoreBurst,
     BlockedTargets blockedTargets,
+    FormerFilters formerFilters,
     RetainedFiles retainedFiles,
     LoadedDocuments loadedDocuments,
     Rebuild rebuild) {

@@ -55,6 +55,7 @@ public final class FolderEngine {
 
   /** Resumes the intents, commits, spooled saves and installs of earlier runs. */
   public void resumeWork() {
+    state.formerFilters().observeRules();
     runner.recoverIntents();
     state.outbox().resendCommits();
     renames.resumeMoves();
@@ -140,6 +141,11 @@ public final class FolderEngine {
   public void addDirectory(
       String path, FileStat stat, @Nullable String diskName, Lane lane, long generation) {
     state.addDirectory(table.requireTask(path, lane), stat, diskName, generation);
+  }
+
+  /** Reports a change of the rules, after the request of its scan. */
+  public void reportNewRules() {
+    state.formerFilters().observeRules();
   }
 
   /** Reports an ignored file or directory that the index lacks. */

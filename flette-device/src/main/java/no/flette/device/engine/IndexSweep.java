@@ -1,7 +1,9 @@
 package no.flette.device.engine;
 
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import no.flette.device.index.Entry;
 import no.flette.device.index.IndexCursor;
 import no.flette.device.work.FolderContext;
@@ -16,6 +18,7 @@ final class IndexSweep {
 
   private final EngineState state;
   private final FolderContext context;
+  private final Set<TaskCounts.Group> postponedGroups = EnumSet.noneOf(TaskCounts.Group.class);
   private @Nullable IndexCursor cursor;
   private long runningGeneration = Generations.NONE;
   private long nextGeneration = Generations.NONE;
@@ -52,8 +55,9 @@ final class IndexSweep {
     scheduleSlice();
   }
 
-  /** Retries a failed path later. Until then, the failed paths that have tasks stand for it. */
-  void requestLaterSweep(long generation) {
+  /** Retries a failed path later. Until then, the tasks of {@code group} stand for it. */
+  void requestLaterSweep(TaskCounts.Group group, long generation) {
+    postponedGroups.add(group);
     if (postponedGeneration == Generations.NONE) {
       context.getScheduler().scheduleTask(RETRY_DELAY, this::retryPostponed);
     }
@@ -63,6 +67,7 @@ final class IndexSweep {
 
   void retryPostponed() {
     long generation = postponedGeneration;
+    postponedGroups.clear();
     postponedGeneration = Generations.NONE;
     requestSweep(generation);
   }
@@ -75,7 +80,8 @@ final class IndexSweep {
 
   void scheduleSlice() {
     TaskCounts counts = state.table().getCounts();
-    if (postponedGeneration != Generations.NONE && counts.getCount(TaskCounts.Group.FAILED) == 0) {
+    if (postponedGeneration != Generations.NONE
+        && postponedGroups.stream().anyMatch(group -> counts.getCount(group) == 0)) {
       retryPostponed();
     } else if (!isScheduled
         && Math.min(runningGeneration, nextGeneration) != Generations.NONE

@@ -79,6 +79,8 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
     return switch (getDiskState()) {
       case DiskState.Present present -> filter.classifyPath(task.path, present.isDirectory());
       case DiskState.Spooled _ -> filter.classifyPath(task.path, false);
+      case DiskState.Absent _ when state.formerFilters().mayHaveVanishedWhileIgnored(entry) ->
+          PathFilter.Verdict.IGNORED;
       default -> filter.classifyEntry(entry);
     };
   }
@@ -169,7 +171,21 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   @Override
   public @Nullable Partner findPartner() {
-    PathTask partner = task.getChange().partner;
+    return toPartner(task.getChange().partner);
+  }
+
+  @Override
+  public @Nullable Partner findBlockedSuccessor() {
+    for (String path : state.renameCandidates().listFileTargets(task.path)) {
+      PathTask target = state.table().findTask(path);
+      if (target != null && target.change != null && target.blockage != null) {
+        return toPartner(target);
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Partner toPartner(@Nullable PathTask partner) {
     return partner == null
         ? null
         : new Partner(partner.path, partner.getChange().draft != null, partner.isExempt);

@@ -77,9 +77,14 @@ final class RenameCandidates {
     (stat == null ? vanishedFiles : newFiles)
         .computeIfAbsent(key, _ -> new LinkedHashSet<>())
         .add(path);
-    return stat != null
-        ? List.of(path)
-        : newFiles.getOrDefault(key, Set.of()).stream().limit(MAX_CANDIDATE_COUNT).toList();
+    return stat != null ? List.of(path) : listFileTargets(path);
+  }
+
+  /** Returns the new files that the vanished file at {@code path} may have become. */
+  List<String> listFileTargets(String path) {
+    return newFiles.getOrDefault(keysByPath.get(path), Set.of()).stream()
+        .limit(MAX_CANDIDATE_COUNT)
+        .toList();
   }
 
   void removePath(String path) {

@@ -29,7 +29,7 @@ import no.flette.grid.Priority;
 
 /** Asks the {@link Reconciler} for each ready task's next step, and starts it. */
 final class StepRunner {
-  /** Further failing paths are left to a later pass, so that they take no capacity (I12). */
+  /** Further paths with the same kind of failure are left to a later pass (I12). */
   private static final int MAX_FAILED_TASK_COUNT = 1024;
 
   private final FolderContext context;
@@ -70,6 +70,7 @@ final class StepRunner {
             new DeleteBurst(),
             new RestoreBurst(context.environment().clock()),
             new BlockedTargets(context.index().getJournal()),
+            new FormerFilters(context),
             new RetainedFiles(context, table, spool),
             new LoadedDocuments(context, table),
             rebuild);
@@ -238,15 +239,12 @@ final class StepRunner {
   }
 
   private void startWait(PathTask task, Step.Wait wait) {
-    // Errors have capacity of their own, so that paths that are only listed cannot hide them all.
-    boolean isError =
-        task.install.hasFailed(Outcome.Kind.NO_SPACE)
-            || (wait.blockage() != null && wait.blockage().kind().isError());
-    if (table.getCounts().getCount(TaskCounts.Group.FAILED)
-            >= MAX_FAILED_TASK_COUNT * (isError ? 2 : 1)
-        && canPostpone(task, wait)) {
+    TaskCounts.Group group = TaskCounts.findFailureGroup(task, wait);
+    if (group != null
+        && table.getCounts().getCount(group) >= MAX_FAILED_TASK_COUNT
+        && canPostpone(task)) {
       if (task.change == null) {
-        sweep.requestLaterSweep(task.installGeneration);
+        sweep.requestLaterSweep(group, task.installGeneration);
       }
       removeTask(task);
       return;
@@ -276,15 +274,13 @@ final class StepRunner {
   }
 
   /** A change of the ignore rules scans everything, and a sweep finds every missing install. */
-  private boolean canPostpone(PathTask task, Step.Wait wait) {
-    return switch (wait.condition()) {
-      case IGNORE_RULES -> wait.blockage() != null && task.getChange().partner == null;
-      case DOWNLOAD_RETRY, INSTALL_RETRY ->
-          !table.hasDependents(task.path)
-              && !task.install.hasSkippedChildren
-              && !task.install.hasLargeDownload;
-      default -> false;
-    };
+  private boolean canPostpone(PathTask task) {
+    return task.change != null
+        ? task.change.partner == null
+            && state.renameCandidates().listFileSources(task.path).isEmpty()
+        : !table.hasDependents(task.path)
+            && !task.install.hasSkippedChildren
+            && !task.install.hasLargeDownload;
   }
 
   private void removeTask(PathTask task) {

@@ -6,10 +6,13 @@ import static no.flette.device.work.Generations.Kind.PUBLICATION;
 
 import java.util.List;
 import no.flette.core.SharedBudget;
+import no.flette.device.reconcile.Outcome;
+import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.work.Generations;
 import no.flette.device.work.QueueBudgets;
 import no.flette.platform.Lane;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What waits, budgets and the status need to know about all tasks. Each task's share is derived
@@ -26,7 +29,12 @@ final class TaskCounts {
     INTERACTIVE_INSTALLS,
     /** Planned bulk installs, which need much more memory than other tasks. */
     BULK_STEPS,
-    /** Tasks that are blocked or wait for the servers. */
+    /** New files that invalid ignore rules block. */
+    BLOCKED_BY_RULES,
+    /** Installs that wait for the holders of their version. */
+    UNAVAILABLE,
+    NO_SPACE,
+    /** Installs that wait for a retry after any other failure. */
     FAILED,
     /** Tasks that are about to change their row. */
     ROW_CHANGES;
@@ -106,6 +114,17 @@ final class TaskCounts {
         groups);
   }
 
+  /** The tasks of one such group affect waits alike, so that each can stand for the others. */
+  static @Nullable Group findFailureGroup(PathTask task, Step.Wait wait) {
+    return switch (wait.condition()) {
+      case IGNORE_RULES -> wait.blockage() == null ? null : Group.BLOCKED_BY_RULES;
+      case DOWNLOAD_RETRY -> Group.UNAVAILABLE;
+      case INSTALL_RETRY ->
+          task.install.hasFailed(Outcome.Kind.NO_SPACE) ? Group.NO_SPACE : Group.FAILED;
+      default -> null;
+    };
+  }
+
   private static long getAwaited(PathTask task, Generations.Kind kind, long generation) {
     boolean isActive =
         task.wait == null
@@ -131,7 +150,8 @@ final class TaskCounts {
       case BULK_STEPS ->
           task.lane == Lane.BULK
               && (task.status == PathTask.Status.SWAPPING || task.install.isFetching());
-      case FAILED -> task.wait != null && (task.blockage != null || task.install.failure != null);
+      case BLOCKED_BY_RULES, UNAVAILABLE, NO_SPACE, FAILED ->
+          task.wait != null && findFailureGroup(task, task.wait) == group;
       case ROW_CHANGES -> task.change != null || task.status == PathTask.Status.SWAPPING;
     };
   }

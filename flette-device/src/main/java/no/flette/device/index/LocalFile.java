@@ -72,6 +72,11 @@ public record LocalFile(
     return !isUnpublished && base.isEmpty() && !isDirectory();
   }
 
+  /** Only new content turns a copy or a withheld file into an ordinary one. */
+  public boolean ignoresAttributes() {
+    return copy != null || isWithheld();
+  }
+
   /** Returns whether the file shows a version of the grid, live or not. */
   public boolean isPublished() {
     return !isUnpublished && !base.isEmpty();

@@ -212,6 +212,6 @@ public final class CaptureReader {
     return local != null
         && !local.isUnpublished()
         && local.snapshot().stat().size() == stat.size()
-        && (local.copy() != null || local.snapshot().hasAttributesOf(stat));
+        && (local.ignoresAttributes() || local.snapshot().hasAttributesOf(stat));
   }
 }

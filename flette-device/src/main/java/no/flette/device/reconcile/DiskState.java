@@ -55,9 +55,8 @@ public sealed interface DiskState {
       if (file.isUnpublished() || hash == null || !file.snapshot().hasContentOf(toSnapshot())) {
         return false;
       }
-      // Touching a conflict copy does not turn it into an ordinary file.
       return stat.type() == FileStat.Type.SYMLINK
-          || file.copy() != null
+          || file.ignoresAttributes()
           || file.snapshot().hasAttributesOf(stat);
     }
   }

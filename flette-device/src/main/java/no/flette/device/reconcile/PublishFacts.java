@@ -104,6 +104,9 @@ public interface PublishFacts {
 
   @Nullable Partner findPartner();
 
+  /** Returns a blocked new file with the inode of the absent one, whatever its content. */
+  @Nullable Partner findBlockedSuccessor();
+
   LocalChildren getLocalChildren();
 
   Owner getOwner();

@@ -175,6 +175,11 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   }
 
   @Override
+  public Partner findBlockedSuccessor() {
+    return null;
+  }
+
+  @Override
   public boolean mayDelete() {
     return mayDelete;
   }

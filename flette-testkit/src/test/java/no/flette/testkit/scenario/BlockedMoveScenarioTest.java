@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A move to a path that this device does not sync never deletes the file on other devices. */
 class BlockedMoveScenarioTest extends BaseScenarioTest {
@@ -155,6 +156,22 @@ class BlockedMoveScenarioTest extends BaseScenarioTest {
     assertNothingIsDeleted();
     beta.getDisk().renamePath(directory + "/Bridge", "Bridge");
     assertEverywhere(FILES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void moveToABlockedPathWaitsAlthoughTheFileIsEdited(boolean isUnreadable) throws IOException {
+    beta.writeText(".fletteignore", isUnreadable ? "" : "Render\\cache");
+    runFor(5);
+    beta.getDisk().renamePath("Bridge/plan", "Archive/plan");
+    beta.writeText("Archive/plan", "edited plan");
+    if (isUnreadable) {
+      beta.getDisk().makeUnreadable("Archive/plan");
+    }
+    assertNothingIsDeleted();
+    beta.getDisk().makeAllReadable();
+    beta.writeText(".fletteignore", "");
+    assertEverywhere(beta.readAllTexts());
   }
 
   private void excludeArchive() throws IOException {

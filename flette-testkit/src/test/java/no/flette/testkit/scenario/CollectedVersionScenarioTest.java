@@ -250,6 +250,26 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 2 << 20})
+  void newTimestampDoesNotPublishAWithheldFile(int size) throws IOException {
+    String text = "x".repeat(size);
+    writeAndSync(alpha, "deleted", text);
+    loseIndex();
+    gamma.getDisk().deleteRecursively(".flette");
+    alpha.getDisk().deleteFile("deleted");
+    runFor(COLLECTION_SECONDS);
+    gamma.startProcess();
+    cluster.awaitSynced();
+
+    gamma.writeText("deleted", text);
+    syncAfterDelay();
+
+    assertThat(alpha.listEntries().keySet()).isEmpty();
+    assertThat(gamma.getProgram().listWithheldPaths(SimulatedCluster.FOLDER))
+        .containsExactly("deleted");
+  }
+
   private void loseIndex() throws IOException {
     cluster.awaitSynced();
     runFor(5);

@@ -148,6 +148,25 @@ class UnintendedDeleteScenarioTest extends BaseScenarioTest {
     assertConflictEverywhere("plan.dwg", alpha.toString(), beta.toString(), gamma.toString());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesRemovedWhileIgnoredAreDownloadedAgain(boolean isStopped) throws IOException {
+    Map<String, String> files = createProjects();
+    writeAndSync(alpha, ".fletteignore", "project0/\n/project1/1");
+    if (isStopped) {
+      beta.getNode().crashNode();
+    }
+    beta.getDisk().deleteRecursively("project0");
+    beta.getDisk().deleteFile("project1/1");
+    cluster.getWorld().runFor(Duration.ofMillis(200));
+    alpha.writeText(".fletteignore", "");
+    alpha.awaitAcknowledged();
+    cluster.startAll();
+    syncAfterDelay();
+    files.put(".fletteignore", "");
+    assertEverywhere(files);
+  }
+
   private Map<String, String> createProjects() throws IOException {
     Map<String, String> files = new TreeMap<>();
     for (int index = 0; index < FILE_COUNT; index++) {
