@@ -129,7 +129,13 @@ final class SealSteps {
       state.spool().removeFromQueue(spooled);
       state.retainedFiles().recordPublication(draft);
     }
-    table.setRow(task, file);
+    // The removal may have followed the spooled save, and preceded an exclusion.
+    LocalFile previous = index.getEntry(task.path).local();
+    table.setRow(
+        task,
+        spooled != null && file != null && previous != null && previous.isRemoved()
+            ? file.markRemoved(previous.removedMillis())
+            : file);
     state.endChange(task);
     if (spooled != null || draft.isOutdated() || (file != null && file.isUnpublished())) {
       table.requireChange(task, generation);

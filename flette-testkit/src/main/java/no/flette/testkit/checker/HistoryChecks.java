@@ -33,7 +33,10 @@ final class HistoryChecks {
           Math.min(listing.startMillis(), ancestry.findFirstDisplacementMillis(version, save));
       // One that has followed a concurrent rename is listed under the new path.
       if (save.isComplete()
-          && ancestry.listAliases(version).stream().noneMatch(alias -> alias.hasFollowedRename)
+          && ancestry.listAliases(version).stream()
+              .noneMatch(alias ->
+                  alias.hasFollowedRename
+                      && ancestry.paths.canFollow(version.key.file(), alias.key.file()))
           && save.acknowledgedMillis() < limitMillis - Ancestry.CLOCK_TOLERANCE_MILLIS) {
         report.addChecks(Promise.RETENTION, 1);
         if (!listing.sizes().contains(getSize(version))) {

@@ -52,6 +52,19 @@ class FilterScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void queuedDeleteOfASpooledSaveSurvivesAnExclusion() throws IOException {
+    setPaused(beta, true);
+    beta.writeText("Q/q", "edited");
+    runFor(5);
+    beta.getDisk().deleteRecursively("Q");
+    runFor(5);
+    restartWithSelection(beta, List.of(), List.of("Q"));
+    setPaused(beta, false);
+    syncAfterDelay();
+    assertThat(alpha.listEntries()).doesNotContainKeys("Q", "Q/q");
+  }
+
+  @Test
   void editIsPublishedBeforeItsDirectoryIsDropped() throws IOException {
     beta.getNode().crashNode();
     beta.writeText("Q/q", "edited");

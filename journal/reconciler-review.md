@@ -1,0 +1,50 @@
+# Review of the reconciler and of changed expectations
+
+The [reconciler](reconciler.md) replaced the device's control layer, and many expectations changed with it. An independent
+review read it, and ran a scenario for each suspicion.
+
+## Fixed
+
+| Scenario | Result | Change |
+|---|---|---|
+| Remove ignored files; their rule ends before the scan has settled, or while the daemon is stopped | Deleted everywhere | `FormerFilters` applies old rules to absences until their time is examined. Skipping the 1 s delay alone would lose the race in a large folder. |
+| Move and edit a file while `.fletteignore` is invalid | Deleted everywhere, because a pair needs equal size and time | The delete also waits for a blocked file with its inode. |
+| 2,100 listed paths, and a blocked save | The save's task was dropped, and `wait` succeeded | Each kind of failure has its own capacity. |
+| A new timestamp on a withheld file | Published | Only new content releases it. |
+| Offline: save, delete, exclude | The file returned | The commit of a spooled save keeps the row's removal. |
+
+Wrong guesses: an unreadable large file does fail `wait`, and a touched large file does lose to a delete. Nothing leaked after a
+remote rename of an anchored rule's parent, an offline move into an ignored directory, or a rule that was added while offline.
+
+## Reproduced and open
+
+- A move into a directory that has been unreadable for more than 10 s publishes deletes.
+- Unselected files that a mistyped `include` kept are deleted everywhere if their user removes them just before the restart
+  that selects them. Former filters are not stored.
+- A new file that was spooled and then removed appears everywhere, if the device had no write access or excludes the path
+  before it reconnects. Discarding it could lose the only copy.
+
+## Changed expectations
+
+| Test | Verdict |
+|---|---|
+| `FilterScenarioTest`, `RenameScenarioTest`, `NameScenarioTest`, `RestoreScenarioTest` | As exact, for the new rules on selections and renames. |
+| `RaceScenarioTest`, deleted conflict copy | Stricter. It used to expect the loss of both versions. |
+| `CrashScenarioTest`, `SlowRebuildScenarioTest` | Stricter: the wait must fail, and the delete must arrive earlier. |
+| `CollectedVersionScenarioTest` | Reversed on purpose: a new timestamp is no edit. |
+| `RetentionScenarioTest`, year of churn | Slightly looser: the index baseline is the largest of three samples. It is still fixed, so growth fails. |
+| `GenerationsTest`, `IgnoreRulesTest`, the file system contracts | Equal or stricter. |
+| `SqliteStoreTest` | The flipped bit has its own test, which requires an error instead of a rollback. |
+| `FullDiskTest` | Stricter. It needs the right to mount, and is now the only test of a stop on a full disk. |
+| `TransferSchedulerTest` for `busyServersDoNotShrinkTheWindow` | Stricter: 7 late servers, two delays and four patterns. |
+| `TransferScenarioTest` | The same 110%, of bytes on the link instead of bytes that servers queued. |
+| `GridFolderContentTest` | Looser: two blocks in flight per file, not in all. The order is still asserted. |
+
+## Oracles
+
+The exact outcomes of `RaceRunner` and `MoveOracleTest` are strict. The random workloads accept more than a device cannot know:
+
+- `RenameGraph` accepts a move or a delete with a create, so only the scripted races prove that an edit follows.
+- `PublicationOracle` lets any queued write at a path explain its delete. The converged state must reveal a wrong one.
+- The checker skips the history of a save that followed a rename, instead of listing the new path. A copy beside a deferred
+  rename's old name also triggered that excuse, and no longer does.
