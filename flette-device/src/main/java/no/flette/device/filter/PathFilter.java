@@ -90,7 +90,8 @@ public final class PathFilter {
       return classifyPath(
           local.copy() == null ? entry.path() : local.copy().ownerPath(), local.isDirectory());
     }
-    return classifyPath(entry.path(), entry.childCount() > 0 || !entry.hasLiveFile());
+    return classifyPath(
+        entry.path(), entry.childCount() > 0 || entry.hasLiveDirectory() || !entry.hasLiveFile());
   }
 
   /**

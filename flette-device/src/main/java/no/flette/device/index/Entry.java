@@ -57,8 +57,16 @@ public record Entry(
 
   /** Returns whether the path has live descendants and no version of a directory. */
   public boolean isImpliedDirectory() {
-    return childCount > 0
-        && state.live().stream().noneMatch(version -> version.item() instanceof Item.Directory);
+    return childCount > 0 && !hasLiveDirectory();
+  }
+
+  public boolean hasLiveDirectory() {
+    for (Version version : state.live()) {
+      if (version.item() instanceof Item.Directory) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean hasOrphan() {

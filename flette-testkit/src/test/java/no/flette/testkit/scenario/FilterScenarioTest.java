@@ -255,6 +255,20 @@ class FilterScenarioTest extends BaseScenarioTest {
     cluster.awaitSynced();
   }
 
+  @Test
+  void unselectedDirectoryInConflictWithAFileStaysEvicted() throws IOException {
+    selectPaths(List.of("Q"), List.of());
+    setPaused(gamma, true);
+    gamma.getDisk().createDirectory("both");
+    alpha.writeText("both", "file");
+    alpha.awaitAcknowledged();
+    setPaused(gamma, false);
+    runFor(10);
+
+    assertThat(beta.getFolderStatus().downloadCount()).isZero();
+    assertThat(beta.listEntries()).doesNotContainKey("both");
+  }
+
   private void selectPaths(List<String> included, List<String> excluded) throws IOException {
     restartWithSelection(beta, included, excluded);
     cluster.awaitSynced();
