@@ -232,10 +232,7 @@ final class RenameDetector {
 
   private void recordProbe(Rename rename, RenameProbe.@Nullable Source source) {
     if (source == null) {
-      if (rename.isDirectory && !rename.isTargetAbsent) {
-        rejectedDirectories.add(rename.targetPath);
-      }
-      resumePaths(rename);
+      rejectRename(rename);
     } else if (!rename.hasSettled) {
       rename.sources = List.of(source);
       rename.hasSettled = true;
@@ -250,10 +247,20 @@ final class RenameDetector {
                 && index.isLocalDirectory(PathKeys.getParent(rename.targetPath))) {
               moveRows(rename);
             } else {
-              resumePaths(rename);
+              rejectRename(rename);
             }
           });
     }
+  }
+
+  /** The next scan must index the target as a new entry, or it would propose the rename forever. */
+  private void rejectRename(Rename rename) {
+    if (rename.isDirectory
+        && !rename.isTargetAbsent
+        && index.getEntry(rename.targetPath).local() == null) {
+      rejectedDirectories.add(rename.targetPath);
+    }
+    resumePaths(rename);
   }
 
   /** A step that began before the suspension still owns its row, and so does another row move. */

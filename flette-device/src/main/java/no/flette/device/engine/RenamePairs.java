@@ -1,6 +1,7 @@
 package no.flette.device.engine;
 
 import java.util.List;
+import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.reconcile.DiskState;
 import no.flette.platform.fs.FileStat;
@@ -12,10 +13,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class RenamePairs {
   private final PathTable table;
+  private final FolderIndex index;
   private final RenameTracker tracker = new RenameTracker();
 
-  RenamePairs(PathTable table) {
+  RenamePairs(PathTable table, FolderIndex index) {
     this.table = table;
+    this.index = index;
   }
 
   /** Notes that a scan found {@code stat}, or nothing, where the index has {@code file}. */
@@ -98,7 +101,9 @@ final class RenamePairs {
     splitPair(target);
     target.getChange().renamedFrom = renamedFrom;
     PathTask source = table.findTask(renamedFrom.path());
+    // A file that replaces a directory waits for the deletes below it, so no delete may wait for it.
     if (source != null
+        && !index.isLocalDirectory(target.path)
         && source.change != null
         && source.change.partner == null
         && source.change.getState() instanceof DiskState.Absent) {

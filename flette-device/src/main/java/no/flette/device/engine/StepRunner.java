@@ -63,7 +63,7 @@ final class StepRunner {
             new PathPlans(context, table, spool, rebuild),
             spool,
             new Outbox(context, table, spool, this::getMovePublisher),
-            new RenamePairs(table),
+            new RenamePairs(table, context.index()),
             new RenameCandidates(context.index()),
             new Suspensions(scans),
             new CatchUp(context),

@@ -381,7 +381,11 @@ public final class FolderIndex implements FolderState, Closeable {
         .planUpdates(home, state)
         .forEach((path, update) -> {
           Entry entry = getEntry(path);
-          putEntry(entry, update.apply(entry), onChange);
+          Entry changed = update.apply(entry);
+          putEntry(entry, changed, onChange);
+          if (entry.hasUnpublishedMove() != changed.hasUnpublishedMove()) {
+            localObserver.accept(entry, changed);
+          }
           onChange.accept(path);
         });
   }

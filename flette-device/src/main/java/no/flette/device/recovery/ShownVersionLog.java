@@ -13,6 +13,7 @@ import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexCursor;
 import no.flette.device.index.IndexMetadata;
+import no.flette.device.index.LocalFile;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.format.FormatException;
@@ -110,12 +111,31 @@ public final class ShownVersionLog {
   }
 
   private void recordChange(Entry before, Entry after) {
-    ShownVersion shown = ShownVersion.fromEntry(after);
-    if (!shown.hasSameRecord(ShownVersion.fromEntry(before))) {
-      unwritten.add(shown);
-      index.getMetadata().setShownLogSize(IndexMetadata.UNKNOWN_SIZE);
-      scheduleStep();
+    ShownVersion shown = createRecord(after);
+    if (!shown.hasSameRecord(createRecord(before))) {
+      addRecord(shown);
     }
+    if (before.hasUnpublishedMove() != after.hasUnpublishedMove()) {
+      after.copyPaths().forEach(path -> addRecord(createRecord(index.getEntry(path))));
+    }
+  }
+
+  /**
+   * A file with an unpublished move has no dot in the log. A rebuild would not find that dot at the
+   * new path, and would remove the file as replaced.
+   */
+  private ShownVersion createRecord(Entry entry) {
+    LocalFile.Copy copy = entry.local() == null ? null : entry.local().copy();
+    Entry owner = copy == null ? entry : index.getEntry(copy.ownerPath());
+    return owner.hasUnpublishedMove()
+        ? new ShownVersion(entry.path(), null, null)
+        : ShownVersion.fromEntry(entry);
+  }
+
+  private void addRecord(ShownVersion shown) {
+    unwritten.add(shown);
+    index.getMetadata().setShownLogSize(IndexMetadata.UNKNOWN_SIZE);
+    scheduleStep();
   }
 
   private void scheduleStep() {
@@ -150,7 +170,7 @@ public final class ShownVersionLog {
     List<ShownVersion> block =
         Stream.concat(
                 records.stream(),
-                entries.stream().map(ShownVersion::fromEntry).filter(shown -> shown.dot() != null))
+                entries.stream().map(this::createRecord).filter(shown -> shown.dot() != null))
             .toList();
     rewriteCursor = isLast ? null : cursor;
     needsRewrite = !isLast;

@@ -51,6 +51,20 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     assertThat(alpha.listEntries()).doesNotContainKey("d");
   }
 
+  @Test
+  void collectedDeleteOfAFileThatTheDeviceMovedIsApplied() throws IOException {
+    writeAndSync(gamma, "old/plan", "text");
+    runFor(5);
+    gamma.getDisk().renamePath("old", "new");
+    loseIndex();
+    alpha.getDisk().deleteRecursively("new");
+    runFor(COLLECTION_SECONDS);
+
+    gamma.startProcess();
+
+    assertEverywhere(Map.of());
+  }
+
   /** The rename is restorable when the rebuild starts, and collected before the hashing ends. */
   @Test
   void renameThatIsCollectedDuringTheRebuildStaysApplied() throws IOException {

@@ -1,0 +1,32 @@
+package no.flette.testkit.scenario;
+
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A rename that cannot be published as a move still reaches every device. */
+class RenameRecoveryScenarioTest extends BaseScenarioTest {
+  @Test
+  void fileReplacesItsOwnDirectory() throws IOException {
+    writeAndSync(alpha, "plan/a.dwg", "text");
+    runFor(5);
+    alpha.getDisk().renamePath("plan/a.dwg", "a.dwg");
+    alpha.getDisk().deleteRecursively("plan");
+    alpha.getDisk().renamePath("a.dwg", "plan");
+    assertEverywhere(Map.of("plan", "text"));
+  }
+
+  @Test
+  void unpublishedMoveSurvivesALostIndexAndAConcurrentDelete() throws IOException {
+    writeAndSync(alpha, "old/a.dwg", "text");
+    runFor(5);
+    alpha.setIsolated(true);
+    alpha.getDisk().renamePath("old", "new");
+    beta.getDisk().deleteRecursively("old");
+    runFor(10);
+    alpha.getNode().wipeStores();
+    alpha.setIsolated(false);
+    alpha.startProcess();
+    assertEverywhere(Map.of("new/a.dwg", "text"));
+  }
+}
