@@ -101,7 +101,8 @@ final class RenamePairs {
     splitPair(target);
     target.getChange().renamedFrom = renamedFrom;
     PathTask source = table.findTask(renamedFrom.path());
-    // A file that replaces a directory waits for the deletes below it, so no delete may wait for it.
+    // A file that replaces a directory waits for the deletes below it, so no delete may wait for
+    // it.
     if (source != null
         && !index.isLocalDirectory(target.path)
         && source.change != null

@@ -146,11 +146,15 @@ final class DeviceChecks {
             : Long.MAX_VALUE;
     context.wire.checkAcknowledged(
         workstation.name, workstation.indexResetSequence, coveredSequence);
+    // A withheld file fails no wait, and is published only by a command.
+    List<String> withheldPaths =
+        workstation.device.getProgram().listWithheldPaths(SimulatedCluster.FOLDER);
     context.acknowledgedCount +=
         context.history.acknowledgeOperations(
             workstation.name,
             write ->
                 write.completedSequence < callSequence
+                    && !withheldPaths.contains(write.path)
                     && !workstation.wasOpenSince(write.path, callSequence)
                     && !context.ignoreActions.mayBeIgnored(write.path)
                     && unreadable.stream()

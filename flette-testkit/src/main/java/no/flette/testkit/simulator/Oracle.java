@@ -131,8 +131,7 @@ final class Oracle {
     if (!visited.add(write)) {
       return false;
     }
-    Set<Write> oldNames = RenameGraph.listRenameAncestors(write);
-    oldNames.remove(write);
+    Set<Write> oldNames = RenameGraph.listOldNames(write);
     for (Write alias : RenameGraph.listAliases(write)) {
       if (!oldNames.contains(alias) && shown.stream().anyMatch(key -> isShownAs(alias, key))) {
         return true;

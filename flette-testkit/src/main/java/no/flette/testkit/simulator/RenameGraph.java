@@ -96,8 +96,26 @@ final class RenameGraph {
         .toList();
   }
 
-  /** Returns {@code version} and the writes that it was renamed from. */
-  static Set<Write> listRenameAncestors(Write version) {
+  /**
+   * Returns the writes whose paths {@code version} has left. Of several possible sources, one at
+   * another path may be the target of a concurrent rename, which may win.
+   */
+  static Set<Write> listOldNames(Write version) {
+    Set<Write> oldNames =
+        computeClosure(
+            version,
+            write ->
+                write.renameSources.stream()
+                    .filter(source ->
+                        write.renameSources.size() == 1
+                            || (write.rename != null
+                                && PathKeys.isWithin(source.path, write.rename.source))));
+    oldNames.remove(version);
+    return oldNames;
+  }
+
+  /** Returns {@code version} and the writes that it may have been renamed from. */
+  private static Set<Write> listRenameAncestors(Write version) {
     return computeClosure(version, write -> write.renameSources.stream());
   }
 

@@ -64,6 +64,24 @@ class RenameOracleTest {
   }
 
   @Test
+  void eitherRenameOfARenamedDirectoryMayWin() {
+    renamePath("x", "draft", "final");
+    for (String target : List.of("issued", "sent")) {
+      Write delete =
+          history.addWrite(
+              target,
+              new VersionKey("final/a.dwg", Write.NO_CONTENT),
+              List.of(new VersionKey("final/a.dwg", 1)));
+      Write save = history.addWrite(target, new VersionKey(target + "/a.dwg", 1), List.of());
+      history.pairWrites(history.renames.addRename("final", target, true), delete, save);
+      history.acknowledgeOperations(target, _ -> true);
+    }
+    assertAccepted(new VersionKey("issued/a.dwg", 1));
+    assertAccepted(new VersionKey("sent/a.dwg", 1));
+    assertRejected(Invariant.P5_VISIBLE);
+  }
+
+  @Test
   void deleteMayFollowADirectory() {
     renamePath("x", "draft", "final");
     changeOriginal("y", Write.NO_CONTENT);
