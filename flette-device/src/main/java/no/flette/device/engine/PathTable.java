@@ -119,6 +119,7 @@ final class PathTable {
       }
     }
     task.change.generation = Math.min(task.change.generation, generation);
+    updateCounts(task);
     return task.change;
   }
 
