@@ -52,7 +52,22 @@ final class RenamePairs {
       offerSource(renamedFrom);
     } else if (state instanceof DiskState.Present present) {
       claimSource(task, present.stat());
+      RenameTracker.RenameSource claimed = change.renamedFrom;
+      if (claimed != null && isUnrelatedFile(claimed, present)) {
+        splitPair(task);
+        change.renamedFrom = null;
+        offerSource(claimed);
+      }
     }
+  }
+
+  /** Without inode numbers, only the hash distinguishes two files with the same size and time. */
+  private static boolean isUnrelatedFile(
+      RenameTracker.RenameSource source, DiskState.Present present) {
+    return present.stat().inode() == 0
+        && present.hash() != null
+        && source.matchesStat(present.stat())
+        && !present.hash().equals(source.snapshot().hash());
   }
 
   /** Returns the task and its partner, if it has one. They stay paired until their commit. */

@@ -1,6 +1,7 @@
 package no.flette.testkit.scenario;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -11,6 +12,7 @@ class RenameRecoveryScenarioTest extends BaseScenarioTest {
     writeAndSync(alpha, "plan/a.dwg", "text");
     runFor(5);
     alpha.getDisk().renamePath("plan/a.dwg", "a.dwg");
+    cluster.getWorld().runFor(Duration.ofMillis(500));
     alpha.getDisk().deleteRecursively("plan");
     alpha.getDisk().renamePath("a.dwg", "plan");
     assertEverywhere(Map.of("plan", "text"));
