@@ -262,10 +262,13 @@ final class DeviceFaults {
     context.world.traceMessage(workstation.name + " is backed up in parts");
     SimulatedNode node = workstation.device.getNode();
     SimulatedNode.Snapshot state = context.drawChance(0.5) ? node.takeSnapshot() : null;
-    Action restoreWorkingCopy =
-        state == null || context.drawChance(0.5) ? backUpWorkingCopy(workstation) : () -> {};
+    boolean includesWorkingCopy = state == null || context.drawChance(0.5);
+    Action restoreWorkingCopy = includesWorkingCopy ? backUpWorkingCopy(workstation) : () -> {};
     injector.recoverLater(() -> {
-      if (workstation.isAccessible()) {
+      // An index beside a wiped root looks like an unmounted disk, which stops the folder.
+      if (workstation.isAccessible()
+          && (includesWorkingCopy
+              || workstation.disk.listRecursively().containsKey(PathKeys.METADATA_DIRECTORY))) {
         workstation.finishApplications();
         node.crashNode();
         restoreWorkingCopy.run();
