@@ -34,6 +34,7 @@ restored backups failed within 70 seeds. These faults were new:
 | Deletes were undone long after write access had returned. | Rescans dated their changes from before the grant. |
 | A restore shortly after a backup was published as edits. | The root marker advanced only in the background. |
 | A folder stayed paused after a restore during a rebuild. | The backup had no root marker. |
+| A rename just before a crash became a delete and a create. | Its source had a merged move that was not applied yet. |
 | A delete inside a concurrently renamed directory was lost, in about 1 of 100 runs with races. | In one trace, the deleter merged the move while its delete was queued. |
 
 ## What they do not require
@@ -51,6 +52,8 @@ restored backups failed within 70 seeds. These faults were new:
   reaction to a later merge.
 - The interrupted download first limited each server to its share of 1 MiB/s. A chunk comes from 3 servers, and the download reached
   90 kB/s. It now limits the reader's downlink.
+- The lost-row script first removed nothing: the row was not committed yet. Only its planted fault showed that.
+- On several machines, the checker rejected a file between a rename and its follow-up, and a history that had followed its file.
 - A conflict outside the selection is listed without files.
 - A file that returns to a renamed directory's old name follows that rename again. A device that defers a rename shows newer
   versions beside the old name.

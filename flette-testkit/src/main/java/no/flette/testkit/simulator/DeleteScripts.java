@@ -114,6 +114,8 @@ final class DeleteScripts {
     actor.changeSelection(new SelectedPaths(ScriptedPhase.DIRECTORY, false));
     writeInitialTree(observer);
     context.awaitSynced();
+    // A merge without an install is committed later.
+    context.world.runFor(Duration.ofMillis(500));
     phase.actors.stream().skip(1).forEach(other -> other.device.setIsolated(true));
     // An inconsistent index may stop the device, which is safe.
     actor.device.getNode().setExpectedExit(_ -> true);
