@@ -19,6 +19,7 @@ import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.Journal;
 import no.flette.device.index.OutboxCommit;
+import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.reconcile.DiskState;
@@ -180,7 +181,7 @@ public final class Spool {
   /** Copies the save that {@code capture} describes, if it is new and the budget allows. */
   public CompletableFuture<Void> copySave(
       String path, @Nullable String diskName, DiskState.Present capture, Lane lane) {
-    if (isLastCopy(path, capture.stat(), capture.hash())
+    if (isRedundant(path, capture.stat(), capture.hash())
         || totalBytes + capture.stat().size() > MAX_BYTES
         || fileCount >= MAX_FILE_COUNT) {
       return CompletableFuture.completedFuture(null);
@@ -195,7 +196,7 @@ public final class Spool {
             .offloadWork(lane, () -> copyFile(diskPath, spoolPath, capture))
             .thenAccept(snapshot -> {
               // Only the copying has computed the hash of a large file.
-              if (isLastCopy(path, snapshot.stat(), snapshot.hash())) {
+              if (isRedundant(path, snapshot.stat(), snapshot.hash())) {
                 context.discardFiles(List.of(spoolPath));
               } else {
                 addFile(new SpooledFile(nextSequence, path, spoolPath, snapshot, diskName, null));
@@ -205,13 +206,18 @@ public final class Spool {
   }
 
   /**
-   * Returns whether the newest copy of {@code path} is this save. The inode and the ctime stand in
-   * only for an unknown {@code hash}, because they change when the device's disk is copied.
+   * Returns whether this save equals the newest copy of {@code path} or, without one, has the
+   * published content. A spooled touch would become an edit if the index row were lost. The inode
+   * and the ctime stand in only for an unknown {@code hash}, because they change when the device's disk is copied.
    */
-  private boolean isLastCopy(String path, FileStat stat, @Nullable Hash hash) {
+  private boolean isRedundant(String path, FileStat stat, @Nullable Hash hash) {
     Deque<SpooledFile> files = filesByPath.get(path);
     if (files == null) {
-      return false;
+      LocalFile indexed = context.index().getEntry(path).local();
+      return indexed != null
+          && indexed.isPublished()
+          && indexed.snapshot().isFile()
+          && indexed.snapshot().hash().equals(hash);
     }
     Snapshot last = files.getLast().snapshot();
     return hash == null

@@ -63,6 +63,19 @@ class TimestampScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void offlineTouchIsNoEditAfterIndexDamage() throws IOException {
+    setPaused(beta, true);
+    touchFile(beta);
+    runFor(5);
+    beta.getNode().damageStores();
+    beta.restartProcess();
+    alpha.writeText(PATH, "second");
+    runFor(5);
+    setPaused(beta, false);
+    assertEverywhere(Map.of(PATH, "second"));
+  }
+
+  @Test
   void editAfterATouchStillConflicts() throws IOException {
     setPaused(beta, true);
     touchFile(beta);
