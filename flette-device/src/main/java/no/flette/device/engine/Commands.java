@@ -18,6 +18,7 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.Operation;
 import no.flette.device.reconcile.Outcome;
+import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
@@ -158,6 +159,13 @@ public final class Commands {
   private CompletableFuture<Void> resolveUnsyncedConflict(Entry entry, String keepPath)
       throws IOException {
     String path = entry.path();
+    if (state.rebuild().scope().getPhase(path) != RebuildPhase.DONE) {
+      // The file at keepPath has no index row, and may have any content.
+      throw new IOException(
+          path
+              + " is not synced on this device, and has not been compared with the grid;"
+              + " sync it, or resolve the conflict on another device");
+    }
     Optional<String> problem = context.log().findWriteProblem();
     if (problem.isPresent()) {
       throw new IOException(

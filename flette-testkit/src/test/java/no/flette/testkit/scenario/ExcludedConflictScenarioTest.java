@@ -1,6 +1,7 @@
 package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
@@ -67,6 +68,17 @@ class ExcludedConflictScenarioTest extends BaseScenarioTest {
 
     cluster.awaitSynced();
     assertThat(alpha.readAllTexts()).isEqualTo(Map.of(PATH, expected));
+  }
+
+  @Test
+  void refusesToResolveAnIgnoredFileThatANewIndexHasNotMatched() throws IOException {
+    writeAndSync(alpha, ".fletteignore", "/archive/");
+    beta.writeText(PATH, "ignored edit");
+    beta.getNode().damageStores();
+    beta.restartProcess();
+    syncAfterDelay();
+    assertThatThrownBy(() -> resolveConflict(beta, PATH, PATH))
+        .hasMessageContaining("has not been compared");
   }
 
   private static void keepVersion(SimulatedDevice device, SimulatedDevice author)
