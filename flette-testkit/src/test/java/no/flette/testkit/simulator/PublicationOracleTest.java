@@ -35,6 +35,20 @@ class PublicationOracleTest {
   }
 
   @Test
+  void editAtARenameTargetIsRepublishedOnlyAfterAnIndexLoss() {
+    history.addWrite("x", KEY, List.of());
+    Write delete = history.addWrite("y", new VersionKey("a.dwg", Write.NO_CONTENT), List.of(KEY));
+    Write target = history.addWrite("y", new VersionKey("b.dwg", 1), List.of());
+    history.pairWrites(history.renames.addRename("a.dwg", "b.dwg", false), delete, target);
+    history.addWrite("x", new VersionKey("a.dwg", 2), List.of(KEY));
+    assertUnexplained(() -> createOracle("y").checkEdit("b.dwg", List.of(2)));
+    history.forgetBase(target);
+    createOracle("y").checkEdit("b.dwg", List.of(2));
+    assertUnexplained(() -> createOracle("y").checkEdit("a.dwg", List.of(2)));
+    assertUnexplained(() -> createOracle("z").checkEdit("b.dwg", List.of(2)));
+  }
+
+  @Test
   void ignoredFilesAreLeaks() {
     for (String path : List.of("secret-1-2.xlsx", "a.dwg.tmp", ".~lock.a.dwg#")) {
       assertViolation(Invariant.NO_LEAK, () -> createOracle("x").checkEdit(path, List.of()));
