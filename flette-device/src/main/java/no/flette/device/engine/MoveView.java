@@ -24,6 +24,10 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
           ? getIncoming()
           : new Move.None();
     }
+    // Once this path shows the file, the removal at its source would count as that of a duplicate.
+    if (operation.target() != null && getIncoming() instanceof Move.RemovedAtSource removed) {
+      return removed;
+    }
     FileState file = new MergedMoves(index).findShownFile(task.path);
     if (file == null) {
       return getOutgoing(main, task.install.contentTargetPath);

@@ -3,6 +3,7 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -137,6 +138,20 @@ class ConcurrentRenameScenarioTest extends BaseScenarioTest {
 
     setPaused(beta, false);
     assertConflictEverywhere("F/p.dwg", "from alpha", "from beta");
+  }
+
+  @Test
+  void deletedEditDoesNotReturnAtAnOccupiedTarget() throws IOException {
+    writeAndSync(alpha, "p.dwg", "v0");
+    runFor(3);
+    setPaused(beta, true);
+    runSteps(beta, "mv p.dwg q.dwg; sleep; write q.dwg v1; sleep");
+    runSteps(gamma, "write q.dwg other; sleep");
+    runSteps(alpha, "write p.dwg deleted; sleep; rm p.dwg");
+    cluster.getWorld().runFor(Duration.ofMillis(100));
+    setPaused(beta, false);
+    runFor(5);
+    assertConflictEverywhere("q.dwg", "other", "v1");
   }
 
   private void runSteps(SimulatedDevice device, String steps) throws IOException {
