@@ -3,6 +3,12 @@ package no.flette.device.engine;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
+import no.flette.core.FileState;
+import no.flette.device.index.Counter;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.PathSet;
+import no.flette.grid.log.FolderLog;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
@@ -142,6 +148,25 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   @Override
   public boolean isCatchingUp() {
     return state.catchUp().isRunning();
+  }
+
+  /** A large rename is searched only by home path, which bounds the cost of a save. */
+  @Override
+  public boolean isSourceOfUnpublishedMove() {
+    FolderIndex index = state.context().index();
+    long moveCount = index.getCount(Counter.UNPUBLISHED_MOVES);
+    if (moveCount == 0) {
+      return false;
+    }
+    Stream<FileState> files =
+        moveCount > FolderLog.MAX_SAVE_RECORD_COUNT
+            ? index.listHomeFiles(task.path).stream()
+            : index.listPaths(PathSet.UNPUBLISHED_MOVES, "", FolderLog.MAX_SAVE_RECORD_COUNT).stream()
+                .flatMap(path -> index.listFiles(path).stream());
+    return files
+        .map(FileState::findUnpublishedLocation)
+        .filter(Objects::nonNull)
+        .anyMatch(location -> FileState.getMove(location).sourcePath().equals(task.path));
   }
 
   @Override

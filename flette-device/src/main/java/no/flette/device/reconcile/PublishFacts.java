@@ -79,6 +79,9 @@ public interface PublishFacts {
 
   boolean isCatchingUp();
 
+  /** Returns whether the move of this path's previous file is not published yet. */
+  boolean isSourceOfUnpublishedMove();
+
   /** Returns whether the device has had write access ever since the change may have been made. */
   boolean mayDelete();
 

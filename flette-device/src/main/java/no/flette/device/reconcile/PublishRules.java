@@ -57,6 +57,10 @@ final class PublishRules {
   }
 
   static Step decideStored(PublishFacts facts) {
+    // Other devices would flag the new file against the one that has moved away (P2).
+    if (facts.isSourceOfUnpublishedMove()) {
+      return new Step.Wait(WaitCondition.SETTLING, DeleteRules.RENAME_POLL_INTERVAL);
+    }
     PublishFacts.Partner partner = facts.findPartner();
     return partner == null || partner.isStored()
         ? new Step.Seal()

@@ -36,6 +36,7 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   boolean mayBeRenamed;
   boolean isSuspended;
   boolean isCatchingUp;
+  boolean isSourceOfUnpublishedMove;
   Duration burstDelay = Duration.ZERO;
   @Nullable String blockedTarget;
   @Nullable Partner partner;
@@ -77,6 +78,11 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   @Override
   public boolean isSuspended() {
     return isSuspended;
+  }
+
+  @Override
+  public boolean isSourceOfUnpublishedMove() {
+    return isSourceOfUnpublishedMove;
   }
 
   @Override

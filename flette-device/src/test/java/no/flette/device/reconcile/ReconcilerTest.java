@@ -69,6 +69,7 @@ class ReconcilerTest {
           spooled | Upload
           no-row spooled ignored | DiscardSpooled
           stored | Seal
+          stored vacated | Wait SETTLING
           stored partner | Wait RENAME_PARTNER
           stored stored-partner | Seal
           no-row absent | UpdateRow null
@@ -258,6 +259,7 @@ class ReconcilerTest {
       case "offline" -> facts.canWrite = false;
       case "no-access" -> facts.mayDelete = false;
       case "suspended" -> facts.isSuspended = true;
+      case "vacated" -> facts.isSourceOfUnpublishedMove = true;
       case "catching-up" -> facts.isCatchingUp = true;
       case "full-scan" -> facts.isSearchingRenames = true;
       case "old-content" -> facts.mayBeRenamed = true;
