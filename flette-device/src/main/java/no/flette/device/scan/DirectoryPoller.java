@@ -37,6 +37,10 @@ public final class DirectoryPoller {
 
   /** Scans the directories whose changes the watcher cannot report. */
   public void pollDirectories() {
+    if (isPolled("")) {
+      // No event reports a change of the ignore file, whose rules may cover the new files.
+      context.filterLoader().reloadRules();
+    }
     polledDirectories.forEach(
         directory -> scans.scanDirectory(directory, Lane.BULK, context.getGeneration()));
   }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import no.flette.device.filter.PathWarning;
+import no.flette.simulation.WatcherFaults;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,18 @@ class FilterScenarioTest extends BaseScenarioTest {
   @BeforeEach
   void createFiles() throws IOException {
     writeFiles(alpha, FILES);
+  }
+
+  @Test
+  void newRuleAppliesInARootWithoutAWatch() throws IOException {
+    alpha.getDisk().setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 0, 0));
+    alpha.restartProcess();
+    runFor(15);
+    alpha.writeText(".fletteignore", "secret");
+    alpha.writeText("secret", "secret");
+    runFor(30);
+    assertThat(beta.listEntries()).containsKey(".fletteignore").doesNotContainKey("secret");
+    assertThat(beta.getFolderStatus().fileCount()).isEqualTo(FILES.size() + 1);
   }
 
   @Test
