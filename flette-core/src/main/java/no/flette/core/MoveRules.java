@@ -110,6 +110,16 @@ public final class MoveRules {
         .anyMatch(root -> wasDeletedDuringRename(root, deviceName));
   }
 
+  /**
+   * Returns whether a missing segment may make {@link #needsRepublishing} true. The delete of a
+   * directory can arrive after that of a child, if their lanes differ.
+   */
+  public static boolean mayNeedRepublishing(FolderState folder, FileState file, String deviceName) {
+    return file.isOrphan()
+        && !listOwnLocations(file, deviceName).isEmpty()
+        && folder.hasPendingDots(file);
+  }
+
   /** Stays true after the republishing, whose version has a higher rank than the location. */
   private static boolean wasDeletedDuringRename(FileState file, String deviceName) {
     return listOwnLocations(file, deviceName).stream()

@@ -1,6 +1,7 @@
 package no.flette.device.engine;
 
 import no.flette.core.FileState;
+import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
@@ -31,11 +32,13 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
     FileState file = new MergedMoves(index).findShownFile(task.path);
     if (file == null) {
       return getOutgoing(main, task.install.contentTargetPath);
+    } else if (MoveRules.mayNeedRepublishing(index, file, state.context().deviceName())) {
+      return new Move.Deleted(false);
     } else if (file.isOrphan()
         && new MergedMoves(index).findFileToRepublish(task.path, state.context().deviceName())
             != null) {
       return new Move.Deleted(
-          file.findUnpublishedLocation() == null && !index.hasPendingDots(file));
+          file.findUnpublishedLocation() == null);
     }
     return getOutgoing(main, file.isOrphan() ? null : file.getPath());
   }
