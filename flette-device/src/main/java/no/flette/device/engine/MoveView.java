@@ -37,8 +37,7 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
     } else if (file.isOrphan()
         && new MergedMoves(index).findFileToRepublish(task.path, state.context().deviceName())
             != null) {
-      return new Move.Deleted(
-          file.findUnpublishedLocation() == null);
+      return new Move.Deleted(file.findUnpublishedLocation() == null);
     }
     return getOutgoing(main, file.isOrphan() ? null : file.getPath());
   }

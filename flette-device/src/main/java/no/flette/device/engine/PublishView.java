@@ -5,19 +5,19 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import no.flette.core.FileState;
-import no.flette.device.index.Counter;
-import no.flette.device.index.FolderIndex;
-import no.flette.device.index.PathSet;
-import no.flette.grid.log.FolderLog;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.PathSet;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.PublishFacts;
 import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.reconcile.Step;
+import no.flette.grid.log.FolderLog;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
@@ -161,7 +161,9 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
     Stream<FileState> files =
         moveCount > FolderLog.MAX_SAVE_RECORD_COUNT
             ? index.listHomeFiles(task.path).stream()
-            : index.listPaths(PathSet.UNPUBLISHED_MOVES, "", FolderLog.MAX_SAVE_RECORD_COUNT).stream()
+            : index
+                .listPaths(PathSet.UNPUBLISHED_MOVES, "", FolderLog.MAX_SAVE_RECORD_COUNT)
+                .stream()
                 .flatMap(path -> index.listFiles(path).stream());
     return files
         .map(FileState::findUnpublishedLocation)

@@ -18,8 +18,8 @@ import no.flette.core.Hash;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.Journal;
-import no.flette.device.index.OutboxCommit;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.OutboxCommit;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.reconcile.DiskState;
@@ -208,7 +208,8 @@ public final class Spool {
   /**
    * Returns whether this save equals the newest copy of {@code path} or, without one, has the
    * published content. A spooled touch would become an edit if the index row were lost. The inode
-   * and the ctime stand in only for an unknown {@code hash}, because they change when the device's disk is copied.
+   * and the ctime stand in only for an unknown {@code hash}, because they change when the device's
+   * disk is copied.
    */
   private boolean isRedundant(String path, FileStat stat, @Nullable Hash hash) {
     Deque<SpooledFile> files = filesByPath.get(path);

@@ -25,7 +25,9 @@ record PublicationOracle(
         path,
         write ->
             contentIds.contains(write.contentId)
-                && (isQueued(write) || isRenameAgainstDelete(write) || followsForgottenRename(write, path)));
+                && (isQueued(write)
+                    || isRenameAgainstDelete(write)
+                    || followsForgottenRename(write, path)));
   }
 
   /** A save or a resolve also deletes the other files that were shown at its path. */
@@ -57,13 +59,14 @@ record PublicationOracle(
   }
 
   /**
-   * A device installs a concurrent edit at the target of its own rename. If it loses its index before
-   * publishing the rename, nothing relates the file at {@code path} to {@code version}.
+   * A device installs a concurrent edit at the target of its own rename. If it loses its index
+   * before publishing the rename, nothing relates the file at {@code path} to {@code version}.
    */
   private boolean followsForgottenRename(Write version, String path) {
     return history.renames.canAppearAt(version, path)
         && history.getWrites(path).stream()
-            .anyMatch(target -> target.rename != null && target.isRepeatable && target.machine.equals(machine));
+            .anyMatch(target ->
+                target.rename != null && target.isRepeatable && target.machine.equals(machine));
   }
 
   /** A renamed file survives a concurrent delete, because its device publishes it again. */
