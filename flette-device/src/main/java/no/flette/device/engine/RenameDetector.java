@@ -293,7 +293,7 @@ final class RenameDetector {
             task.getChange().renamedFrom = null;
             task.getChange().setHint(new DiskState.Suspected(), context.getMonotonicNanos());
           }
-          // An offline device makes no commit, and a merge after a power loss can hide the rename.
+          // An offline device makes no commit, and a scan has less evidence than the watcher had.
           context.syncIndex(Lane.BULK, () -> {});
           resumePaths(rename);
         });
