@@ -48,3 +48,4 @@ The exact outcomes of `RaceRunner` and `MoveOracleTest` are strict. The random w
 - `PublicationOracle` lets any queued write at a path explain its delete. The converged state must reveal a wrong one.
 - The checker skips the history of a save that followed a rename, instead of listing the new path. A copy beside a deferred
   rename's old name also triggered that excuse, and no longer does.
+- A wait need not cover a withheld file. That excuse trusted the device, and now also requires a write that predates its index.

@@ -146,7 +146,7 @@ final class DeviceChecks {
             : Long.MAX_VALUE;
     context.wire.checkAcknowledged(
         workstation.name, workstation.indexResetSequence, coveredSequence);
-    // A withheld file fails no wait, and is published only by a command.
+    // A withheld file fails no wait. Only a write that predates the index may be withheld.
     List<String> withheldPaths =
         workstation.device.getProgram().listWithheldPaths(SimulatedCluster.FOLDER);
     context.acknowledgedCount +=
@@ -154,7 +154,7 @@ final class DeviceChecks {
             workstation.name,
             write ->
                 write.completedSequence < callSequence
-                    && !withheldPaths.contains(write.path)
+                    && !(write.isRepeatable && withheldPaths.contains(write.path))
                     && !workstation.wasOpenSince(write.path, callSequence)
                     && !context.ignoreActions.mayBeIgnored(write.path)
                     && unreadable.stream()
