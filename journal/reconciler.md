@@ -43,3 +43,13 @@ The first version passed 198 of 200 seeds and 393 of 401 scenario cases. Thousan
 - Deleting a conflict copy revived a main file that was saved and deleted within the settling second.
 - Deleting a file without write access dropped the base of its spooled save.
 - A spooled save was replaced by the next one before its lost commit was noticed. The next one now waits for the acknowledgement.
+
+## The rebuild on two cores
+
+The simulator has no processor limit and no 50,000-file imports, so the promise checker's lost-index plan found what it could not.
+
+| Run | Result | Cause | Change |
+|---|---|---|---|
+| 1 | 365 misses of P5, up to 189 s | The wait for the end of a restore lasted as long as the user kept saving, even when only the index was lost. | Only evidence of a restored working copy starts that wait, and missing files are shown first. |
+| 2 | 2 misses, 61 and 71 s | The hashing of existing files competed with an import's installs. | The hashing pauses while installs use the processor. |
+| 2 | Two live files were removed from the rebuilding device, and came back | Probably a file whose move was not merged yet, which looked replaced. No test reproduces it. | A replaced version is matched only after the replay. |
