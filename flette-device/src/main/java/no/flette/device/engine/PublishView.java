@@ -178,7 +178,7 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   @Override
   public boolean isSuspended() {
-    return state.suspensions().containsPath(task.path);
+    return state.suspensions().deferTask(task.path);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package no.flette.device.engine;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +18,9 @@ final class Suspensions {
     final List<String> roots;
     final boolean isDirectory;
     long generation = Generations.NONE;
+
+    /** The waiting paths below the root of a file, where another device has a directory. */
+    final Set<String> descendantPaths = new LinkedHashSet<>();
 
     Suspension(List<String> roots, boolean isDirectory) {
       this.roots = roots;
@@ -66,6 +71,17 @@ final class Suspensions {
     suspensionsByRoot
         .getOrDefault(root, List.of())
         .forEach(suspension -> addWork(suspension, generation));
+    return root != null;
+  }
+
+  /** Returns true if {@code path} is suspended. Its task must then be woken at the end. */
+  boolean deferTask(String path) {
+    String root = findRoot(path);
+    for (Suspension suspension : suspensionsByRoot.getOrDefault(root, List.of())) {
+      if (!suspension.isDirectory && !path.equals(root)) {
+        suspension.descendantPaths.add(path);
+      }
+    }
     return root != null;
   }
 
