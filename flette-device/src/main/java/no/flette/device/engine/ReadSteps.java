@@ -66,6 +66,8 @@ final class ReadSteps {
           return Collections.nCopies(tasks.size(), new DiskState.RootMissing());
         })
         .thenAccept(results -> {
+          // Every rule that was saved before these files applies to them.
+          context.filterLoader().verifyRules();
           for (int position = 0; position < reads.size(); position++) {
             recordResult(reads.get(position), results.get(position));
           }

@@ -319,7 +319,10 @@ final class RenameDetector {
               task.change == null ? task.rescanGeneration : task.change.generation);
       table.wakeTask(task);
     }
-    rename.suspension.descendantPaths.stream().map(table::findTask).filter(Objects::nonNull).forEach(table::wakeTask);
+    rename.suspension.descendantPaths.stream()
+        .map(table::findTask)
+        .filter(Objects::nonNull)
+        .forEach(table::wakeTask);
     state.suspensions().resumeRoots(rename.suspension);
   }
 }

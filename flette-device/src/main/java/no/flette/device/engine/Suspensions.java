@@ -1,11 +1,11 @@
 package no.flette.device.engine;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import no.flette.core.PathKeys;
 import no.flette.device.work.Generations;
 import no.flette.device.work.ScanQueue;

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -22,6 +23,7 @@ import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a folder's {@link PathFilter} current. Confined to the event loop.
@@ -52,6 +54,9 @@ public final class FilterLoader {
 
   /** The versions that {@code diskFiles} show or replace. */
   private DotSet diskBase = DotSet.EMPTY;
+
+  /** The state of the file on disk at the last reload. */
+  private @Nullable FileStat diskStat;
 
   private boolean isPollScheduled;
 
@@ -90,6 +95,18 @@ public final class FilterLoader {
     if (!index.getEntry(IGNORE_FILE_PATH).equals(loadedEntry)) {
       reloadRules();
     }
+  }
+
+  /** Reloads the rules if the file on disk has changed. A scan can overtake the watcher's event. */
+  public void verifyRules() {
+    try {
+      if (Objects.equals(fileSystem.statPath(IGNORE_FILE_PATH), diskStat)) {
+        return;
+      }
+    } catch (IOException _) {
+      // The reload reports the error.
+    }
+    reloadRules();
   }
 
   /** Reloads the rules without waiting for the next poll, if one is scheduled. */
@@ -201,6 +218,7 @@ public final class FilterLoader {
   private boolean readDiskFile() {
     try {
       FileStat stat = fileSystem.statPath(IGNORE_FILE_PATH);
+      diskStat = stat;
       if (stat == null) {
         // Until the delete is indexed, the absence may be a step of a save.
         if (loadedEntry.local() != null) {

@@ -37,6 +37,17 @@ class FilterScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void newRuleAppliesWhenAScanPrecedesItsEvent() throws IOException {
+    alpha.getDisk().setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 0, 0));
+    alpha.restartProcess();
+    runFor(15);
+    alpha.writeText(".fletteignore", "secret");
+    alpha.writeText("secret", "secret");
+    writeAndSync(alpha, "public", "text");
+    assertThat(beta.getFolderStatus().fileCount()).isEqualTo(FILES.size() + 2);
+  }
+
+  @Test
   void smallerSelectionFreesSpaceAndDeletesNothingElsewhere() throws IOException {
     selectPaths(List.of("p/SCANS"), List.of());
     assertThat(beta.listEntries()).containsOnlyKeys("top", "P", "P/plan", "P/Scans", "P/Scans/s1");

@@ -31,4 +31,19 @@ class RenameRecoveryScenarioTest extends BaseScenarioTest {
     alpha.startProcess();
     assertEverywhere(Map.of("new/a.dwg", "text"));
   }
+
+  @Test
+  void directoryArrivesAtTheSourceOfASettlingRename() throws IOException {
+    writeAndSync(alpha, "plan", "text");
+    runFor(5);
+    setPaused(beta, true);
+    beta.getDisk().deleteRecursively("plan");
+    beta.writeText("plan/a.dwg", "child");
+    runFor(5);
+    alpha.getDisk().renamePath("plan", "renamed");
+    cluster.getWorld().runFor(Duration.ofMillis(100));
+    setPaused(beta, false);
+    runFor(20);
+    assertEverywhere(Map.of("plan/a.dwg", "child", "renamed", "text"));
+  }
 }
