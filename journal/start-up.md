@@ -86,3 +86,9 @@ the two changes not measured separately:
 |---|---|---|
 | `health` on a missing home | 302, 478 | 497, 781 |
 | `cluster init` with 10 servers | 600, 979 | 744, 1,181 |
+
+## The boot class path
+
+The boot loader checks neither signatures nor bytecode, so the shell launcher passes the two unchanged jars with
+`-Xbootclasspath/a`. `status` on a missing home, in three alternating means of 5 runs on a loaded machine, took 290, 290 and 343 ms with
+rewritten jars, 536, 536 and 503 ms on the class path, and 324, 301 and 307 ms on the boot class path. `flette.cmd` still uses the class path.
