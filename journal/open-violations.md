@@ -1,0 +1,38 @@
+# Violations that remain after the reconciler and renames
+
+The wider checks were kept although they fail, so that the failures stay visible. The causes below were read from traces, and no
+fix has confirmed them. Any change of the device's I/O changes which seeds fail: replay them on the named commit.
+
+## Simulator, commit 2de3010
+
+| Seeds | Check | Finding |
+|---|---|---|
+| 8480 | P1 | A moved version loses to a concurrent delete while a conflict sibling stays live. Only orphans are republished. |
+| 668, 7398, 8840, 8902 | P2 | A deleted version returns at a rename's target. In 668 the path was both a file and a directory. |
+| 8777 | P2 | An entry that is deleted just before its parent's rename moves with it. |
+| 4017 | P2 | `LocalChange.chosenBase` is not stored. After a restart, a copy's removal republishes a save that was deleted elsewhere. |
+| 235, 1837, 5334 | I10 | The shown-version log omits files with an unpublished move, because a rebuild would remove them. Their conflict copies are then published as files. |
+| 1898, 3608, 5288, 6590, 7835 | I10, P2, P3 | Not examined. |
+
+Without inode numbers, equal files in two scripted races can be paired as a rename. That failure is the script's, since
+nothing distinguishes them (seed 17469 on 264703e).
+
+## Promise checker
+
+Every run converged, and its final reader found every acknowledged version that nobody had displaced.
+
+| Run | Check | Finding |
+|---|---|---|
+| Lost indexes | P4 | In the one case examined, a file was renamed while its directory was deleted. Others lacked it for 2 s, until its republication, and a wait for `synced` succeeded meanwhile. |
+| Lost indexes | P5 | In one of three runs a rebuilding device took up to 101 s. Not examined. |
+| Lost indexes | P3, integrity | Two versions were missing on one device after a sync, and two were at an unexpected renamed path. Not explained. |
+| One machine | P4 | An edit followed two renames. Its writer still had it at the intermediate name, which the checker did not accept. |
+| One machine | User's action | One publication of a file matches no operation. Not explained. |
+
+`bin/plant-faults` catches 29 of its 30 faults. No check notices `unjournaled-move`, so the command fails.
+
+## Two fixes from the same search
+
+- A file's rename suspended the paths below it, but woke only its own. They occur when another device has a directory there.
+- A scan could overtake the event for `.fletteignore` and publish an ignored file. A reload in the poller did not fix the seed,
+  because a wait also scans. The rules are now checked after every batch of reads, at the cost of one `stat`.
