@@ -38,7 +38,8 @@ class FilterScenarioTest extends BaseScenarioTest {
 
   @Test
   void newRuleAppliesWhenAScanPrecedesItsEvent() throws IOException {
-    alpha.getDisk().setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 0, 0));
+    // The root is watched and every event is dropped, so only the wait scans.
+    alpha.getDisk().setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 1, 100));
     alpha.restartProcess();
     runFor(15);
     alpha.writeText(".fletteignore", "secret");
