@@ -1,7 +1,6 @@
 package no.flette.device.engine;
 
 import java.util.List;
-import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.device.index.LocalFile;
 import no.flette.device.publish.Draft;
@@ -33,9 +32,6 @@ final class LocalChange {
 
   /** What the file was under another name. */
   RenameTracker.@Nullable RenameSource renamedFrom;
-
-  /** The base of the owner's main file when this conflict copy was found absent. */
-  @Nullable DotSet chosenBase;
 
   /** The other half of a rename. */
   @Nullable PathTask partner;

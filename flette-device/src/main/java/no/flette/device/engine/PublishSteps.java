@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
@@ -66,9 +67,9 @@ final class PublishSteps {
   void markRemoved(PathTask task) {
     LocalFile.Copy copy = getRow(task.path).copy();
     LocalFile main = copy == null ? null : index.getEntry(copy.ownerPath()).getMain();
-    task.getChange().chosenBase = main == null ? null : main.base();
+    long wallMillis = context.environment().clock().getWallMillis();
     table.setRow(
-        task, getRow(task.path).markRemoved(context.environment().clock().getWallMillis()));
+        task, getRow(task.path).markRemoved(wallMillis, main == null ? DotSet.EMPTY : main.base()));
     table.wakeTask(task);
   }
 

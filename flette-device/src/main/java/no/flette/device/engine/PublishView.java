@@ -178,7 +178,7 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   @Override
   public boolean isSuspended() {
-    return state.suspensions().deferTask(task.path);
+    return state.suspensions().containsPath(task.path);
   }
 
   @Override
@@ -244,8 +244,7 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
     return main != null
             && !main.isDirectory()
             && !main.isRemoved()
-            && main.base()
-                .equals(Objects.requireNonNullElse(task.getChange().chosenBase, main.base()))
+            && entry.local().isRemovedBeside(main)
             && !(state.getLocalState(owner) instanceof LocalState.Unmatched)
             && !main.base().containsAll(entry.local().base())
         ? Owner.OTHER_VERSION

@@ -24,6 +24,7 @@ import no.flette.device.publish.RenameProbe;
 import no.flette.device.reconcile.DeleteRules;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.RebuildPhase;
+import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.work.BatchQueue;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
@@ -292,6 +293,7 @@ final class RenameDetector {
             state.renameCandidates().removePath(task.path);
             task.getChange().renamedFrom = null;
             task.getChange().setHint(new DiskState.Suspected(), context.getMonotonicNanos());
+            table.wakeTask(task);
           }
           // An offline device makes no commit, and a scan has less evidence than the watcher had.
           context.syncIndex(Lane.BULK, () -> {});
@@ -317,11 +319,9 @@ final class RenameDetector {
           .addWork(
               rename.suspension,
               task.change == null ? task.rescanGeneration : task.change.generation);
-      table.wakeTask(task);
     }
-    rename.suspension.descendantPaths.stream()
-        .map(table::findTask)
-        .filter(Objects::nonNull)
+    rename.suspension.waitingTasks.stream()
+        .filter(task -> task.isWaitingFor(WaitCondition.SUSPENSION))
         .forEach(table::wakeTask);
     state.suspensions().resumeRoots(rename.suspension);
   }

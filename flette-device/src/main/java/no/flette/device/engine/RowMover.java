@@ -18,6 +18,8 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.index.MoveJournal;
 import no.flette.device.index.Snapshot;
 import no.flette.device.publish.RenameProbe;
+import no.flette.device.work.Generations;
+import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,9 +93,20 @@ final class RowMover {
   private void moveRoot(Request request, String sourcePath, String targetPath) {
     Entry root = index.getEntry(sourcePath);
     state.spool().movePaths(request::mapPath);
+    // No scan reports a spooled save whose file has been removed.
+    state.spool().listPaths().stream()
+        .filter(path -> PathKeys.isWithin(path, targetPath))
+        .forEach(path -> state.table().requestRead(path, Lane.INTERACTIVE, Generations.OLDEST));
     state.retainedFiles().movePaths(request::mapPath);
     state.outbox().addMovedPaths(request::mapPath);
-    moveEntry(root, targetPath, 0, request.generation());
+    // The user has not renamed the copies beside the root. Those of a file follow it, unless they
+    // are deleted. Those of a directory are unrelated files, which keep their path.
+    DotSet shownDots = Objects.requireNonNull(root.local()).base();
+    moveEntry(
+        root,
+        new FileMove(sourcePath, targetPath, 0, shownDots),
+        request.isDirectory() ? shownDots : getShownDots(sourcePath, targetPath),
+        request.generation());
     LocalFile moved =
         Objects.requireNonNull(index.getEntry(targetPath).local())
             .withDiskName(request.diskName())
@@ -124,7 +137,12 @@ final class RowMover {
         publisher.requestInstall(entry.path(), request.generation());
       } else if (!targetPath.equals(entry.path())) {
         int depth = PathKeys.countLevels(entry.path()) - rootLevel;
-        moveEntry(index.getEntry(entry.path()), targetPath, depth, request.generation());
+        DotSet shownDots = getShownDots(entry.path(), targetPath);
+        moveEntry(
+            index.getEntry(entry.path()),
+            new FileMove(entry.path(), targetPath, depth, shownDots),
+            shownDots,
+            request.generation());
       }
     }
     if (entries.size() == SLICE_ENTRY_COUNT) {
@@ -139,12 +157,13 @@ final class RowMover {
     }
   }
 
-  private void moveEntry(Entry entry, String targetPath, int depth, long generation) {
+  /** Moves the row of {@code entry}, and the files of the versions {@code movedDots}. */
+  private void moveEntry(Entry entry, FileMove move, DotSet movedDots, long generation) {
+    String targetPath = move.targetPath();
     LocalFile file = entry.local();
-    DotSet shownDots = getShownDots(entry, index.getEntry(targetPath));
     boolean isSynced = state.context().filter().classifyEntry(entry) == PathFilter.Verdict.SYNCED;
     Version shown = file == null || file.copy() != null ? null : file.version();
-    Set<FileId> ids = new RecordSealer(index).listBaseIds(entry.path(), shownDots, shown);
+    Set<FileId> ids = new RecordSealer(index).listBaseIds(entry.path(), movedDots, shown);
     for (FileState other : index.listFiles(entry.path())) {
       // A synced file that the user has not seen is concurrent with the rename: see FollowUps.
       if (!other.isOrphan() && (!isSynced || (other.isDirectory() && entry.isLocalDirectory()))) {
@@ -159,13 +178,13 @@ final class RowMover {
       index.setLocal(entry.path(), null);
       index.setLocal(targetPath, file.changePath(entry.path(), targetPath));
     }
-    ids.forEach(id ->
-        publisher.addMove(
-            id, new FileMove(entry.path(), targetPath, depth, shownDots), generation));
+    ids.forEach(id -> publisher.addMove(id, move, generation));
   }
 
-  /** Includes the copies, whose rows may already belong to {@code target}. */
-  private DotSet getShownDots(Entry source, Entry target) {
+  /** Includes the copies, whose rows may already belong to {@code targetPath}. */
+  private DotSet getShownDots(String sourcePath, String targetPath) {
+    Entry source = index.getEntry(sourcePath);
+    Entry target = index.getEntry(targetPath);
     Stream<LocalFile> copies =
         Stream.concat(source.copyPaths().stream(), target.copyPaths().stream())
             .map(path -> Objects.requireNonNull(index.getEntry(path).local()));

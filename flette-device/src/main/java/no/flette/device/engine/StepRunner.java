@@ -249,7 +249,9 @@ final class StepRunner {
       removeTask(task);
       return;
     }
-    if (wait.condition() == WaitCondition.CHILD_CHANGES) {
+    if (wait.condition() == WaitCondition.SUSPENSION) {
+      state.suspensions().addWaitingTask(task);
+    } else if (wait.condition() == WaitCondition.CHILD_CHANGES) {
       // The other half of the rename may be one of the children.
       state.renamePairs().splitPair(task);
     }

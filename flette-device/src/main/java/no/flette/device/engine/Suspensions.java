@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import no.flette.core.PathKeys;
 import no.flette.device.work.Generations;
@@ -19,8 +20,7 @@ final class Suspensions {
     final boolean isDirectory;
     long generation = Generations.NONE;
 
-    /** The waiting paths below the root of a file, where another device has a directory. */
-    final Set<String> descendantPaths = new LinkedHashSet<>();
+    final Set<PathTask> waitingTasks = new LinkedHashSet<>();
 
     Suspension(List<String> roots, boolean isDirectory) {
       this.roots = roots;
@@ -74,15 +74,12 @@ final class Suspensions {
     return root != null;
   }
 
-  /** Returns true if {@code path} is suspended. Its task must then be woken at the end. */
-  boolean deferTask(String path) {
-    String root = findRoot(path);
-    for (Suspension suspension : suspensionsByRoot.getOrDefault(root, List.of())) {
-      if (!suspension.isDirectory && !path.equals(root)) {
-        suspension.descendantPaths.add(path);
-      }
-    }
-    return root != null;
+  /** Registers the task of a suspended path, to be woken when its nearest suspension ends. */
+  void addWaitingTask(PathTask task) {
+    Objects.requireNonNull(suspensionsByRoot.get(findRoot(task.path)))
+        .getFirst()
+        .waitingTasks
+        .add(task);
   }
 
   boolean containsPath(String path) {

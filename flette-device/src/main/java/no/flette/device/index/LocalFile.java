@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskName the name on disk, if it is not in NFC
  * @param isUnpublished whether the file must be published even if it does not change
  * @param removedMillis when the file was found absent, if its delete is pending; otherwise 0
+ * @param chosenBase for a removed copy, the base of its owner's main file at that time, if known
  */
 public record LocalFile(
     @Nullable Copy copy,
@@ -25,7 +26,8 @@ public record LocalFile(
     Snapshot snapshot,
     @Nullable String diskName,
     boolean isUnpublished,
-    long removedMillis) {
+    long removedMillis,
+    DotSet chosenBase) {
   public LocalFile(
       @Nullable Copy copy,
       DotSet base,
@@ -33,7 +35,7 @@ public record LocalFile(
       Snapshot snapshot,
       @Nullable String diskName,
       boolean isUnpublished) {
-    this(copy, base, version, snapshot, diskName, isUnpublished, 0);
+    this(copy, base, version, snapshot, diskName, isUnpublished, 0, DotSet.EMPTY);
   }
 
   /** A conflict copy or an incoming copy of {@code ownerPath}. */
@@ -101,16 +103,19 @@ public record LocalFile(
   }
 
   public LocalFile withSnapshot(Snapshot newSnapshot) {
-    return new LocalFile(copy, base, version, newSnapshot, diskName, isUnpublished, removedMillis);
+    return new LocalFile(
+        copy, base, version, newSnapshot, diskName, isUnpublished, removedMillis, chosenBase);
   }
 
   public LocalFile withDiskName(@Nullable String newDiskName) {
-    return new LocalFile(copy, base, version, snapshot, newDiskName, isUnpublished, removedMillis);
+    return new LocalFile(
+        copy, base, version, snapshot, newDiskName, isUnpublished, removedMillis, chosenBase);
   }
 
   /** Returns this file as the pending replacement of all of {@code newBase}. */
   public LocalFile markUnpublished(DotSet newBase) {
-    return new LocalFile(null, newBase, version, snapshot, diskName, true, removedMillis);
+    return new LocalFile(
+        null, newBase, version, snapshot, diskName, true, removedMillis, chosenBase);
   }
 
   /** Returns this file after its move. A copy moves only together with its owner's directory. */
@@ -127,16 +132,26 @@ public record LocalFile(
         snapshot,
         diskName,
         isUnpublished,
-        removedMillis);
+        removedMillis,
+        chosenBase);
   }
 
   public boolean isRemoved() {
     return removedMillis != 0;
   }
 
+  /** Returns whether {@code main} has not been saved since the removal of this copy. */
+  public boolean isRemovedBeside(LocalFile main) {
+    return chosenBase.isEmpty() || chosenBase.equals(main.base);
+  }
+
   public LocalFile markRemoved(long wallMillis) {
+    return markRemoved(wallMillis, DotSet.EMPTY);
+  }
+
+  public LocalFile markRemoved(long wallMillis, DotSet ownerBase) {
     return new LocalFile(
-        copy, base, version, snapshot, diskName, isUnpublished, Math.max(1, wallMillis));
+        copy, base, version, snapshot, diskName, isUnpublished, Math.max(1, wallMillis), ownerBase);
   }
 
   public LocalFile markPresent() {

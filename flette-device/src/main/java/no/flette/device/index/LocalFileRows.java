@@ -79,6 +79,7 @@ final class LocalFileRows {
     }
     if (local.isRemoved()) {
       row.writeNumber(local.removedMillis());
+      row.writeBytes(WireTypes.toProto(local.chosenBase()).toByteArray());
     }
   }
 
@@ -106,7 +107,10 @@ final class LocalFileRows {
         readSnapshot(row, version),
         (flags & HAS_DISK_NAME) != 0 ? row.readText() : null,
         (flags & IS_UNPUBLISHED) != 0,
-        (flags & IS_REMOVED) != 0 ? row.readNumber() : 0);
+        (flags & IS_REMOVED) != 0 ? row.readNumber() : 0,
+        (flags & IS_REMOVED) != 0
+            ? WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes()))
+            : DotSet.EMPTY);
   }
 
   /** Stores the size, the modification time and the hash relative to those of {@code version}. */

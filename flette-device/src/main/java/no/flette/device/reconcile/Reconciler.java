@@ -15,7 +15,7 @@ public final class Reconciler {
 
   public static Step decideStep(PublishFacts local, InstallFacts remote) {
     if (local.isSuspended()) {
-      return new Step.Wait(WaitCondition.SETTLING);
+      return new Step.Wait(WaitCondition.SUSPENSION);
     }
     LocalState state = local.getLocalState();
     Step.Match match = state instanceof LocalState.Unmatched ? local.findMatch() : null;

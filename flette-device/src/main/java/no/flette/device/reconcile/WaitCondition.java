@@ -15,6 +15,8 @@ import no.flette.device.work.Generations;
 public enum WaitCondition {
   /** The application or the user may not have finished. */
   SETTLING(EXAMINATION, PUBLICATION, INSTALLATION),
+  /** The decision whether the path or an ancestor was renamed. */
+  SUSPENSION(EXAMINATION, PUBLICATION, INSTALLATION),
   READ_RETRY(EXAMINATION, PUBLICATION, INSTALLATION),
   UPLOAD_RETRY(PUBLICATION),
   /** Enough servers, and the permission to write. */

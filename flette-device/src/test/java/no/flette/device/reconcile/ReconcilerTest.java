@@ -79,7 +79,7 @@ class ReconcilerTest {
           removed absent | Upload
           removed absent offline | Wait WRITABLE_FOLDER
           removed absent catching-up | Wait CATCH_UP
-          removed absent suspended | Wait SETTLING
+          removed absent suspended | Wait SUSPENSION
           no-row suspected young full-scan | Observe
           no-row suspected young full-scan old-content | Wait SETTLING
           no-row update moved-here | Move

@@ -1,7 +1,10 @@
 package no.flette.testkit.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -45,5 +48,22 @@ class RenameRecoveryScenarioTest extends BaseScenarioTest {
     setPaused(beta, false);
     runFor(20);
     assertEverywhere(Map.of("plan/a.dwg", "child", "renamed", "text"));
+  }
+
+  @Test
+  void spooledSaveThatIsRemovedAfterTheRenameOfItsDirectoryDoesNotReturn() throws IOException {
+    writeAndSync(alpha, "old/kept", "kept");
+    alpha.setIsolated(true);
+    runFor(60);
+    alpha.writeText("old/removed", "removed");
+    runFor(1);
+    alpha.getDisk().renamePath("old", "new");
+    alpha.getDisk().deleteFile("new/removed");
+    runFor(5);
+    alpha.setIsolated(false);
+    cluster.awaitSynced();
+    restartWithSelection(alpha, List.of(), List.of("new"));
+    syncAfterDelay();
+    assertThat(beta.readAllTexts()).containsOnlyKeys("new/kept");
   }
 }

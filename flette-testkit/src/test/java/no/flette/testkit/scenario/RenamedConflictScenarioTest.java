@@ -1,0 +1,62 @@
+package no.flette.testkit.scenario;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Renames and deletes of paths that have conflict copies. */
+class RenamedConflictScenarioTest extends BaseScenarioTest {
+  @Test
+  void renameOfADirectoryReleasesItsNameToTheConflictingFile() throws IOException {
+    createDirectoryConflict();
+    alpha.getDisk().renamePath("plan", "renamed");
+    assertEverywhere(Map.of("plan", "file", "renamed/a.dwg", "child"));
+  }
+
+  @Test
+  void copyThatIsDeletedBeforeTheRenameOfTheDirectoryStaysDeleted() throws IOException {
+    createDirectoryConflict();
+    alpha.getDisk().deleteFile(findPath(alpha, "file"));
+    alpha.getDisk().renamePath("plan", "renamed");
+    assertEverywhere(Map.of("renamed/a.dwg", "child"));
+  }
+
+  @Test
+  void renameOfAFileDoesNotProtectItsCopyFromADelete() throws IOException {
+    createConflict("D/plan");
+    setPaused(beta, true);
+    beta.getDisk().deleteRecursively("D");
+    alpha.getDisk().renamePath("D/plan", "renamed");
+    runFor(5);
+    setPaused(beta, false);
+    assertEverywhere(Map.of("renamed", "from alpha"));
+  }
+
+  @Test
+  void removalOfACopyRepublishesNoLaterSaveAfterARestart() throws IOException {
+    createConflict("plan");
+    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+    cluster.getWorld().runFor(Duration.ofMillis(100));
+    alpha.writeText("plan", "later save");
+    waitUntil(() -> containsText(gamma, "later save"));
+    alpha.getNode().crashNode();
+    runFor(5);
+    for (String path : gamma.readAllTexts().keySet()) {
+      gamma.getDisk().deleteFile(path);
+    }
+    runFor(5);
+    cluster.startAll();
+    assertEverywhere(Map.of());
+  }
+
+  private void createDirectoryConflict() throws IOException {
+    setPaused(beta, true);
+    beta.writeText("plan", "file");
+    alpha.writeText("plan/a.dwg", "child");
+    alpha.awaitAcknowledged();
+    setPaused(beta, false);
+    assertConflictEverywhere("plan", "file", "child");
+    runFor(3);
+  }
+}
