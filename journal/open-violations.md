@@ -7,7 +7,6 @@ fix has confirmed them. Any change of the device's I/O changes which seeds fail:
 
 | Seeds | Check | Finding |
 |---|---|---|
-| 8480 | P1 | A moved version loses to a concurrent delete while a conflict sibling stays live. Only orphans are republished. |
 | 668, 7398, 8840, 8902 | P2 | A deleted version returns at a rename's target. In 668 the path was both a file and a directory. |
 | 8777 | P2 | An entry that is deleted just before its parent's rename moves with it. |
 | 4017 | P2 | `LocalChange.chosenBase` is not stored. After a restart, a copy's removal republishes a save that was deleted elsewhere. |
@@ -23,7 +22,6 @@ Every run converged, and its final reader found every acknowledged version that 
 
 | Run | Check | Finding |
 |---|---|---|
-| Lost indexes | P4 | In the one case examined, a file was renamed while its directory was deleted. Others lacked it for 2 s, until its republication, and a wait for `synced` succeeded meanwhile. |
 | Lost indexes | P5 | In one of three runs a rebuilding device took up to 101 s. Not examined. |
 | Lost indexes | P3, integrity | Two versions were missing on one device after a sync, and two were at an unexpected renamed path. Not explained. |
 | One machine | P4 | An edit followed two renames. Its writer still had it at the intermediate name, which the checker did not accept. |

@@ -44,6 +44,27 @@ That needs four supports:
 - Moves and deletes wait for the log after a reconnect. A laptop had its rename acknowledged and stopped before it merged
   the delete, which left the file under neither name until the laptop's next start.
 
+### Any device republishes
+
+At first only the renamer did. The file was then absent everywhere while that device was offline, although its rename was
+acknowledged, and only the main version of a renamed conflict survived.
+
+| Option | Why not |
+|---|---|
+| The location carries the content, and the projection shows it | A file's state would depend on its directory's. Every moved file would be stored twice, and checkpoints would pin dead versions. A renamer that was offline for longer than the retention must still upload. |
+| A delete is an attribute until a later collection | Two records per delete, delete records in checkpoints, and the same race against the collection. |
+| A barrier after each move and delete | One of the two devices sees the other, but may stop before it acts. |
+| Hide a republished version once it has a successor or no location | Makes duplicates harmless, but each variant also hid a live conflict version in some order. |
+| Any writable device publishes the version from the history | Chosen. The final state is ordinary content. |
+
+Other devices keep their file meanwhile, and a wait for `synced` covers the republication. Two rules keep an old version from
+returning: a delete ends the moves that it has applied, and the search skips a version that an edit has replaced. A duplicate that is in
+flight during an edit can still cause a false conflict; that takes two republishers and a save within one commit.
+
+Seven P4 findings of the promise checker were first blamed on the renamer's absence. Only one was. Two came from a sync in the middle
+of a loop task: the commit of a move was durable before its unpublished location was removed, so a restart published the move
+again and undid a colleague's later rename. The other four came from [index rebuilds](lost-index.md).
+
 ## A reused name under a gap
 
 If a creation arrives before the move or delete that freed its name, two files share the path. Their home paths differ, so

@@ -129,6 +129,40 @@ public record FileState(FileId id, List<Version> versions) {
     return versions.stream().allMatch(Version::isAttribute);
   }
 
+  /**
+   * Returns the versions that {@code location} moved and that are dead, unless an edit may have
+   * replaced them.
+   */
+  public DotSet getDeletedDots(Version location) {
+    DotSet moved = getMove(location).shownDots();
+    DotSet deleted = moved;
+    for (Version version : versions) {
+      if (moved.containsDot(version.dot()) || moved.containsDot(version.getOriginalDot())) {
+        deleted =
+            deleted.computeDifference(
+                DotSet.ofDots(List.of(version.dot(), version.getOriginalDot())));
+      } else if (!version.isAttribute()) {
+        return DotSet.EMPTY;
+      }
+    }
+    return deleted;
+  }
+
+  /** Returns {@code base} with the live versions that publish one of its dots again. */
+  public DotSet addRepublishedDots(DotSet base) {
+    DotSet dots = base;
+    for (Version version : versions) {
+      if (version.lineage().originalDot() != null && base.containsDot(version.getOriginalDot())) {
+        dots = dots.computeUnion(DotSet.of(version.dot()));
+      }
+    }
+    return dots;
+  }
+
+  public boolean isMovedBy(String deviceName) {
+    return listLocations().stream().anyMatch(location -> location.author().equals(deviceName));
+  }
+
   public boolean isDirectory() {
     return versions.stream().anyMatch(version -> version.item() instanceof Item.Directory);
   }

@@ -7,16 +7,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param creationDot null if the record creates the file
  * @param writtenPath the file's path on the writer; null if that is the home path
+ * @param originalDot set if the record publishes this deleted version again, unchanged
  */
-public record Lineage(@Nullable Dot creationDot, @Nullable String writtenPath) {
+public record Lineage(
+    @Nullable Dot creationDot, @Nullable String writtenPath, @Nullable Dot originalDot) {
   /** The creation of a file at its home path. */
   public static final Lineage NONE = new Lineage(null, null);
 
+  public Lineage(@Nullable Dot creationDot, @Nullable String writtenPath) {
+    this(creationDot, writtenPath, null);
+  }
+
   /** Shares {@link #NONE}, which most versions have. */
-  public static Lineage of(@Nullable Dot creationDot, @Nullable String writtenPath) {
-    return creationDot == null && writtenPath == null
-        ? NONE
-        : new Lineage(creationDot, writtenPath);
+  public static Lineage of(
+      @Nullable Dot creationDot, @Nullable String writtenPath, @Nullable Dot originalDot) {
+    Lineage lineage = new Lineage(creationDot, writtenPath, originalDot);
+    return lineage.equals(NONE) ? NONE : lineage;
   }
 
   public String getWrittenPath(String homePath) {

@@ -77,62 +77,56 @@ public final class MoveRules {
    */
   public static boolean survivesLocalDelete(
       FileState file, String path, DotSet base, Predicate<String> isDeleted) {
-    return !file.isOrphan()
-        && file.listUnappliedLocations(path).stream()
-            .filter(location -> !FileState.getMove(location).shownDots().intersect(base).isEmpty())
-            .map(location -> PathKeys.getAncestor(path, FileState.getMove(location).depth()))
-            .anyMatch(root -> !root.isEmpty() && isDeleted.test(root));
+    return file.listUnappliedLocations(path).stream()
+        .filter(location -> !FileState.getMove(location).shownDots().intersect(base).isEmpty())
+        .map(location -> PathKeys.getAncestor(path, FileState.getMove(location).depth()))
+        .anyMatch(root -> !root.isEmpty() && isDeleted.test(root));
   }
 
   /**
-   * Returns whether {@code deviceName} must publish its version {@code shown} of {@code file}
-   * again, because a merged delete loses to that device's move. This is {@link
-   * #survivesLocalDelete} for a deleter that had not merged the move. It relies on a directory's
-   * delete preceding its children's.
+   * Returns the versions of {@code file} that must be published again, because a merged delete
+   * loses to their move. This is {@link #survivesLocalDelete} for a deleter that had not merged the
+   * move. It relies on a directory's delete preceding its children's.
    */
-  public static boolean needsRepublishing(
-      FolderState folder, FileState file, Version shown, String deviceName) {
-    if (!file.isOrphan()
-        || folder.listFiles(file.getPath()).stream()
-            .anyMatch(
-                other -> !other.isOrphan() && !listOwnLocations(other, deviceName).isEmpty())) {
-      // In the second case, the delete only resolved a conflict between two moved files.
-      return false;
+  public static DotSet getDotsToRepublish(FolderState folder, FileState file) {
+    DotSet dots = DotSet.EMPTY;
+    for (Version location : file.listLocations()) {
+      DotSet deleted = file.getDeletedDots(location);
+      String root = PathKeys.getAncestor(file.getPath(), FileState.getMove(location).depth());
+      if (!deleted.isEmpty()
+          && !root.isEmpty()
+          && !isResolvedConflict(folder, file, location.author())
+          && folder.listFiles(root).stream()
+              .anyMatch(other -> wasDeletedDuringRename(other, location.author()))) {
+        dots = dots.computeUnion(deleted);
+      }
     }
-    return listOwnLocations(file, deviceName).stream()
-        .filter(location ->
-            FileState.getMove(location).shownDots().containsDot(shown.dot())
-                || (shown.author().equals(deviceName)
-                    && file.getWrittenPath(shown).equals(file.getPath())))
-        .map(location -> PathKeys.getAncestor(file.getPath(), FileState.getMove(location).depth()))
-        .filter(root -> !root.isEmpty())
-        .flatMap(root -> folder.listFiles(root).stream())
-        .anyMatch(root -> wasDeletedDuringRename(root, deviceName));
+    return dots;
   }
 
   /**
-   * Returns whether a missing segment may make {@link #needsRepublishing} true. The delete of a
-   * directory can arrive after that of a child, if their lanes differ.
+   * Returns whether the delete of {@code file} only chose between two files that had moved to its
+   * path.
    */
-  public static boolean mayNeedRepublishing(FolderState folder, FileState file, String deviceName) {
-    return file.isOrphan()
-        && !listOwnLocations(file, deviceName).isEmpty()
-        && folder.hasPendingDots(file);
+  private static boolean isResolvedConflict(FolderState folder, FileState file, String mover) {
+    return folder.listFiles(file.getPath()).stream()
+        .filter(other -> !other.id().equals(file.id()) && other.isMovedBy(mover))
+        .flatMap(other -> other.listContentVersions().stream())
+        .anyMatch(content -> content.lineage().originalDot() == null);
   }
 
   /** Stays true after the republishing, whose version has a higher rank than the location. */
-  private static boolean wasDeletedDuringRename(FileState file, String deviceName) {
-    return listOwnLocations(file, deviceName).stream()
-        .filter(location -> FileState.getMove(location).depth() == 0)
-        .anyMatch(location ->
-            file.listContentVersions().stream()
-                .allMatch(content -> content.rank() > location.rank()));
-  }
-
-  private static List<Version> listOwnLocations(FileState file, String deviceName) {
+  private static boolean wasDeletedDuringRename(FileState file, String mover) {
     return file.listLocations().stream()
-        .filter(location -> location.author().equals(deviceName))
-        .toList();
+        .filter(
+            location -> location.author().equals(mover) && FileState.getMove(location).depth() == 0)
+        .anyMatch(location ->
+            file.isOrphan()
+                || (!file.isDirectory() && !file.getDeletedDots(location).isEmpty())
+                || file.listContentVersions().stream()
+                    .allMatch(content ->
+                        content.lineage().originalDot() != null
+                            && content.rank() > location.rank()));
   }
 
   /** Returns whether {@code path} is the root or has a live directory version. */

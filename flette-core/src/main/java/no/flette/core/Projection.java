@@ -44,7 +44,7 @@ public record Projection(boolean isDirectory, @Nullable Sibling main, List<Sibli
     Map<Object, Sibling> siblings = new LinkedHashMap<>();
     for (Version version : ranked) {
       siblings.merge(
-          getContentKey(version),
+          getContentKey(version.item()),
           toSibling(version),
           (higher, lower) ->
               new Sibling(
@@ -53,7 +53,8 @@ public record Projection(boolean isDirectory, @Nullable Sibling main, List<Sibli
     }
     boolean isDirectory = hasLiveDescendants || siblings.containsKey(DIRECTORY);
     Sibling main =
-        siblings.remove(isDirectory ? DIRECTORY : getContentKey(selectMain(ranked, deviceName)));
+        siblings.remove(
+            isDirectory ? DIRECTORY : getContentKey(selectMain(ranked, deviceName).item()));
     return new Projection(isDirectory, main, List.copyOf(siblings.values()));
   }
 
@@ -75,11 +76,11 @@ public record Projection(boolean isDirectory, @Nullable Sibling main, List<Sibli
     return new Sibling(version, DotSet.of(version.dot()));
   }
 
-  private static Object getContentKey(Version version) {
-    return switch (version.item()) {
+  static Object getContentKey(Item item) {
+    return switch (item) {
       case Item.File file -> file.content().hash();
       case Item.Directory _ -> DIRECTORY;
-      default -> version.item();
+      default -> item;
     };
   }
 }

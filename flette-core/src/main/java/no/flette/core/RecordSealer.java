@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns local changes into the records of a segment whose context is the folder's knowledge. */
@@ -35,23 +36,35 @@ public final class RecordSealer {
       String path, @Nullable Item item, DotSet base, @Nullable Version shown, long wallMillis) {
     Set<FileId> baseIds = listBaseIds(path, base, shown);
     FileId id = baseIds.isEmpty() || changesKind(shown, item) ? null : baseIds.iterator().next();
+    List<LogRecord> records = new ArrayList<>(1);
     Map<String, DotSet> replacedByHome = new LinkedHashMap<>();
     for (FileId baseId : baseIds) {
-      replacedByHome.merge(
-          baseId.homePath(),
-          base.computeUnion(
-              getObsoleteAttributes(baseId, path, base, item != null && baseId.equals(id))),
-          DotSet::computeUnion);
+      FileState baseFile = folder.findFile(baseId);
+      DotSet replaced = base;
+      if (baseFile != null) {
+        replaced =
+            baseFile.addRepublishedDots(
+                shown == null || !base.containsDot(shown.dot())
+                    ? base
+                    : base.computeUnion(DotSet.of(shown.getOriginalDot())));
+        replaced = replaced.computeUnion(getObsoleteTimes(baseFile, replaced));
+        if (item == null || !baseId.equals(id)) {
+          replaced =
+              replaced.computeUnion(endAppliedMoves(baseFile, path, replaced, wallMillis, records));
+        }
+      }
+      replacedByHome.merge(baseId.homePath(), replaced, DotSet::computeUnion);
     }
     String homePath = id == null ? chooseHomePath(path) : id.homePath();
     FileState file = id == null ? null : folder.findFile(id);
     String writtenPath = file == null || file.findLocation() == null ? path : file.getPath();
-    List<LogRecord> records = new ArrayList<>(1);
-    records.add(
+    records.addFirst(
         createRecord(
             homePath,
-            id == null ? null : id.creationDot(),
-            writtenPath,
+            new Lineage(
+                id == null ? null : id.creationDot(),
+                writtenPath,
+                findOriginalDot(file, item, shown)),
             item,
             Objects.requireNonNullElse(replacedByHome.remove(homePath), base),
             wallMillis));
@@ -59,7 +72,12 @@ public final class RecordSealer {
       DotSet replaced = replacedByHome.remove(other.homePath());
       if (replaced != null) {
         records.add(
-            createRecord(other.homePath(), other.creationDot(), path, null, replaced, wallMillis));
+            createRecord(
+                other.homePath(),
+                new Lineage(other.creationDot(), path),
+                null,
+                replaced,
+                wallMillis));
       }
     }
     return records;
@@ -88,7 +106,11 @@ public final class RecordSealer {
           Item time = new Item.ModifiedTime(content.dot(), modifiedNanos);
           records.add(
               createRecord(
-                  id.homePath(), id.creationDot(), file.getPath(), time, replaced, wallMillis));
+                  id.homePath(),
+                  new Lineage(id.creationDot(), file.getPath()),
+                  time,
+                  replaced,
+                  wallMillis));
         }
       }
     }
@@ -122,9 +144,9 @@ public final class RecordSealer {
     return Optional.of(
         createRecord(
             id.homePath(),
-            id.creationDot(),
-            move.targetPath(),
-            move.toLocation(renameCount),
+            new Lineage(id.creationDot(), move.targetPath()),
+            new Item.Location(
+                move.sourcePath(), renameCount, depth, getOwnShownDots(id, file, move)),
             replaced,
             wallMillis));
   }
@@ -152,7 +174,7 @@ public final class RecordSealer {
         wallMillis,
         DotSet.EMPTY,
         selectDots(orphan, Version::isAttribute),
-        Lineage.of(orphan.id().creationDot(), null),
+        new Lineage(orphan.id().creationDot(), null),
         DotSet.EMPTY,
         true);
   }
@@ -189,24 +211,73 @@ public final class RecordSealer {
         && (shown.item() instanceof Item.Directory) != (item instanceof Item.Directory);
   }
 
-  /**
-   * Returns the attributes of {@code id} that have no purpose once {@code base} is replaced. A move
-   * that the working copy has not applied is concurrent with the change, and stays.
-   */
-  private DotSet getObsoleteAttributes(FileId id, String path, DotSet base, boolean isContinued) {
-    FileState file = folder.findFile(id);
-    if (file == null || file.versions().stream().noneMatch(Version::isAttribute)) {
-      return DotSet.EMPTY;
-    }
-    DotSet content = selectDots(file, version -> !version.isAttribute()).computeDifference(base);
-    List<Version> unapplied = file.listUnappliedLocations(path);
+  /** Returns the dot of {@code shown} if {@code item} only publishes that deleted version again. */
+  private static @Nullable Dot findOriginalDot(
+      @Nullable FileState file, @Nullable Item item, @Nullable Version shown) {
+    return file != null
+            && item != null
+            && shown != null
+            && item.permissions().equals(shown.item().permissions())
+            && Projection.getContentKey(item).equals(Projection.getContentKey(shown.item()))
+            && file.listLocations().stream()
+                .anyMatch(location -> file.getDeletedDots(location).containsDot(shown.dot()))
+        ? shown.dot()
+        : null;
+  }
+
+  /** Returns the modification times of the versions that are dead once {@code replaced} are. */
+  private DotSet getObsoleteTimes(FileState file, DotSet replaced) {
     return selectDots(
         file,
         version ->
             version.item() instanceof Item.ModifiedTime time
-                ? knowledge.containsDot(time.versionDot())
-                    && !content.containsDot(time.versionDot())
-                : !isContinued && content.isEmpty() && !unapplied.contains(version));
+                && knowledge.containsDot(time.versionDot())
+                && !file.getDots().computeDifference(replaced).containsDot(time.versionDot()));
+  }
+
+  /**
+   * Returns the locations that a delete at {@code path} replaces: those that the working copy has
+   * applied. A location that outlives a version that it names therefore proves a concurrent delete.
+   * If content remains, adds a location that names none to {@code records}.
+   */
+  private DotSet endAppliedMoves(
+      FileState file, String path, DotSet replaced, long wallMillis, List<LogRecord> records) {
+    Version winner = file.findLocation();
+    if (winner == null) {
+      return DotSet.EMPTY;
+    }
+    List<Version> unapplied = file.listUnappliedLocations(path);
+    DotSet applied =
+        selectDots(
+            file,
+            version -> version.item() instanceof Item.Location && !unapplied.contains(version));
+    if (applied.containsDot(winner.dot())
+        && !replaced.containsAll(selectDots(file, version -> !version.isAttribute()))) {
+      if (file.listLocations().stream()
+          .allMatch(location -> FileState.getMove(location).shownDots().isEmpty())) {
+        return DotSet.EMPTY;
+      }
+      Item.Location move = FileState.getMove(winner);
+      records.add(
+          createRecord(
+              file.id().homePath(),
+              new Lineage(file.id().creationDot(), file.getPath()),
+              new Item.Location(file.getPath(), move.renameCount(), move.depth(), DotSet.EMPTY),
+              applied,
+              wallMillis));
+    }
+    return applied;
+  }
+
+  /** A user's move names the versions of all files that its path showed. */
+  private DotSet getOwnShownDots(FileId id, @Nullable FileState file, FileMove move) {
+    return file != null && file.getDots().containsAll(move.shownDots())
+        ? move.shownDots()
+        : Stream.of(move.sourcePath(), move.targetPath())
+            .flatMap(path -> folder.listFiles(path).stream())
+            .filter(other -> !other.id().equals(id))
+            .map(FileState::getDots)
+            .reduce(move.shownDots(), DotSet::computeDifference);
   }
 
   /**
@@ -226,12 +297,8 @@ public final class RecordSealer {
   }
 
   private LogRecord createRecord(
-      String homePath,
-      @Nullable Dot creationDot,
-      String writtenPath,
-      @Nullable Item item,
-      DotSet replaced,
-      long wallMillis) {
+      String homePath, Lineage lineage, @Nullable Item item, DotSet replaced, long wallMillis) {
+    String writtenPath = lineage.getWrittenPath(homePath);
     LogRecord causal =
         Causality.sealRecord(
             homePath, item, replaced, folder.getHomeState(homePath), knowledge, wallMillis);
@@ -251,7 +318,10 @@ public final class RecordSealer {
         rank,
         isAttribute ? DotSet.EMPTY : causal.survivors(),
         isAttribute ? replaced : causal.extraContext(),
-        Lineage.of(creationDot, writtenPath.equals(homePath) ? null : writtenPath),
+        Lineage.of(
+            lineage.creationDot(),
+            writtenPath.equals(homePath) ? null : writtenPath,
+            lineage.originalDot()),
         colocated,
         false);
   }

@@ -30,6 +30,11 @@ public record Version(
     return item instanceof Item.Attribute;
   }
 
+  /** Returns the dot of the version that this one publishes again, or else its own. */
+  public Dot getOriginalDot() {
+    return lineage.originalDot() == null ? dot : lineage.originalDot();
+  }
+
   /** Returns the file of this version, which is stored or shown at {@code path}. */
   public FileId getFileId(String path) {
     return lineage.getFileId(homePath == null ? path : homePath, dot);

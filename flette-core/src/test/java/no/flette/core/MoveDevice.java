@@ -33,6 +33,7 @@ final class MoveDevice implements FolderState {
   private final long replicaId;
   private final String name;
   private final List<CommittedSegment> log;
+  private final List<CommittedSegment> history;
   private final Mutation mutation;
   private final Map<String, PathState> states = new TreeMap<>();
   private final Map<String, DotSet> departedByPath = new HashMap<>();
@@ -42,10 +43,15 @@ final class MoveDevice implements FolderState {
   private DotSet knowledge = DotSet.EMPTY;
   private long counter;
 
-  MoveDevice(long replicaId, List<CommittedSegment> log, Mutation mutation) {
+  MoveDevice(
+      long replicaId,
+      List<CommittedSegment> log,
+      List<CommittedSegment> history,
+      Mutation mutation) {
     this.replicaId = replicaId;
     this.name = "d" + replicaId;
     this.log = log;
+    this.history = history;
     this.mutation = mutation;
   }
 
@@ -104,7 +110,7 @@ final class MoveDevice implements FolderState {
   }
 
   MoveDevice writeCheckpoint() {
-    MoveDevice checkpoint = new MoveDevice(-1, log, mutation);
+    MoveDevice checkpoint = new MoveDevice(-1, log, history, mutation);
     checkpoint.mergeCheckpoint(this);
     log.removeIf(committed -> knowledge.containsDot(committed.segment().firstDot()));
     return checkpoint;
@@ -153,6 +159,12 @@ final class MoveDevice implements FolderState {
     }
   }
 
+  void deleteVersion(String path, int index) {
+    Version version = Objects.requireNonNull(workingCopy.get(path)).get(index);
+    publishRecords(
+        new RecordSealer(this).sealEdit(path, null, DotSet.of(version.dot()), version, 0));
+  }
+
   void moveTree(String source, String target) {
     for (String path : listSubtree(source)) {
       String targetPath = PathKeys.replacePrefix(path, source, target);
@@ -184,16 +196,21 @@ final class MoveDevice implements FolderState {
 
   /** Publishes what the rules require, and then makes the working copy show the merged state. */
   void installVersions() {
-    for (String path : List.copyOf(workingCopy.keySet())) {
-      Version main = Objects.requireNonNull(workingCopy.get(path)).getFirst();
-      FileState file = findFile(main.getFileId(path));
-      if (file != null
-          && mutation != Mutation.NO_REPUBLISHING
-          && MoveRules.needsRepublishing(this, file, main, name)) {
-        if (hasPendingDots(file)) {
-          return;
-        }
-        writeItem(path, main.item());
+    for (FileState file : getFilesByPath().values().stream().flatMap(List::stream).toList()) {
+      DotSet dots =
+          mutation == Mutation.NO_REPUBLISHING || hasPendingDots(file)
+              ? DotSet.EMPTY
+              : MoveRules.getDotsToRepublish(this, file);
+      String path = file.getPath();
+      for (Version version : findInHistory(file.id(), dots)) {
+        publishRecords(
+            new RecordSealer(this)
+                .sealEdit(
+                    path,
+                    version.item(),
+                    DotSet.of(version.dot()),
+                    version.changePath(file.id().homePath(), path),
+                    0));
       }
     }
     for (int moveCount = 0; publishFollowUp(); moveCount++) {
@@ -212,6 +229,33 @@ final class MoveDevice implements FolderState {
           .forEach(
               orphan -> publishRecords(List.of(new RecordSealer(this).sealCollection(orphan, 0))));
     }
+  }
+
+  /**
+   * Like a device, searches only after a barrier, and skips the versions that an edit has replaced.
+   */
+  private List<Version> findInHistory(FileId id, DotSet dots) {
+    if (dots.isEmpty()
+        || !history.stream()
+            .allMatch(committed -> knowledge.containsDot(committed.segment().firstDot()))) {
+      return List.of();
+    }
+    List<Version> versions = new ArrayList<>();
+    for (CommittedSegment committed : history) {
+      SegmentMerge merge = new SegmentMerge(committed, DotSet.EMPTY);
+      LogRecord record = committed.segment().records().getFirst();
+      Version version = merge.getVersion(0);
+      if (version != null
+          && !version.isAttribute()
+          && version.getFileId(record.path()).equals(id)) {
+        versions.removeIf(older ->
+            version.lineage().originalDot() == null && merge.isReplacedBy(older.dot(), record));
+        if (dots.containsDot(version.dot())) {
+          versions.add(version);
+        }
+      }
+    }
+    return versions;
   }
 
   private boolean publishFollowUp() {
@@ -259,6 +303,7 @@ final class MoveDevice implements FolderState {
       Version version = new SegmentMerge(committed, context).getVersion(0);
       first = first == null && version != null ? version.changePath(record.path(), "") : first;
       log.add(committed);
+      history.add(committed);
       mergeSegment(committed);
     }
     return first;

@@ -24,6 +24,7 @@ final class MoveHistory {
   private final Random random;
   private final List<MoveDevice> devices = new ArrayList<>();
   private final List<CommittedSegment> log = new ArrayList<>();
+  private final List<CommittedSegment> history = new ArrayList<>();
   private final List<MoveDevice> checkpoints = new ArrayList<>();
   private final Map<Hash, String> labelsByHash = new HashMap<>();
   private final Map<String, String> documentsByLabel = new HashMap<>();
@@ -35,7 +36,7 @@ final class MoveHistory {
   MoveHistory(int deviceCount, long seed, MoveDevice.Mutation mutation) {
     random = new Random(new SplittableRandom(seed).nextLong());
     for (int index = 0; index < deviceCount; index++) {
-      devices.add(new MoveDevice(index, log, mutation));
+      devices.add(new MoveDevice(index, log, history, mutation));
     }
     Collections.shuffle(devices, random);
   }
@@ -50,6 +51,10 @@ final class MoveHistory {
         case "write" -> writeFile(device, words[2], words[3]);
         case "touch" -> device.touchFile(words[2], Long.parseLong(words[3]));
         case "rm" -> deleteTree(device, words[2]);
+        case "rmVersion" -> {
+          replacedLabels.add(words[3]);
+          device.deleteVersion(words[2], listLabels(device, words[2]).indexOf(words[3]));
+        }
         case "mv" -> moveTree(device, words[2], words[3]);
         case "sync" -> convergeDevices();
         case "merge" -> mergeRandomly(device, 1);
@@ -58,8 +63,10 @@ final class MoveHistory {
         case "install" -> device.installVersions();
         case "checkpoint" -> checkpoints.add(device.writeCheckpoint());
         case "expect" -> assertThat(describeTree(device)).isEqualTo(step.split(" ", 3)[2]);
+        case "leave" -> devices.remove(device);
         case "crash" -> {
           log.removeLast();
+          history.removeLast();
           devices.remove(device);
         }
         default -> throw new IllegalArgumentException(step);

@@ -30,6 +30,12 @@ class MoveOracleTest {
       delete of a renamed directory # 0 mv D F; 1 rm D # F/p.dwg=v0
       delete above a moved directory # 0 mv D E/D; 0 sync; 0 mv E/D F; 1 rm E # F/p.dwg=v0
       delete and two moves # 0 mv D/p.dwg E/p.dwg; 0 mv E F; 1 rm D # F/p.dwg=v0
+      the renamer never returns # 0 mv D F; 1 rm D; 0 leave # F/p.dwg=v0
+      delete of a renamed conflict # 0 write D/p.dwg v1; 1 write D/p.dwg v2; 0 sync; 0 mv D F; 1 rm D # F/p.dwg=v1|v2
+      delete of one renamed sibling # 0 write D/p.dwg v1; 1 write D/p.dwg v2; 0 merge; 0 install; 0 mv D/p.dwg q.dwg; 1 rm D/p.dwg # q.dwg=v1|v2
+      the same after the rename # 0 write D/p.dwg v1; 1 write D/p.dwg v2; 0 sync; 0 mv D/p.dwg q.dwg; 0 sync; 1 rmVersion q.dwg v2 # q.dwg=v1
+      two deletes of one sibling each # 0 mv D/p.dwg q.dwg; 1 write D/p.dwg v1; 2 write D/p.dwg v2; 0 sync; 1 rmVersion q.dwg v1; 2 rmVersion q.dwg v2 # none
+      edit of a republished version # 0 mv D F; 2 merge; 2 install; 1 rm D; 0 merge; 0 install; 2 merge; 2 write F/p.dwg v1 # F/p.dwg=v1
       creation before the move # 0 mv D/p.dwg q.dwg; 0 write D/p.dwg n; 1 mergeLast; 1 install; \
       1 expect D/p.dwg=n # D/p.dwg=n q.dwg=v0
       the same through a checkpoint # 0 mv D/p.dwg q.dwg; 0 write D/p.dwg n; 1 mergeLast; 2 \

@@ -48,7 +48,8 @@ final class FolderSync implements Closeable {
     Rebuild rebuildState = Rebuild.loadState(context.index(), context.environment().clock());
     this.context = context;
     this.scans = new ScanQueue(context);
-    this.engine = new FolderEngine(context, scans, rebuildState, uploadSlots, downloadSlots);
+    this.engine =
+        new FolderEngine(context, scans, rebuildState, search, uploadSlots, downloadSlots);
     this.monitor = new ChangeMonitor(context, engine, scans);
     this.receiver = new LogReceiver(context, engine, rebuildState.replay());
     DisplacedFileRecovery displacedFiles = engine.createDisplacedFileRecovery();

@@ -46,7 +46,8 @@ record FolderWaits(
     CompletableFuture<Void> barrier =
         composeCancellable(recovered.copy(), _ -> context.log().awaitBarrier());
     return composeCancellable(
-        Futures.awaitAll(List.of(barrier, acknowledged)),
+        composeCancellable(
+            Futures.awaitAll(List.of(barrier, acknowledged)), _ -> engine.republishMovedVersions()),
         _ -> {
           context.filterLoader().retryRules();
           engine.retryInstalls();

@@ -19,6 +19,7 @@ import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.ScanQueue;
+import no.flette.grid.history.LogSearch;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +38,13 @@ public final class FolderEngine {
   private final PathTable table;
   private final RenameDetector renames;
   private final FollowUps followUps;
+  private final Republisher republisher;
 
   public FolderEngine(
       FolderContext context,
       ScanQueue scans,
       Rebuild rebuild,
+      LogSearch search,
       TransferSlots uploadSlots,
       TransferSlots downloadSlots) {
     this.context = context;
@@ -50,7 +53,9 @@ public final class FolderEngine {
     this.state = runner.getState();
     this.table = state.table();
     this.renames = new RenameDetector(state, new RowMover(state, runner.getMovePublisher()));
-    this.followUps = new FollowUps(context, runner.getMovePublisher());
+    this.republisher =
+        new Republisher(context, search, runner.getMovePublisher().getVersionPublisher());
+    this.followUps = new FollowUps(context, runner.getMovePublisher(), republisher);
   }
 
   /** Resumes the intents, commits, spooled saves and installs of earlier runs. */
@@ -91,6 +96,13 @@ public final class FolderEngine {
   /** Completes when every earlier save through a descriptor of a displaced file is queued. */
   public CompletableFuture<Void> queueDisplacedSaves() {
     return state.retainedFiles().queueSaves();
+  }
+
+  /**
+   * Completes when the merged moves have their versions, as far as this device can achieve that.
+   */
+  public CompletableFuture<Void> republishMovedVersions() {
+    return republisher.republishVersions();
   }
 
   public LocalState getLocalState(Entry entry) {
@@ -251,6 +263,7 @@ public final class FolderEngine {
   public void linkRenames(Segment segment) {
     new ContentLinks(index, table).linkTasks(segment);
     followUps.observeSegment(segment);
+    republisher.observeSegment(segment);
   }
 
   /** Completes once the unmatched file at {@code path} has taken or refused {@code match}. */

@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import no.flette.core.FileMove;
 import no.flette.core.FileState;
 import no.flette.core.Item;
@@ -49,6 +49,7 @@ final class FollowUps {
   private final FolderContext context;
   private final FolderIndex index;
   private final MovePublisher publisher;
+  private final Republisher republisher;
 
   /** By vacated directory, when its follow-up is due. */
   private Map<String, Long> deadlinesNanos = Map.of();
@@ -56,10 +57,11 @@ final class FollowUps {
   private boolean isRunning;
   private boolean isRequested;
 
-  FollowUps(FolderContext context, MovePublisher publisher) {
+  FollowUps(FolderContext context, MovePublisher publisher, Republisher republisher) {
     this.context = context;
     this.index = context.index();
     this.publisher = publisher;
+    this.republisher = republisher;
   }
 
   /** Postpones the follow-ups in the directories that {@code segment} moves files out of. */
@@ -70,7 +72,7 @@ final class FollowUps {
               ? PathKeys.findAncestor(move.sourcePath(), deadlinesNanos::containsKey)
               : null;
       if (directory != null) {
-        deadlinesNanos.put(directory, chooseDeadline());
+        deadlinesNanos.put(directory, chooseDeadline(context));
       }
     }
   }
@@ -96,12 +98,20 @@ final class FollowUps {
         .getScheduler()
         .observeFuture(
             visitPaths(
-                    after -> index.listPaths(PathSet.ORPHANS, after, PAGE_SIZE),
-                    this::collectOrphans)
+                    context,
+                    PathSet.ORPHANS,
+                    path -> {
+                      collectOrphans(path);
+                      return true;
+                    })
                 .thenCompose(_ ->
                     visitPaths(
-                        after -> index.listPaths(PathSet.IMPLIED_DIRECTORIES, after, PAGE_SIZE),
-                        path -> addDirectory(path, previous)))
+                        context,
+                        PathSet.IMPLIED_DIRECTORIES,
+                        path -> {
+                          addDirectory(path, previous);
+                          return true;
+                        }))
                 .thenCompose(_ -> moveDueEntries()),
             _ -> finishCheck());
   }
@@ -117,7 +127,9 @@ final class FollowUps {
     if (PathKeys.findAncestor(path, deadlinesNanos::containsKey) == null
         && planFollowUp(PathKeys.joinPath(path, "_")) != null) {
       deadlinesNanos.put(
-          path, Objects.requireNonNullElseGet(previousDeadlines.get(path), this::chooseDeadline));
+          path,
+          Objects.requireNonNullElseGet(
+              previousDeadlines.get(path), () -> chooseDeadline(context)));
     }
   }
 
@@ -129,12 +141,16 @@ final class FollowUps {
                 deadline.getValue() <= context.getMonotonicNanos()
                     && context.log().getUnmergedRecordCount() == 0)
             .map(deadline ->
-                visitPaths(
+                visitPages(
+                    context,
                     after ->
                         index.listDescendants(deadline.getKey(), after, PAGE_SIZE).stream()
                             .map(Entry::path)
                             .toList(),
-                    this::moveEntry))
+                    path -> {
+                      moveEntry(path);
+                      return true;
+                    }))
             .toList());
   }
 
@@ -159,7 +175,9 @@ final class FollowUps {
     long maxForeignMillis =
         context.environment().clock().getWallMillis() - FOREIGN_ORPHAN_AGE.toMillis();
     for (FileState file : index.listFiles(path)) {
-      if (file.isOrphan()
+      if (!republisher.getMissingDots(file).isEmpty()) {
+        republisher.startRun();
+      } else if (file.isOrphan()
           && entry.local() == null
           && file.findUnpublishedLocation() == null
           && index.getCount(Counter.PENDING) == 0
@@ -172,20 +190,27 @@ final class FollowUps {
     }
   }
 
-  /** Visits one page per loop task. {@code listPage} returns the paths that follow its argument. */
-  private CompletableFuture<Void> visitPaths(
-      Function<String, List<String>> listPage, Consumer<String> visitor) {
+  /** Visits one page of {@code set} per loop task, until {@code visitor} returns false. */
+  static CompletableFuture<Void> visitPaths(
+      FolderContext context, PathSet set, Predicate<String> visitor) {
+    return visitPages(context, after -> context.index().listPaths(set, after, PAGE_SIZE), visitor);
+  }
+
+  /** {@code listPage} returns the paths that follow its argument. */
+  private static CompletableFuture<Void> visitPages(
+      FolderContext context, Function<String, List<String>> listPage, Predicate<String> visitor) {
     AtomicReference<String> cursor = new AtomicReference<>("");
     return AsyncLoop.repeatStep(
         context.getScheduler(),
         () -> {
           List<String> paths = listPage.apply(cursor.get());
-          paths.forEach(visitor.andThen(cursor::set));
-          return CompletableFuture.completedFuture(paths.size() == PAGE_SIZE);
+          paths.forEach(cursor::set);
+          return CompletableFuture.completedFuture(
+              paths.stream().allMatch(visitor) && paths.size() == PAGE_SIZE);
         });
   }
 
-  private long chooseDeadline() {
+  static long chooseDeadline(FolderContext context) {
     return context.getMonotonicNanos()
         + QUIET_PERIOD.toNanos()
         + context.environment().random().nextLong(MAX_JITTER.toNanos());

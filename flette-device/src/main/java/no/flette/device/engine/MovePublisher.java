@@ -129,9 +129,10 @@ final class MovePublisher {
                 lane, index.getKnowledge(), records, List.of(), findContentHolders(files))
             .thenAccept(prepared -> {
               index.mergeSegment(prepared.segment(), _ -> {});
-              state.outbox().addCommit(prepared, List.of());
               failureCount = 0;
+              // In the commit's transaction, or a restart would publish the moves again.
               finishSegment(files);
+              state.outbox().addCommit(prepared, List.of());
             }),
         error -> {
           state.outbox().setLastFailure(error);
@@ -157,9 +158,7 @@ final class MovePublisher {
   /** The path's task would do the same, but after the end of a wait for the move. */
   private void republishIfDeleted(String path) {
     FileState deleted =
-        index.getEntry(path).hasOrphan()
-            ? new MergedMoves(index).findFileToRepublish(path, context.deviceName())
-            : null;
+        index.getEntry(path).hasOrphan() ? new MergedMoves(index).findFileToRepublish(path) : null;
     if (deleted != null && !state.table().isSwapping(path) && !index.hasPendingDots(deleted)) {
       state.republishFile(path, Lane.BULK, generation);
     }

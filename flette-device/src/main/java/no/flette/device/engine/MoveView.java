@@ -1,7 +1,6 @@
 package no.flette.device.engine;
 
 import no.flette.core.FileState;
-import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
@@ -32,12 +31,16 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
     FileState file = new MergedMoves(index).findShownFile(task.path);
     if (file == null) {
       return getOutgoing(main, task.install.contentTargetPath);
-    } else if (MoveRules.mayNeedRepublishing(index, file, state.context().deviceName())) {
-      return new Move.Deleted(false);
-    } else if (file.isOrphan()
-        && new MergedMoves(index).findFileToRepublish(task.path, state.context().deviceName())
-            != null) {
-      return new Move.Deleted(file.findUnpublishedLocation() == null);
+    } else if (file.isOrphan()) {
+      // A missing segment can have the delete of the directory, or a successor.
+      boolean isOwnMove = file.isMovedBy(state.context().deviceName());
+      if (isOwnMove && index.hasPendingDots(file)) {
+        return new Move.Deleted(false);
+      } else if (new MergedMoves(index).findFileToRepublish(task.path) != null) {
+        return isOwnMove
+            ? new Move.Deleted(file.findUnpublishedLocation() == null)
+            : new Move.AwaitingRepublication();
+      }
     }
     return getOutgoing(main, file.isOrphan() ? null : file.getPath());
   }

@@ -3,6 +3,7 @@ package no.flette.device.engine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import no.flette.core.DotSet;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
@@ -28,8 +29,21 @@ record VersionPublisher(EngineState state, SealSteps seals) {
   CompletableFuture<Void> publishVersion(String path, @Nullable Version kept, DotSet base) {
     FolderContext context = state.context();
     Item item = kept == null ? new Item.Directory() : kept.item();
+    return publishRecords(
+        kept,
+        () ->
+            new RecordSealer(context.index())
+                .sealEdit(path, item, base, kept, context.environment().clock().getWallMillis()));
+  }
+
+  /**
+   * Commits the records of {@code seal}, if there are any. They may refer to the content of {@code
+   * kept}.
+   */
+  CompletableFuture<Void> publishRecords(@Nullable Version kept, Supplier<List<LogRecord>> seal) {
+    FolderContext context = state.context();
     CompletableFuture<List<Upload>> stored =
-        kept != null && item instanceof Item.File file && file.content().size() > 0
+        kept != null && kept.item() instanceof Item.File file && file.content().size() > 0
             ? context
                 .content()
                 .reuseContents(Lane.INTERACTIVE, List.of(file.content()), kept.holders())
@@ -38,12 +52,7 @@ record VersionPublisher(EngineState state, SealSteps seals) {
     return stored.thenCompose(uploads -> {
       CompletableFuture<Void> started = new CompletableFuture<>();
       CompletableFuture<Void> committed =
-          started.thenCompose(_ ->
-              commitRecords(
-                  new RecordSealer(context.index())
-                      .sealEdit(
-                          path, item, base, kept, context.environment().clock().getWallMillis()),
-                  uploads));
+          started.thenCompose(_ -> commitRecords(seal.get(), uploads));
       seals.addSegment(
           Lane.INTERACTIVE,
           () -> {
@@ -69,6 +78,9 @@ record VersionPublisher(EngineState state, SealSteps seals) {
   }
 
   private CompletableFuture<Void> commitRecords(List<LogRecord> records, List<Upload> uploads) {
+    if (records.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
     FolderIndex index = state.context().index();
     return state
         .context()

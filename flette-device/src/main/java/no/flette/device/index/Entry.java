@@ -69,8 +69,14 @@ public record Entry(
     return false;
   }
 
+  /** Returns whether a file has only attributes, or a location of a deleted version. */
   public boolean hasOrphan() {
-    return !placement.files().isEmpty() && placement.files().stream().anyMatch(FileState::isOrphan);
+    return !placement.files().isEmpty()
+        && placement.files().stream()
+            .anyMatch(file ->
+                file.isOrphan()
+                    || file.listLocations().stream()
+                        .anyMatch(location -> !file.getDeletedDots(location).isEmpty()));
   }
 
   /** Returns whether a record that is known to precede the path's state has not arrived. */

@@ -50,14 +50,15 @@ public record MergedMoves(FolderIndex index) {
                 file, path, removed.base(), root -> root.equals(path) || isRemoved(root)));
   }
 
-  /** Returns the file at {@code path} if a merged delete of it loses to a move by this device. */
-  public @Nullable FileState findFileToRepublish(String path, String deviceName) {
+  /** Returns the orphan that the main file at {@code path} shows, if its delete loses to a move. */
+  public @Nullable FileState findFileToRepublish(String path) {
     FileState file = findShownFile(path);
     LocalFile main = index.getEntry(path).getMain();
     return file != null
+            && file.isOrphan()
             && main != null
             && main.version() != null
-            && MoveRules.needsRepublishing(index, file, main.version(), deviceName)
+            && MoveRules.getDotsToRepublish(index, file).containsDot(main.version().dot())
         ? file
         : null;
   }

@@ -101,21 +101,28 @@ final class VersionRows {
     if (kind != LINEAGE) {
       return new Version(dot, author, timeMillis, rank, readItem(row, kind), holders);
     }
-    Lineage lineage =
-        Lineage.of(row.readNumber() == 0 ? null : readDot(row), readOptionalPath(row));
+    Lineage lineage = Lineage.of(readOptionalDot(row), readOptionalPath(row), readOptionalDot(row));
     String homePath = readOptionalPath(row);
     return new Version(
         dot, author, timeMillis, rank, readItem(row, row.readInt()), holders, lineage, homePath);
   }
 
   private static void writeLineage(RowWriter row, Version version) {
-    Dot creationDot = version.lineage().creationDot();
-    row.writeNumber(creationDot == null ? 0 : 1);
-    if (creationDot != null) {
-      writeDot(row, creationDot);
-    }
+    writeOptionalDot(row, version.lineage().creationDot());
     row.writePath(version.lineage().getWrittenPath(""));
+    writeOptionalDot(row, version.lineage().originalDot());
     row.writePath(Objects.requireNonNullElse(version.homePath(), ""));
+  }
+
+  private static void writeOptionalDot(RowWriter row, @Nullable Dot dot) {
+    row.writeNumber(dot == null ? 0 : 1);
+    if (dot != null) {
+      writeDot(row, dot);
+    }
+  }
+
+  private static @Nullable Dot readOptionalDot(RowReader row) throws FormatException {
+    return row.readNumber() == 0 ? null : readDot(row);
   }
 
   private static @Nullable String readOptionalPath(RowReader row) throws FormatException {

@@ -207,8 +207,12 @@ public final class Sealer {
         file.isDirectory()
             && sealer.listBaseIds(path, file.base(), file.version()).stream()
                 .map(index::findFile)
-                .allMatch(
-                    state -> state == null || state.getDots().intersect(file.base()).isEmpty());
+                .allMatch(state ->
+                    state == null
+                        || state
+                            .getDots()
+                            .intersect(state.addRepublishedDots(file.base()))
+                            .isEmpty());
     return !isDeleted && !new MergedMoves(index).survivesDelete(path, file);
   }
 

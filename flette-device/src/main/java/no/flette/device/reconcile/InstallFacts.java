@@ -60,6 +60,9 @@ public interface InstallFacts {
      * A merged delete of the local file loses to this device's move, once all records are known.
      */
     record Deleted(boolean isDecided) implements Move {}
+
+    /** The file's delete has lost to another device's move. */
+    record AwaitingRepublication() implements Move {}
   }
 
   String getPath();

@@ -20,6 +20,9 @@ final class InstallRules {
   /** How long a new entry waits for the download of rules that may ignore it. */
   private static final Duration IGNORE_RULES_TIMEOUT = Duration.ofSeconds(3);
 
+  /** How long a file stays while another device is to publish it again. */
+  private static final Duration REPUBLICATION_TIMEOUT = Duration.ofSeconds(30);
+
   /** A failing path is reported after this many attempts. */
   private static final int BLOCKED_FAILURE_COUNT = 6;
 
@@ -54,6 +57,9 @@ final class InstallRules {
               isDecided
                   ? new Step.Republish()
                   : new Step.Wait(WaitCondition.OTHER_PATH, DeleteRules.SETTLE_DELAY);
+          case InstallFacts.Move.AwaitingRepublication _
+              when facts.getAge().compareTo(REPUBLICATION_TIMEOUT) < 0 ->
+              new Step.Wait(WaitCondition.OTHER_PATH, DeleteRules.SETTLE_DELAY);
           case InstallFacts.Move.RemovedAtSource(String sourcePath) -> awaitPath(sourcePath);
           case InstallFacts.Move.Outgoing(String targetPath) -> awaitPath(targetPath);
           default -> decideDelay(facts);

@@ -51,6 +51,11 @@ public final class VersionCodec {
           .setCreationReplicaId(lineage.creationDot().replicaId())
           .setCreationCounter(lineage.creationDot().counter());
     }
+    if (lineage.originalDot() != null) {
+      proto
+          .setOriginalReplicaId(lineage.originalDot().replicaId())
+          .setOriginalCounter(lineage.originalDot().counter());
+    }
     return proto.setWrittenPath(lineage.getWrittenPath("")).build();
   }
 
@@ -95,9 +100,10 @@ public final class VersionCodec {
         proto.getCreationCounter() == 0
             ? null
             : WireTypes.toDot(proto.getCreationReplicaId(), proto.getCreationCounter()),
-        proto.getWrittenPath().isEmpty()
+        proto.getWrittenPath().isEmpty() ? null : checkPath("written path", proto.getWrittenPath()),
+        proto.getOriginalCounter() == 0
             ? null
-            : checkPath("written path", proto.getWrittenPath()));
+            : WireTypes.toDot(proto.getOriginalReplicaId(), proto.getOriginalCounter()));
   }
 
   public static Item fromProto(ItemProto proto) throws FormatException {

@@ -117,7 +117,7 @@ public final class FileScope {
     return revision;
   }
 
-  private void addSearchRoot(String path) {
+  void addSearchRoot(String path) {
     if (PathKeys.findAncestor(path, searchRoots::contains) == null) {
       searchRoots.removeIf(other -> PathKeys.isWithin(other, path));
       searchRoots.add(path);

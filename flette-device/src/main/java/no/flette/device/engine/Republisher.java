@@ -1,0 +1,158 @@
+package no.flette.device.engine;
+
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.DotSet;
+import no.flette.core.FileId;
+import no.flette.core.FileState;
+import no.flette.core.LogRecord;
+import no.flette.core.MoveRules;
+import no.flette.core.RecordSealer;
+import no.flette.core.Segment;
+import no.flette.core.Version;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.PathSet;
+import no.flette.device.work.FolderContext;
+import no.flette.grid.history.DeletedVersions;
+import no.flette.grid.history.LogSearch;
+import no.flette.platform.AsyncLoop;
+
+/**
+ * Publishes moved versions again from the history, if a delete has lost to their move. The mover
+ * does so at once from its working copy, so this has work only if that device is gone or lacks the
+ * file.
+ */
+final class Republisher {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(15);
+  private static final int MAX_SEARCHED_FILE_COUNT = 16_384;
+
+  private final FolderContext context;
+  private final FolderIndex index;
+  private final LogSearch search;
+  private final VersionPublisher publisher;
+  private CompletableFuture<Void> run = CompletableFuture.completedFuture(null);
+  private long deadlineNanos;
+
+  /** The versions that the history lacks, or that an edit has replaced. */
+  private DotSet unavailableDots = DotSet.EMPTY;
+
+  Republisher(FolderContext context, LogSearch search, VersionPublisher publisher) {
+    this.context = context;
+    this.index = context.index();
+    this.search = search;
+    this.publisher = publisher;
+  }
+
+  /** Completes when no moved version is missing, or this device cannot publish it now. */
+  CompletableFuture<Void> republishVersions() {
+    if (run.isDone()) {
+      deadlineNanos = FollowUps.chooseDeadline(context);
+      run =
+          FolderContext.recoverFromFailure(
+              AsyncLoop.repeatStep(context.getScheduler(), this::runStep),
+              _ -> context.getScheduler().scheduleTask(RETRY_DELAY, this::startRun));
+    }
+    return run.copy();
+  }
+
+  void startRun() {
+    if (run.isDone()) {
+      context.getScheduler().observeFuture(republishVersions(), _ -> {});
+    }
+  }
+
+  /** Leaves the work to a device that is already doing it. */
+  void observeSegment(Segment segment) {
+    if (!run.isDone()
+        && segment.records().stream().anyMatch(record -> record.lineage().originalDot() != null)) {
+      deadlineNanos = FollowUps.chooseDeadline(context);
+    }
+  }
+
+  private CompletableFuture<Boolean> runStep() {
+    return listMissingDots(1)
+        .thenCompose(missing -> {
+          if (missing.isEmpty() || context.log().findWriteProblem().isPresent()) {
+            return CompletableFuture.completedFuture(false);
+          } else if (context.getMonotonicNanos() < deadlineNanos) {
+            CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
+            context.getScheduler().scheduleTask(POLL_INTERVAL, () -> elapsed.complete(true));
+            return elapsed;
+          }
+          return context
+              .log()
+              .awaitBarrier()
+              .thenCompose(_ -> listMissingDots(MAX_SEARCHED_FILE_COUNT))
+              .thenCompose(this::publishFromHistory)
+              .thenApply(_ -> true);
+        });
+  }
+
+  private CompletableFuture<Map<FileId, DotSet>> listMissingDots(int limit) {
+    Map<FileId, DotSet> dotsById = new LinkedHashMap<>();
+    return FollowUps.visitPaths(
+            context,
+            PathSet.ORPHANS,
+            path -> {
+              for (FileState file : index.listFiles(path)) {
+                DotSet dots = getMissingDots(file);
+                if (!dots.isEmpty()) {
+                  dotsById.put(file.id(), dots);
+                }
+              }
+              return dotsById.size() < limit;
+            })
+        .thenApply(_ -> dotsById);
+  }
+
+  private CompletableFuture<Void> publishFromHistory(Map<FileId, DotSet> dotsById) {
+    if (dotsById.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return DeletedVersions.findVersions(search, dotsById)
+        .thenCompose(versions -> {
+          unavailableDots =
+              dotsById.values().stream()
+                  .reduce(unavailableDots, DotSet::computeUnion)
+                  .computeDifference(DotSet.ofDots(versions.stream().map(Version::dot).toList()));
+          Iterator<Version> remaining = versions.iterator();
+          return AsyncLoop.repeatStep(
+              context.getScheduler(),
+              () ->
+                  remaining.hasNext()
+                      ? publishVersion(remaining.next()).thenApply(_ -> true)
+                      : CompletableFuture.completedFuture(false));
+        });
+  }
+
+  private CompletableFuture<Void> publishVersion(Version version) {
+    return sealVersion(version).isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : publisher.publishRecords(version, () -> sealVersion(version));
+  }
+
+  private List<LogRecord> sealVersion(Version version) {
+    FileState file = index.findFile(version.getFileId(""));
+    if (file == null || !getMissingDots(file).containsDot(version.dot())) {
+      return List.of();
+    }
+    return new RecordSealer(index)
+        .sealEdit(
+            file.getPath(),
+            version.item(),
+            DotSet.of(version.dot()),
+            version.changePath("", file.getPath()),
+            context.environment().clock().getWallMillis());
+  }
+
+  DotSet getMissingDots(FileState file) {
+    return file.findUnpublishedLocation() != null || index.hasPendingDots(file)
+        ? DotSet.EMPTY
+        : MoveRules.getDotsToRepublish(index, file).computeDifference(unavailableDots);
+  }
+}

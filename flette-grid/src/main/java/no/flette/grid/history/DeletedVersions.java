@@ -1,0 +1,87 @@
+package no.flette.grid.history;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.CommittedSegment;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.FileId;
+import no.flette.core.LogRecord;
+import no.flette.core.SegmentMerge;
+import no.flette.core.Version;
+
+/** Finds given dead versions in the history, unless an edit has replaced them. */
+public final class DeletedVersions implements LogSearch.Visitor {
+  private final RetainedHistory history;
+  private final Map<FileId, DotSet> dotsById;
+  private final Map<Dot, Version> versionsByDot = new LinkedHashMap<>();
+  private DotSet editedDots = DotSet.EMPTY;
+
+  private DeletedVersions(RetainedHistory history, Map<FileId, DotSet> dotsById) {
+    this.history = history;
+    this.dotsById = dotsById;
+  }
+
+  /**
+   * Returns the versions as the empty path would show them. Fails if a part of the history is
+   * unreadable.
+   *
+   * @param dotsById not empty
+   */
+  public static CompletableFuture<List<Version>> findVersions(
+      LogSearch search, Map<FileId, DotSet> dotsById) {
+    FileScope scope = new FileScope(dotsById.keySet().iterator().next().homePath());
+    dotsById.keySet().forEach(id -> scope.addSearchRoot(id.homePath()));
+    return RetainedHistory.runQuery(
+        search, scope, history -> new DeletedVersions(history, dotsById).readVersions());
+  }
+
+  @Override
+  public boolean needsSegment(DotSet dots) {
+    return !history.isInBase(dots);
+  }
+
+  @Override
+  public void onSegment(CommittedSegment committed) {
+    SegmentMerge merge = new SegmentMerge(committed, DotSet.EMPTY);
+    List<LogRecord> records = committed.segment().records();
+    for (int index = 0; index < records.size(); index++) {
+      LogRecord record = records.get(index);
+      Version version = merge.getVersion(index);
+      DotSet dots = version == null ? null : dotsById.get(version.getFileId(record.path()));
+      if (version != null && dots != null && !version.isAttribute()) {
+        addVersion(record.path(), version);
+        if (version.lineage().originalDot() == null) {
+          DotSet known = committed.segment().context().computeUnion(record.extraContext());
+          editedDots =
+              editedDots.computeUnion(dots.intersect(known).computeDifference(record.survivors()));
+        }
+      }
+    }
+  }
+
+  private CompletableFuture<List<Version>> readVersions() {
+    return history
+        .readBaseEntries(
+            entry -> entry.state().live().forEach(version -> addVersion(entry.path(), version)))
+        .thenCompose(_ -> history.searchSegments(this))
+        .thenCompose(_ -> {
+          versionsByDot.keySet().removeIf(editedDots::containsDot);
+          return history.listProblems().isEmpty()
+              ? CompletableFuture.completedFuture(List.copyOf(versionsByDot.values()))
+              : CompletableFuture.failedFuture(
+                  new IOException(String.join("; ", history.listProblems())));
+        });
+  }
+
+  private void addVersion(String homePath, Version version) {
+    if (dotsById
+        .getOrDefault(version.getFileId(homePath), DotSet.EMPTY)
+        .containsDot(version.dot())) {
+      versionsByDot.put(version.dot(), version.changePath(homePath, ""));
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
+import org.junit.jupiter.api.Test;
+
+/** A published move needs nothing more from its device, and is published only once. */
+class RepublicationScenarioTest extends BaseScenarioTest {
+  @Test
+  void moveSurvivesADeleteWithoutItsDevice() throws IOException {
+    Map<String, String> expected = Map.of("F/a", "first", "F/S/b", "second");
+    boolean hasCrashed = true;
+    for (int step = 1; hasCrashed; step++) {
+      startCluster(step, 10, FileSystemProfile.LINUX);
+      alpha.writeText("D/a", "first");
+      writeAndSync(alpha, "D/S/b", "second");
+      renameDuringDelete();
+      losePowerAtStep(alpha, step);
+      runFor(3);
+      hasCrashed = !alpha.isRunning();
+      boolean isPublished = gamma.listEntries().containsKey("F");
+      gamma.awaitSynced();
+      Map<String, String> synced = gamma.readAllTexts();
+      runFor(30);
+
+      assertThat(synced).as("step %d", step).isEqualTo(beta.readAllTexts());
+      if (isPublished || !synced.isEmpty()) {
+        assertThat(synced).as("step %d", step).isEqualTo(expected);
+      }
+      alpha.getNode().setOperationHook(OperationHook.NONE);
+      cluster.startAll();
+      assertEverywhere(expected);
+    }
+  }
+
+  @Test
+  void bothVersionsOfARenamedConflictSurviveAnEarlierDelete() throws IOException {
+    createConflict("D/p.dwg");
+    renameDuringDelete();
+
+    assertConflictEverywhere("F/p.dwg", "from alpha", "from beta");
+  }
+
+  @Test
+  void restartAfterAMoveDoesNotUndoALaterMove() throws IOException {
+    writeAndSync(alpha, "a.dwg", "text");
+    alpha.getDisk().renamePath("a.dwg", "b.dwg");
+    alpha.getDisk().syncPaths(List.of(""));
+    alpha.awaitAcknowledged();
+    alpha.getNode().crashNode();
+    runFor(3);
+    beta.getDisk().renamePath("b.dwg", "c.dwg");
+    runFor(3);
+    cluster.startAll();
+
+    assertEverywhere(Map.of("c.dwg", "text"));
+  }
+
+  private void renameDuringDelete() throws IOException {
+    runFor(3);
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("D", "F");
+    alpha.getDisk().syncPaths(List.of(""));
+    beta.getDisk().deleteRecursively("D");
+    runFor(6);
+    setPaused(alpha, false);
+  }
+}
