@@ -3,7 +3,7 @@ package no.flette.platform.store;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
-/** Appends to a row's value the CRC32C of its key and payload. A store verifies no single read. */
+/** Appends to a row's value the CRC32C of its key and payload. */
 public final class RowChecksums {
   private RowChecksums() {}
 

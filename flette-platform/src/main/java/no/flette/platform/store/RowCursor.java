@@ -1,5 +1,7 @@
 package no.flette.platform.store;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -12,6 +14,14 @@ interface RowCursor {
   /** Returns the next row, or null at the end. */
   @Nullable Row readRow() throws SQLException;
 
+  default List<Row> readRows(int limit) throws SQLException {
+    List<Row> rows = new ArrayList<>();
+    for (Row row; rows.size() < limit && (row = readRow()) != null; ) {
+      rows.add(row);
+    }
+    return rows;
+  }
+
   /** Shows the writes of a {@link WriteBuffer} on top of older rows. */
   final class Overlay implements RowCursor {
     private final Iterator<Map.Entry<byte[], byte[]>> writes;
@@ -19,9 +29,9 @@ interface RowCursor {
     private Map.@Nullable Entry<byte[], byte[]> write;
     private @Nullable Row olderRow;
 
-    Overlay(WriteBuffer buffer, byte[] fromKey, byte[] toKey, RowCursor olderRows)
+    Overlay(WriteBuffer buffer, byte[] fromKey, byte @Nullable [] toKey, RowCursor olderRows)
         throws SQLException {
-      this.writes = buffer.getEntries().subMap(fromKey, toKey).entrySet().iterator();
+      this.writes = buffer.getEntries(fromKey, toKey).entrySet().iterator();
       this.olderRows = olderRows;
       write = writes.hasNext() ? writes.next() : null;
       olderRow = olderRows.readRow();

@@ -28,7 +28,7 @@ final class RowDigest {
     return cursorKey;
   }
 
-  /** Accounts for a write. A null value is a missing row. */
+  /** Accounts for a write. A null value or a tombstone is a missing row. */
   void replaceRow(byte[] key, byte @Nullable [] oldValue, byte @Nullable [] newValue) {
     long delta = hashRow(key, newValue) - hashRow(key, oldValue);
     expectedSum += delta;
@@ -58,8 +58,8 @@ final class RowDigest {
     scannedSum = 0;
   }
 
-  private static long hashRow(byte[] key, byte @Nullable [] value) {
-    if (value == null) {
+  static long hashRow(byte[] key, byte @Nullable [] value) {
+    if (value == null || WriteBuffer.isTombstone(value)) {
       return 0;
     }
     // A CRC is linear, so equal changes to two rows could cancel without the mixing.

@@ -1,5 +1,6 @@
 package no.flette.platform.store;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -29,10 +30,12 @@ import org.sqlite.SQLiteOpenMode;
  */
 final class SqliteDatabase implements AutoCloseable {
   private static final int FORMAT_VERSION = 2;
-  private static final int VERIFIED_SLICE_ROWS = 4096;
+  private static final int VERIFIED_SLICE_BYTES = 256 << 10;
   private static final String SELECT_VALUE = "SELECT value FROM entries WHERE key = ?";
   private static final String SELECT_RANGE =
       "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key";
+  private static final String SELECT_TAIL =
+      "SELECT key, value FROM entries WHERE key >= ? ORDER BY key";
   private static final int CACHE_KIB = 1024;
   private static final int MAX_BATCH_ROWS = 1024;
 
@@ -45,6 +48,13 @@ final class SqliteDatabase implements AutoCloseable {
   private final Connection reader;
   private final PreparedStatement selectValue;
   private final PreparedStatement selectRange;
+  private final PreparedStatement selectTail;
+
+  /** Null if reads are not verified. Set before the store is shared between threads. */
+  private @Nullable VerifiedRanges ranges;
+
+  /** Writes that {@link #ranges} expects, and that the reader's snapshot may still lack. */
+  private @Nullable WriteBuffer committingBuffer;
 
   /** The bytes to flush until the next check. It reads the file, so it costs 4 bytes per byte. */
   private final AtomicLong bytesUntilCompactionCheck = new AtomicLong();
@@ -70,6 +80,7 @@ final class SqliteDatabase implements AutoCloseable {
       connection.setAutoCommit(false);
       selectValue = connection.prepareStatement(SELECT_VALUE);
       selectRange = connection.prepareStatement(SELECT_RANGE);
+      selectTail = connection.prepareStatement(SELECT_TAIL);
     } catch (IOException | SQLException e) {
       try (writer;
           var _ = connection) {
@@ -101,9 +112,7 @@ final class SqliteDatabase implements AutoCloseable {
     List<Row> rows = new ArrayList<>();
     try (Connection connection = openConnection(path);
         PreparedStatement select = connection.prepareStatement(SELECT_RANGE)) {
-      select.setBytes(1, fromKey);
-      select.setBytes(2, toKey);
-      try (ResultSet result = select.executeQuery()) {
+      try (ResultSet result = executeRange(select, fromKey, toKey)) {
         for (Row row; (row = readRow(result)) != null; ) {
           rows.add(row);
         }
@@ -120,33 +129,35 @@ final class SqliteDatabase implements AutoCloseable {
     return queryLong(writer, "SELECT flushed_commit FROM progress");
   }
 
+  /** Compares all rows with their digest, and from then on each read with those rows. */
+  void startVerifiedReads() throws SQLException, StoreDamagedException {
+    VerifiedRanges scanned = new VerifiedRanges((fromKey, toKey) -> {
+      List<Row> rows = queryRange(selectRange, selectTail, fromKey, toKey);
+      return committingBuffer == null ? rows : committingBuffer.applyWrites(fromKey, toKey, rows);
+    });
+    while (verifySlice(scanned::appendRows)) {}
+    ranges = scanned;
+  }
+
   synchronized byte @Nullable [] readValue(byte[] key) throws SQLException {
-    return queryValue(selectValue, key);
+    return ranges != null ? ranges.readValue(key) : queryValue(selectValue, key);
   }
 
   /** Returns the first {@code limit} rows of a range as they are after {@code buffers} apply. */
   synchronized List<Row> readRange(
       byte[] fromKey, byte[] toKey, int limit, List<WriteBuffer> buffers) throws SQLException {
-    selectRange.setBytes(1, fromKey);
-    selectRange.setBytes(2, toKey);
-    try (ResultSet result = selectRange.executeQuery()) {
-      RowCursor cursor = () -> readRow(result);
-      for (WriteBuffer buffer : buffers) {
-        cursor = new RowCursor.Overlay(buffer, fromKey, toKey, cursor);
-      }
-      List<Row> rows = new ArrayList<>();
-      while (rows.size() < limit) {
-        Row row = cursor.readRow();
-        if (row == null) {
-          break;
-        }
-        rows.add(row);
-      }
-      return rows;
+    if (ranges != null) {
+      return overlayBuffers(ranges.openCursor(fromKey, toKey), fromKey, toKey, buffers).readRows(limit);
+    }
+    try (ResultSet result = executeRange(selectRange, fromKey, toKey)) {
+      return overlayBuffers(() -> readRow(result), fromKey, toKey, buffers).readRows(limit);
     }
   }
 
   synchronized void clearReadCache() throws SQLException {
+    if (ranges != null) {
+      ranges.clearCache();
+    }
     try (Statement statement = reader.createStatement()) {
       statement.execute("PRAGMA shrink_memory");
     }
@@ -158,6 +169,7 @@ final class SqliteDatabase implements AutoCloseable {
     try {
       executeSql("BEGIN IMMEDIATE");
       isDigestUncommitted = true;
+      updateChecksums(buffer);
       writeEntries(buffer);
       executeSql(
           "UPDATE progress SET flushed_commit = "
@@ -175,25 +187,30 @@ final class SqliteDatabase implements AutoCloseable {
 
   /** Continues the comparison of the rows with their digest. Returns whether rows remain. */
   boolean verifySlice() throws SQLException, StoreDamagedException {
+    return verifySlice(_ -> {});
+  }
+
+  private boolean verifySlice(Consumer<List<Row>> onRows) throws SQLException, StoreDamagedException {
     writerLock.lock();
-    try (var select =
-        writer.prepareStatement("SELECT key, value FROM entries WHERE key >= ? ORDER BY key")) {
+    try (var select = writer.prepareStatement(SELECT_TAIL)) {
       if (isDigestUncommitted) {
         return false;
       }
-      select.setBytes(1, digest.getCursorKey());
-      try (ResultSet result = select.executeQuery()) {
-        for (int rowCount = 0; rowCount < VERIFIED_SLICE_ROWS; rowCount++) {
-          Row row = readRow(result);
-          if (row == null) {
-            digest.finishScan();
-            executeSql("PRAGMA shrink_memory");
-            return false;
-          }
+      List<Row> rows = new ArrayList<>();
+      try (ResultSet result = executeRange(select, digest.getCursorKey(), null)) {
+        long byteCount = 0;
+        for (Row row; byteCount < VERIFIED_SLICE_BYTES && (row = readRow(result)) != null; ) {
           digest.scanRow(row);
+          rows.add(row);
+          byteCount += row.key().length + row.value().length;
         }
-        return true;
       }
+      onRows.accept(rows);
+      if (rows.isEmpty()) {
+        digest.finishScan();
+        executeSql("PRAGMA shrink_memory");
+      }
+      return !rows.isEmpty();
     } finally {
       writerLock.unlock();
     }
@@ -249,19 +266,37 @@ final class SqliteDatabase implements AutoCloseable {
 
   private synchronized void renewSnapshot() throws SQLException {
     reader.commit();
+    committingBuffer = null;
+  }
+
+  private void updateChecksums(WriteBuffer buffer) throws SQLException {
+    if (ranges == null) {
+      try (var select = writer.prepareStatement(SELECT_VALUE)) {
+        for (Map.Entry<byte[], byte[]> entry : buffer.getEntries().entrySet()) {
+          digest.replaceRow(entry.getKey(), queryValue(select, entry.getKey()), entry.getValue());
+        }
+      }
+      return;
+    }
+    try (var range = writer.prepareStatement(SELECT_RANGE);
+        var tail = writer.prepareStatement(SELECT_TAIL)) {
+      Runnable update =
+          ranges.prepareUpdate(
+              buffer, (fromKey, toKey) -> queryRange(range, tail, fromKey, toKey), digest);
+      synchronized (this) {
+        update.run();
+        committingBuffer = buffer;
+      }
+    }
   }
 
   /** Keys are distinct, so the order between puts and deletes does not matter. */
   private void writeEntries(WriteBuffer buffer) throws SQLException {
-    try (var select = writer.prepareStatement(SELECT_VALUE);
-        var put = writer.prepareStatement("INSERT OR REPLACE INTO entries VALUES (?, ?)");
+    try (var put = writer.prepareStatement("INSERT OR REPLACE INTO entries VALUES (?, ?)");
         var delete = writer.prepareStatement("DELETE FROM entries WHERE key = ?")) {
       int rowCount = 0;
       for (Map.Entry<byte[], byte[]> entry : buffer.getEntries().entrySet()) {
-        boolean isDelete = WriteBuffer.isTombstone(entry.getValue());
-        digest.replaceRow(
-            entry.getKey(), queryValue(select, entry.getKey()), isDelete ? null : entry.getValue());
-        if (isDelete) {
+        if (WriteBuffer.isTombstone(entry.getValue())) {
           delete.setBytes(1, entry.getKey());
           delete.addBatch();
         } else {
@@ -320,6 +355,33 @@ final class SqliteDatabase implements AutoCloseable {
     try (ResultSet result = select.executeQuery()) {
       return result.next() ? result.getBytes(1) : null;
     }
+  }
+
+  private static List<Row> queryRange(
+      PreparedStatement range, PreparedStatement tail, byte[] fromKey, byte @Nullable [] toKey)
+      throws SQLException {
+    try (ResultSet result = executeRange(toKey == null ? tail : range, fromKey, toKey)) {
+      RowCursor cursor = () -> readRow(result);
+      return cursor.readRows(Integer.MAX_VALUE);
+    }
+  }
+
+  private static ResultSet executeRange(
+      PreparedStatement select, byte[] fromKey, byte @Nullable [] toKey) throws SQLException {
+    select.setBytes(1, fromKey);
+    if (toKey != null) {
+      select.setBytes(2, toKey);
+    }
+    return select.executeQuery();
+  }
+
+  private static RowCursor overlayBuffers(
+      RowCursor rows, byte[] fromKey, byte[] toKey, List<WriteBuffer> buffers) throws SQLException {
+    RowCursor cursor = rows;
+    for (WriteBuffer buffer : buffers) {
+      cursor = new RowCursor.Overlay(buffer, fromKey, toKey, cursor);
+    }
+    return cursor;
   }
 
   private static @Nullable Row readRow(ResultSet result) throws SQLException {

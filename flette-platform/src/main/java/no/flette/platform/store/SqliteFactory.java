@@ -18,7 +18,8 @@ import no.flette.platform.fs.FileSystems;
 /**
  * Opens, salvages and deletes the {@link SqliteStore}s in one directory.
  *
- * @param maxVerifiedOpenBytes a larger database is verified after the open instead of during it
+ * @param maxVerifiedOpenBytes a larger database is verified after the open instead of during it.
+ *     Without a limit, every read is verified too.
  */
 record SqliteFactory(Path directory, boolean isCompacting, long maxVerifiedOpenBytes)
     implements KeyValueStore.Factory {
@@ -42,7 +43,11 @@ record SqliteFactory(Path directory, boolean isCompacting, long maxVerifiedOpenB
       database = new SqliteDatabase(path);
       WriteBuffer recovered = log.recoverCommits(database.readFlushedCommit());
       boolean isVerified = Files.size(path) <= maxVerifiedOpenBytes;
-      while (isVerified && database.verifySlice()) {}
+      if (maxVerifiedOpenBytes == Long.MAX_VALUE) {
+        database.startVerifiedReads();
+      } else {
+        while (isVerified && database.verifySlice()) {}
+      }
       // Also without recovered writes: a killed flush may have left its transaction unsynced.
       database.flushBuffer(recovered, log.getLastCommit());
       log.finishRecovery();

@@ -1,5 +1,11 @@
 package no.flette.platform.store;
 
+import no.flette.platform.store.KeyValueStore.Row;
+import org.jspecify.annotations.Nullable;
+import java.sql.SQLException;
+import java.util.Iterator;
+import java.util.SortedMap;
+import java.util.List;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -33,6 +39,19 @@ final class WriteBuffer {
   /** Returns the entries, including tombstones. */
   NavigableMap<byte[], byte[]> getEntries() {
     return entries;
+  }
+
+  /** The same for a range. A null {@code toKey} is no bound. */
+  SortedMap<byte[], byte[]> getEntries(byte[] fromKey, byte @Nullable [] toKey) {
+    return toKey == null ? entries.tailMap(fromKey) : entries.subMap(fromKey, toKey);
+  }
+
+  /** Returns the rows of a range as they are after this buffer's writes. */
+  List<Row> applyWrites(byte[] fromKey, byte @Nullable [] toKey, List<Row> olderRows)
+      throws SQLException {
+    Iterator<Row> rows = olderRows.iterator();
+    return new RowCursor.Overlay(this, fromKey, toKey, () -> rows.hasNext() ? rows.next() : null)
+        .readRows(Integer.MAX_VALUE);
   }
 
   /** Includes overwritten entries, so it bounds both this buffer and its commit log. */

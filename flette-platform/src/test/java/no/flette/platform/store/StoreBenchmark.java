@@ -12,7 +12,7 @@ import java.util.function.IntConsumer;
 
 /**
  * Measures {@link SqliteStore} with 37-byte keys and 100-byte values. Arguments: an empty scratch
- * directory and the row count.
+ * directory, the row count, and {@code device} or {@code server}.
  */
 final class StoreBenchmark {
   private static final int ROWS_PER_COMMIT = 100;
@@ -24,8 +24,12 @@ final class StoreBenchmark {
     int rowCount = Integer.parseInt(arguments[1]);
     var random = new Random(1);
     long startNanos = System.nanoTime();
-    try (KeyValueStore store =
-        SqliteStore.createFactory(Path.of(arguments[0])).openStore("index")) {
+    Path directory = Path.of(arguments[0]);
+    KeyValueStore.Factory factory =
+        arguments[2].equals("device")
+            ? SqliteStore.createCompactingFactory(directory)
+            : SqliteStore.createFactory(directory);
+    try (KeyValueStore store = factory.openStore("index")) {
       System.out.printf("open: %.0f ms%n", (System.nanoTime() - startNanos) / 1e6);
       measureRate(store, "ordered put", rowCount, index -> store.putValue(encodeKey(index), VALUE));
       measureRate(

@@ -1,5 +1,6 @@
 package no.flette.platform.store;
 
+import org.assertj.core.api.ThrowingConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -100,6 +101,38 @@ class StoreDamageTest {
           .hasCauseInstanceOf(StoreDamagedException.class);
     }
     assertOpenReportsDamage();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM entries WHERE key = x'00000007'",
+        "UPDATE entries SET value = x'00' WHERE key = x'00000007'",
+        "INSERT INTO entries VALUES (x'0000000700', x'00')"
+      })
+  void damageToAnOpenStoreFailsTheFirstAccessToItsRange(String sql) throws Exception {
+    byte[] key = {0, 0, 0, 7};
+    List<ThrowingConsumer<KeyValueStore>> accesses =
+        List.of(
+            store -> store.getValue(key),
+            store -> store.scanRows(key, END_KEY, 2),
+            store -> {
+              // Each commit starts a flush, and waits for the previous one.
+              for (int commit = 0; commit < 2; commit++) {
+                store.putValue(key, new byte[16 << 20]);
+                store.commitWrites();
+              }
+            });
+    for (ThrowingConsumer<KeyValueStore> access : accesses) {
+      try (KeyValueStore store = factory.openStore(NAME)) {
+        executeSql(sql);
+        assertThatThrownBy(() -> access.accept(store))
+            .hasCauseInstanceOf(StoreDamagedException.class);
+      }
+      assertOpenReportsDamage();
+      factory.deleteStore(NAME);
+      writeRows(1);
+    }
   }
 
   @Test
