@@ -1,5 +1,6 @@
 package no.flette.simulation;
 
+import java.util.random.RandomGenerator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -133,6 +134,16 @@ public final class SimulatedNode {
       store.syncCommits();
       store.rows.keySet().removeIf(key -> new String(key, UTF_8).endsWith(keySuffix));
     }
+  }
+
+  /**
+   * Crashes the process, and removes about {@code share} of the rows. As in a device's real store
+   * after its open, only a read that covers such a row reports the damage.
+   */
+  public void loseRandomRows(double share, RandomGenerator random) {
+    world.traceMessage(name + " loses a share of " + share + " of its rows");
+    crashNode();
+    stores.values().forEach(store -> store.loseRows(_ -> random.nextDouble() < share));
   }
 
   /** Returns the size of all keys and values in this node's stores. */

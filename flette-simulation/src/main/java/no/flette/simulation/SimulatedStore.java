@@ -1,5 +1,6 @@
 package no.flette.simulation;
 
+import no.flette.platform.store.StoreDamagedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ final class SimulatedStore implements KeyValueStore, SimulatedProcess.Resource {
   @Override
   public byte @Nullable [] getValue(byte[] key) {
     requireOpen();
+    checkDamage(state.lostKeys.contains(key));
     byte[] value = state.rows.get(key);
     return value == null ? null : value.clone();
   }
@@ -41,6 +43,9 @@ final class SimulatedStore implements KeyValueStore, SimulatedProcess.Resource {
       }
       rows.add(new Row(row.getKey().clone(), row.getValue().clone()));
     }
+    byte[] lostKey = state.lostKeys.ceiling(fromKey);
+    byte[] endKey = rows.size() < limit || rows.isEmpty() ? toKey : rows.getLast().key();
+    checkDamage(lostKey != null && Arrays.compareUnsigned(lostKey, endKey) < 0);
     return rows;
   }
 
@@ -95,6 +100,13 @@ final class SimulatedStore implements KeyValueStore, SimulatedProcess.Resource {
     if (!isClosed) {
       isClosed = true;
       state.rollBack();
+    }
+  }
+
+  private void checkDamage(boolean hasLostRow) {
+    if (hasLostRow) {
+      markDamaged();
+      throw new UncheckedIOException(new StoreDamagedException("store " + name + " lost a row"));
     }
   }
 

@@ -1,5 +1,7 @@
 package no.flette.simulation;
 
+import java.util.function.Predicate;
+import java.util.TreeSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +17,7 @@ final class StoreState {
 
   final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private final List<List<Undo>> unsyncedCommits = new ArrayList<>();
+  final TreeSet<byte[]> lostKeys = new TreeSet<>(Arrays::compareUnsigned);
   boolean isDamaged;
   private List<Undo> transaction = new ArrayList<>();
 
@@ -27,6 +30,12 @@ final class StoreState {
     if (isDamaged) {
       throw new StoreDamagedException("store " + name + " is damaged");
     }
+  }
+
+  void loseRows(Predicate<byte[]> isLost) {
+    syncCommits();
+    rows.keySet().stream().filter(isLost).forEach(lostKeys::add);
+    lostKeys.forEach(rows::remove);
   }
 
   void commitWrites() {
@@ -57,6 +66,7 @@ final class StoreState {
   StoreState copyCommitted() {
     StoreState copy = new StoreState();
     copy.rows.putAll(rows);
+    copy.lostKeys.addAll(lostKeys);
     copy.isDamaged = isDamaged;
     copy.undoWrites(transaction);
     return copy;

@@ -1,5 +1,6 @@
 package no.flette.testkit.simulator;
 
+import java.util.Set;
 import static no.flette.testkit.simulator.ScriptedPhase.getPath;
 
 import java.io.IOException;
@@ -131,6 +132,23 @@ final class DeleteScripts {
     phase.awaitTree(Invariant.I11_SINGLE_ERROR, INITIAL_TREE);
   }
 
+  /** The device goes on working with any rows missing, including those of the fault phase. */
+  void loseRandomRows() throws IOException {
+    createInitialTree();
+    Set<VersionKey> expected = listEarlierVersions(observer);
+    actor.device.getNode().loseRandomRows(context.random.nextDouble(0.02, 0.2), context.random);
+    observer.device.writeText(getPath("D/a.dwg"), "x");
+    observer.disk.deleteFile(getPath("D/b.dwg"));
+    actor.device.writeText(getPath("D/e.dwg"), "e");
+    phase.awaitTree(Invariant.I10_USER_ACTION, "D/a.dwg=x D/c.bak=c D/e.dwg=e");
+    Set<VersionKey> actual = listEarlierVersions(observer);
+    if (!actual.equals(expected)) {
+      throw new Violation(
+          Invariant.I10_USER_ACTION,
+          "%s shows %s, expected %s".formatted(observer.name, actual, expected));
+    }
+  }
+
   /** No server has space above its reserve, so only a delete can ever free some. */
   void deleteOnFullGrid() throws IOException {
     createInitialTree();
@@ -144,6 +162,11 @@ final class DeleteScripts {
         () -> phase.checkTree(observer, Invariant.I12_PROGRESS, tree), () -> {});
     servers.forEach(server -> server.getDisk().setUsableBytes(DeviceFaults.FREE_DISK_BYTES));
     phase.awaitTree(Invariant.P6_INTACT, tree);
+  }
+
+  private static Set<VersionKey> listEarlierVersions(Workstation workstation) throws IOException {
+    return WorkingCopyReader.collectKeys(
+        workstation.reader.listVersions(path -> !path.startsWith(ScriptedPhase.DIRECTORY)));
   }
 
   private void createInitialTree() throws IOException {

@@ -286,15 +286,10 @@ final class DeviceFaults {
     SimulatedDisk.Snapshot image = workstation.disk.takeSnapshot();
     FileBackup files = new FileBackup(workstation.disk);
     List<Write> queued = context.history.listUnacknowledged(workstation.name);
-    boolean prefersImage = context.drawChance(0.3);
-    int markerSyncCount = workstation.supervisor.markerSyncCount;
+    boolean isImage = context.drawChance(0.3);
     boolean isWhole = context.drawChance(0.5);
     boolean keepsTimestamps = context.drawChance(0.5);
     return () -> {
-      // A documented limit: an image looks like a power loss until the index has recorded a later
-      // marker as durable. The first sync may be of the image's marker, and the last unrecorded.
-      boolean isImage =
-          prefersImage && workstation.supervisor.markerSyncCount > markerSyncCount + 2;
       context.world.traceMessage(
           "%s restores its working copy; image %s, whole %s, timestamps %s"
               .formatted(workstation.name, isImage, isWhole, keepsTimestamps));

@@ -15,6 +15,7 @@ enum Script {
   APPEND_CONTINUOUSLY(8),
   INTERRUPT_UPLOAD(3),
   INTERRUPT_DOWNLOAD(3),
+  LOSE_RANDOM_ROWS(20),
   NONE(0);
 
   private final int runsPerThousand;

@@ -118,6 +118,7 @@ public final class Simulation {
       case EXCLUDE_QUEUED_CHANGES -> deletes.excludeQueuedChanges();
       case DELETE_WITH_IGNORED_FILE -> deletes.deleteDirectoryWithIgnoredFile();
       case LOSE_INDEX_ROW -> deletes.loseIndexRow();
+      case LOSE_RANDOM_ROWS -> deletes.loseRandomRows();
       case DELETE_ON_FULL_GRID -> deletes.deleteOnFullGrid();
       case APPEND_CONTINUOUSLY -> transfers.appendContinuously();
       case INTERRUPT_UPLOAD -> transfers.interruptUpload();

@@ -35,9 +35,6 @@ final class Supervisor implements OperationHook {
 
   final SimulatedHost<?> host;
 
-  /** How often a device has synced the directory of its root marker. */
-  int markerSyncCount;
-
   private final RunContext context;
   private final SimulatedNode node;
   private final List<Trigger> triggers = new ArrayList<>();
@@ -80,9 +77,6 @@ final class Supervisor implements OperationHook {
       IOException error = new InjectedIoException(operation, path);
       context.world.traceMessage(node + ": " + error.getMessage());
       throw error;
-    }
-    if (operation == Operation.SYNC && path.equals(PathKeys.METADATA_DIRECTORY)) {
-      markerSyncCount++;
     }
   }
 

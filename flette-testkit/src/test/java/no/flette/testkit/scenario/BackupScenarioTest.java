@@ -100,6 +100,29 @@ class BackupScenarioTest extends BaseScenarioTest {
     restoredStateRevivesNothing(false);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void snapshotFromJustBeforeACrashRevertsNothing(boolean isOwnSave) throws IOException {
+    for (int index = 0; index < 10; index++) {
+      writeAndSync(alpha, "plan", "burst " + index);
+    }
+    diskImage = beta.getDisk().takeSnapshot();
+    writeAndSync(isOwnSave ? beta : alpha, "plan", "version 2");
+    beta.getNode().crashNode();
+    restoreWorkingCopy(Restore.ROLLBACK);
+    beta.startProcess();
+    assertEverywhere(CURRENT);
+  }
+
+  @Test
+  void touchOfThePrivateFilesIsNoRestore() throws IOException {
+    beta.getNode().crashNode();
+    for (String path : readFiles().keySet()) {
+      backdateFile(path);
+    }
+    assertOfflineDeleteIsPublished("same");
+  }
+
   @Test
   void backupWithoutTheMarkerIsARestore() throws IOException {
     beta.getNode().crashNode();
