@@ -23,10 +23,16 @@ decides where there is one.
 The first design let the index accept two names and renamed in the background, once a second. In the simulator, an index that was
 restored from 0.1 s before an install still matched, and the installed conflict copy was published as a new file. Now each commit
 raises the highest accepted generation, and the worker that syncs the index renames the marker before anything acts on the commit.
-That costs a save one rename and no fsync. Only the lowest accepted generation needs a durable rename, so it follows in the
-background. What remains is a snapshot from the last second before a crash, which looks like a power loss.
+That costs a save one rename and no fsync.
 
-The identity also has the modification time, because `cp -r` over the present tree keeps the inode and the birth time.
+The lowest accepted generation needed a durable rename, and followed in the background. A snapshot from the last second before a
+crash then looked like a power loss. A boot ID would tell them apart only if the rollback needs no reboot. The name had a second
+gap: a backup of a busy folder lacks the marker, which is renamed between the listing and the read. A counter in a file with a
+constant name closes both. It is synced between each change and the commit that records it, and replaced the background syncs. A
+save syncs it on a second worker, beside its file and the servers' `Prepare`. An install syncs it when the file is already visible.
+
+The identity had the modification time for a while, because `cp -r` over the present tree keeps the inode and the birth time.
+A recursive `touch` then undid offline deletes. The marker and the counter already show such a copy if anything has changed since.
 
 The log of shown versions no longer hashes the modification time. With it, `cp -r` revived every file whose delete was older than
 the retention.

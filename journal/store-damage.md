@@ -36,8 +36,35 @@ sum; one long read transaction would keep the WAL from being truncated.
 | Open | 0.7, 0.4, 0.7 s | 3.1, 2.8, 3.1 s |
 
 A device pays for the scan at its start, because it would publish the effect of a wrong row at once. A large server index is scanned
-in the background. Sums per key range, verified on first use, would remove that delay and also cover a page that goes stale between
-two scans. They were not built.
+in the background.
+
+## Damage between two scans
+
+With 2-20% of its rows missing unnoticed, a simulated device failed 29 of 100 runs: it republished old versions, revived deleted
+files and made false conflicts. Any row can cause that, so no rule for a record's base would do. The read itself must fail.
+
+| Option | Verdict |
+|---|---|
+| Each row names the next key | Misses a stale page, which is consistent in itself. |
+| Sums per key range in a table | A second query per read and more writes. Misses a flush that is lost as a whole. |
+| A Merkle tree of packed rows | Would also remove the scan at the open, but is a second B-tree and rewrites every index. |
+| Checksums per key range in memory | Chosen, and the only one built. The scan at the open computes them, so no format changes. |
+
+A read fetches its whole range of about 30 rows and caches it. A flush verifies a range before it changes it, which replaces the
+query for each old value. The simulator's store models the result, not the mechanism: a read that covers a lost row fails. Then 200 of 200 runs pass.
+
+`StoreBenchmark DIRECTORY 2000000 device`, three alternating runs on the shared machine, per second:
+
+| | Before | Verified |
+|---|---|---|
+| Ordered puts | 180k, 221k, 183k | 275k, 260k, 275k |
+| Ordered gets | 428k, 654k, 400k | 811k, 917k, 935k |
+| Random gets | 165k, 179k, 128k | 44k, 45k, 38k |
+| Scans of 100 rows | 20k, 21k, 22k | 14k, 18k, 14k |
+| Random puts | 49k, 49k, 51k | 40k, 39k, 38k |
+
+A device reads mostly in path order. The ranges take an estimated 10 MB of heap for 2 million rows. A server keeps only the periodic
+scan: its keys are random, its index is too large to scan at a start, and nine other holders cover its error.
 
 ## Restarting
 

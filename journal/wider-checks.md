@@ -37,13 +37,10 @@ restored backups failed within 70 seeds. These faults were new:
 | A rename just before a crash became a delete and a create. | Its source had a merged move that was not applied yet. |
 | A delete inside a concurrently renamed directory was lost, in about 1 of 100 runs with races. | In one trace, the deleter merged the move while its delete was queued. |
 
-## What they do not require
+## What they first avoided
 
-- A disk image of the working copy whose marker the index still accepts is taken for a power loss. That failed 1 of 2,200 seeds.
-  Closing it costs an fsync per commit ([restores.md](restores.md)), so such a backup is restored file by file.
-- The real store finds a lost row when it opens, but one that is lost later only at its next scrub. With a random row removed, 1 of
-  200 runs republished a directory and thereby replaced the file that conflicted with it. The script removes the row of an
-  unselected file, and so checks only checkpoints.
+Two scripts were narrowed because the device failed them: a recent disk image (1 of 2,200 seeds) and a random lost row (1 of 200).
+Both are wide again; see [restores.md](restores.md) and [store-damage.md](store-damage.md).
 
 ## Where the new checks were wrong
 

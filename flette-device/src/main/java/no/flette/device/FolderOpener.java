@@ -59,15 +59,14 @@ final class FolderOpener {
   CompletableFuture<WorkingCopy> openWorkingCopy(Consumer<String> onDelay) {
     return readEvidence()
         .thenCompose(evidence -> {
-          Optional<String> sign =
-              evidence.findRestoreSign(metadata.getRootMarkers(), metadata.getRootIdentity());
+          Optional<String> sign = evidence.findRestoreSign(metadata);
           if (sign.isEmpty() || metadata.getRootMarkers().isEmpty()) {
             return attachRoot(evidence, sign.isPresent());
           }
           LoggerFactory.getLogger(FolderOpener.class)
               .warn(
                   "folder {}: rebuilding the index after a restore: {}", folder.name(), sign.get());
-          if (evidence.isNewerThan(metadata.getRootMarkers(), metadata.getRootIdentity())) {
+          if (evidence.isNewerThan(metadata)) {
             return attachRoot(evidence, true);
           }
           onDelay.accept("a backup was restored; syncing resumes when its files stop changing");
@@ -137,7 +136,8 @@ final class FolderOpener {
                     Orphans.preservePrivateArea(root, usedPaths, environment.random());
                   }
                   RootMarker marker =
-                      new RootMarker(root, folder.id(), evidence, newName, this::stopDevice);
+                      new RootMarker(
+                          root, folder.id(), evidence, isKnown, newName, this::stopDevice);
                   PrivateArea.prepareDirectories(root, usedPaths);
                   return SharedFileSystem.wrapWorkingCopy(
                       new WorkingCopy(root, environment.clock(), marker));
@@ -145,8 +145,9 @@ final class FolderOpener {
         .thenApply(workingCopy -> {
           RootMarker marker = workingCopy.marker();
           metadata.setRootMarkers(List.of(newName));
+          metadata.setChangeCount(marker.getDurableChangeCount());
           metadata.setRootIdentity(marker.getIdentity());
-          new MarkerRotation(environment, index, marker).startRotations();
+          new MarkerRotation(scheduler, index, marker).startRotations();
           return workingCopy;
         });
   }
@@ -162,7 +163,7 @@ final class FolderOpener {
       return files;
     }
     // A restored file is no successor of a spooled save, so each becomes a concurrent version.
-    return evidence.isOlderThan(metadata.getRootMarkers())
+    return evidence.isOlderThan(metadata)
         ? files.stream()
             .map(file ->
                 new SpooledFile(

@@ -1,6 +1,5 @@
 package no.flette.simulation;
 
-import java.util.random.RandomGenerator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import no.flette.platform.Clock;
 import no.flette.platform.Environment;
 import no.flette.platform.fs.FileSystem;

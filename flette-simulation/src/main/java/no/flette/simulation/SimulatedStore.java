@@ -1,6 +1,5 @@
 package no.flette.simulation;
 
-import no.flette.platform.store.StoreDamagedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import no.flette.platform.store.KeyValueStore;
+import no.flette.platform.store.StoreDamagedException;
 import no.flette.simulation.OperationHook.Operation;
 import org.jspecify.annotations.Nullable;
 

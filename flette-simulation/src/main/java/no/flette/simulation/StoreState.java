@@ -1,11 +1,11 @@
 package no.flette.simulation;
 
-import java.util.function.Predicate;
-import java.util.TreeSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import no.flette.platform.store.StoreDamagedException;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,7 @@ package no.flette.device.disk;
 import java.util.List;
 import java.util.Optional;
 import no.flette.core.PathKeys;
+import no.flette.device.index.IndexMetadata;
 import no.flette.device.index.RootIdentity;
 import org.jspecify.annotations.Nullable;
 
@@ -12,17 +13,26 @@ import org.jspecify.annotations.Nullable;
  * @param markerNames the folder's root markers, oldest first
  * @param foreignNames the root markers of other folders or format versions
  * @param identity null if the identity file is missing
+ * @param changeCount the value of the {@link ChangeCounter}
  */
 public record RootEvidence(
-    List<String> markerNames, List<String> foreignNames, @Nullable RootIdentity identity) {
+    List<String> markerNames,
+    List<String> foreignNames,
+    @Nullable RootIdentity identity,
+    long changeCount) {
+  /** Returns why this working copy and an index are from different moments, if they are. */
+  public Optional<String> findRestoreSign(IndexMetadata index) {
+    return findRestoreSign(index.getRootMarkers(), index.getRootIdentity(), index.getChangeCount());
+  }
+
   /**
-   * Returns why this working copy and an index are from different moments, if they are.
+   * The same for the values that an index expects.
    *
    * @param expectedNames the oldest and newest marker name that the index accepts
    * @param expectedIdentity null if the index has not recorded one yet
    */
-  public Optional<String> findRestoreSign(
-      List<String> expectedNames, @Nullable RootIdentity expectedIdentity) {
+  Optional<String> findRestoreSign(
+      List<String> expectedNames, @Nullable RootIdentity expectedIdentity, long minChangeCount) {
     // A backup misses the marker if that is renamed between the listing and the read.
     if ((markerNames.isEmpty() && identity != null)
         || markerNames.size() > 1
@@ -30,24 +40,29 @@ public record RootEvidence(
       return Optional.of(
           "the root markers are " + markerNames + "; expected one of " + expectedNames);
     }
+    if (!markerNames.isEmpty() && changeCount < minChangeCount) {
+      return Optional.of(
+          "the change count is " + changeCount + "; expected at least " + minChangeCount);
+    }
     boolean isCopy =
         expectedIdentity != null
             && (identity == null ? !markerNames.isEmpty() : identity.isCopyOf(expectedIdentity));
     return isCopy ? Optional.of(PathKeys.METADATA_DIRECTORY + " is a copy") : Optional.empty();
   }
 
-  /** Returns whether a restore brought back older files than an index with these marker names. */
-  public boolean isOlderThan(List<String> expectedNames) {
-    return !markerNames.isEmpty()
-        && !expectedNames.isEmpty()
-        && markerNames.getFirst().compareTo(expectedNames.getFirst()) < 0
-        && markerNames.getLast().compareTo(expectedNames.getLast()) <= 0;
+  /** Returns whether a restore brought back older files, and left the index alone. */
+  public boolean isOlderThan(IndexMetadata index) {
+    return (changeCount < index.getChangeCount() || markerNames.size() > 1)
+        && markerNames.stream()
+            .allMatch(name -> name.compareTo(index.getRootMarkers().getLast()) <= 0);
   }
 
   /** Returns whether only the index was set back, so that no restore is writing to the root. */
-  public boolean isNewerThan(List<String> expectedNames, @Nullable RootIdentity expectedIdentity) {
+  public boolean isNewerThan(IndexMetadata index) {
+    RootIdentity expectedIdentity = index.getRootIdentity();
     return markerNames.size() == 1
-        && markerNames.getFirst().compareTo(expectedNames.getLast()) > 0
+        && markerNames.getFirst().compareTo(index.getRootMarkers().getLast()) > 0
+        && changeCount > index.getChangeCount()
         && identity != null
         && expectedIdentity != null
         && !identity.isCopyOf(expectedIdentity);

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import no.flette.core.PathKeys;
 import no.flette.device.index.RootIdentity;
@@ -18,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * The file in {@code .flette} whose name ties a working copy to one state of its index. Without it,
  * the root is unmounted or replaced, and nothing in it is evidence of a change.
  *
- * <p>The name changes with the index, so a rollback of either leaves the wrong name, and a backup
- * that is written over the working copy adds a second one. An identity file, which never changes,
- * shows that the working copy is a copy. Thread-safe and blocking.
+ * <p>The name changes with the index, so a rolled-back index expects another, and a backup that is
+ * written over the working copy adds a second one. A {@link ChangeCounter} shows that the working
+ * copy is rolled back. An identity file, which never changes, shows that it is a copy. Thread-safe
+ * and blocking.
  */
 public final class RootMarker {
 
@@ -29,16 +31,20 @@ public final class RootMarker {
   private final Consumer<RestoredBackupException> onRestore;
   private volatile RootIdentity identity;
   private volatile String name;
+  private final AtomicLong durableChangeCount;
+  private long changeCount;
 
   /**
    * Durably makes {@code name} the only marker in the working copy.
    *
+   * @param isKnown whether the index was kept, and so requires the present change count
    * @param onRestore is called, on any thread, when {@link #verifyMarker} finds a restore
    */
   public RootMarker(
       FileSystem fileSystem,
       FolderId folderId,
       RootEvidence evidence,
+      boolean isKnown,
       String name,
       Consumer<RestoredBackupException> onRestore)
       throws IOException {
@@ -61,7 +67,13 @@ public final class RootMarker {
     if (evidence.identity() == null) {
       fileSystem.openFile(identityPath, FileSystem.OpenMode.CREATE_NEW).close();
     }
-    fileSystem.syncPaths(List.of(getPath(name), identityPath, PathKeys.METADATA_DIRECTORY, ""));
+    changeCount = isKnown ? evidence.changeCount() : evidence.changeCount() + 1;
+    durableChangeCount = new AtomicLong(changeCount);
+    if (!isKnown || changeCount == 0) {
+      ChangeCounter.createFile(fileSystem, changeCount);
+    }
+    fileSystem.syncPaths(
+        List.of(getPath(name), identityPath, ChangeCounter.PATH, PathKeys.METADATA_DIRECTORY, ""));
     RootIdentity current = readIdentity(fileSystem, folderId, null);
     if (current == null) {
       throw createMissingError();
@@ -92,9 +104,11 @@ public final class RootMarker {
 
   /** Fails unless the root is the directory that the index describes. */
   public void verifyMarker() throws IOException {
-    // Only a mismatch takes the lock, since a concurrent rename can be its cause.
+    // Only a mismatch takes the lock, since a concurrent rename or write can be its cause.
     RootEvidence evidence = readEvidence(fileSystem, folderId, identity);
-    if (!evidence.markerNames().equals(List.of(name)) || !identity.equals(evidence.identity())) {
+    if (!evidence.markerNames().equals(List.of(name))
+        || !identity.equals(evidence.identity())
+        || evidence.changeCount() < getDurableChangeCount()) {
       verifyExclusively();
     }
   }
@@ -116,16 +130,32 @@ public final class RootMarker {
     }
   }
 
-  /** Makes the current name durable. */
-  public void syncMarker() throws IOException {
-    fileSystem.syncPaths(List.of(PathKeys.METADATA_DIRECTORY));
-    // The sync skips a directory that was moved away meanwhile.
-    verifyMarker();
+  /** Returns a change count below which no power loss can set the working copy. */
+  public long getDurableChangeCount() {
+    return durableChangeCount.get();
+  }
+
+  /** Returns the new count, which is not durable. */
+  synchronized long countChange() throws IOException {
+    // The write would erase the sign of a restore.
+    if (ChangeCounter.readCount(fileSystem) != changeCount) {
+      verifyExclusively();
+    }
+    ChangeCounter.writeCount(fileSystem, ++changeCount);
+    return changeCount;
+  }
+
+  /** Notes that the counter was synced after it reached {@code count}. */
+  void confirmSync(long count) throws IOException {
+    // A sync skips a file whose root was moved away meanwhile.
+    verifyIdentity();
+    durableChangeCount.accumulateAndGet(count, Math::max);
   }
 
   private synchronized void verifyExclusively() throws IOException {
     RootEvidence evidence = readEvidence(fileSystem, folderId, identity);
-    Optional<String> sign = evidence.findRestoreSign(List.of(name), identity);
+    Optional<String> sign =
+        evidence.findRestoreSign(List.of(name), identity, getDurableChangeCount());
     if (sign.isPresent()) {
       RestoredBackupException error = new RestoredBackupException(sign.get());
       onRestore.accept(error);
@@ -139,6 +169,7 @@ public final class RootMarker {
 
   private static RootEvidence readEvidence(
       FileSystem fileSystem, FolderId folderId, @Nullable RootIdentity cached) throws IOException {
+    long changeCount = ChangeCounter.readCount(fileSystem);
     RootIdentity identity = readIdentity(fileSystem, folderId, cached);
     List<String> markerNames = new ArrayList<>();
     List<String> foreignNames = new ArrayList<>();
@@ -156,7 +187,7 @@ public final class RootMarker {
               + " belongs to another folder or format version");
     }
     Collections.sort(markerNames);
-    return new RootEvidence(markerNames, foreignNames, identity);
+    return new RootEvidence(markerNames, foreignNames, identity, changeCount);
   }
 
   /** Returns {@code cached} if the file is unchanged, which saves reading the birth time. */
@@ -170,13 +201,8 @@ public final class RootMarker {
     return cached != null
             && cached.inode() == stat.inode()
             && cached.changeNanos() == stat.changeNanos()
-            && cached.modifiedNanos() == stat.modifiedNanos()
         ? cached
-        : new RootIdentity(
-            stat.inode(),
-            stat.changeNanos(),
-            fileSystem.readBirthNanos(path),
-            stat.modifiedNanos());
+        : new RootIdentity(stat.inode(), stat.changeNanos(), fileSystem.readBirthNanos(path));
   }
 
   private static String getIdentityPath(FolderId folderId) {

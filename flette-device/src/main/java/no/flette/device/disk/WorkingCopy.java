@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import no.flette.core.Hash;
 import no.flette.device.index.Snapshot;
 import no.flette.grid.coding.ContentHasher;
@@ -30,6 +31,16 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, RootMarker marker)
   /** Fails unless the root is the directory that the index describes (I7, I10). */
   public void verifyRoot() throws IOException {
     marker.verifyMarker();
+  }
+
+  /**
+   * Makes {@code diskPaths} durable together with a new change count. It must complete between a
+   * change and the commit that records it, so that no snapshot without the change fits the index.
+   */
+  public void syncChanges(Collection<String> diskPaths) throws IOException {
+    long count = marker.countChange();
+    fileSystem.syncPaths(Stream.concat(diskPaths.stream(), Stream.of(ChangeCounter.PATH)).toList());
+    marker.confirmSync(count);
   }
 
   /** Returns how long after a write a second write can leave the same timestamps. */

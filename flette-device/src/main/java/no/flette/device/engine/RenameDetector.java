@@ -226,7 +226,9 @@ final class RenameDetector {
             List.of(PathKeys.getParent(source.diskPath()), PathKeys.getParent(diskPath)));
       }
     }
-    context.getFileSystem().syncPaths(directories);
+    if (!directories.isEmpty()) {
+      context.workingCopy().syncChanges(directories);
+    }
     context.workingCopy().verifyRoot();
     return found;
   }

@@ -21,6 +21,7 @@ public final class IndexMetadata {
   private long shownLogSize = UNKNOWN_SIZE;
   private List<String> rootMarkers = List.of();
   private @Nullable RootIdentity rootIdentity;
+  private long changeCount;
   private boolean isRebuilding = true;
   private boolean isHashing = true;
   private boolean isJoin;
@@ -33,14 +34,12 @@ public final class IndexMetadata {
       MetadataProto metadata = MetadataProto.parseFrom(metadataBytes);
       IndexMigration.migrateIndex(metadata.getFormatVersion(), store, transactions);
       rootMarkers = metadata.getRootMarkersList();
+      changeCount = metadata.getChangeCount();
       if (metadata.hasRootIdentity()) {
         var identity = metadata.getRootIdentity();
         rootIdentity =
             new RootIdentity(
-                identity.getInode(),
-                identity.getChangeNanos(),
-                identity.getBirthNanos(),
-                identity.getModifiedNanos());
+                identity.getInode(), identity.getChangeNanos(), identity.getBirthNanos());
       }
       isRebuilding = metadata.getIsRebuilding();
       isHashing = metadata.getIsHashing();
@@ -70,6 +69,16 @@ public final class IndexMetadata {
 
   public void setRootMarkers(List<String> names) {
     rootMarkers = names;
+    transactions.markDirty();
+  }
+
+  /** Returns the lowest change count of a working copy that this index describes. */
+  public long getChangeCount() {
+    return changeCount;
+  }
+
+  public void setChangeCount(long count) {
+    changeCount = count;
     transactions.markDirty();
   }
 
@@ -129,6 +138,7 @@ public final class IndexMetadata {
   void resetValues() {
     counts.clear();
     rootIdentity = null;
+    changeCount = 0;
     shownLogSize = UNKNOWN_SIZE;
     isRebuilding = true;
     isHashing = true;
@@ -142,6 +152,7 @@ public final class IndexMetadata {
             .addAllRootMarkers(rootMarkers)
             .setIsRebuilding(isRebuilding)
             .setIsHashing(isHashing)
+            .setChangeCount(changeCount)
             .setIsJoin(isJoin)
             .setShownLogSize(shownLogSize);
     if (rootIdentity != null) {
@@ -149,8 +160,7 @@ public final class IndexMetadata {
           RootIdentityProto.newBuilder()
               .setInode(rootIdentity.inode())
               .setChangeNanos(rootIdentity.changeNanos())
-              .setBirthNanos(rootIdentity.birthNanos())
-              .setModifiedNanos(rootIdentity.modifiedNanos()));
+              .setBirthNanos(rootIdentity.birthNanos()));
     }
     COUNTERS.forEach(counter -> metadata.putCounters(counter.name(), getCount(counter)));
     store.putValue(Table.METADATA.getStartKey(), metadata.build().toByteArray());

@@ -3,15 +3,12 @@ package no.flette.device.index;
 /**
  * The attributes of a file in {@code .flette} that no copy keeps together. Each is 0 if unknown.
  */
-public record RootIdentity(long inode, long changeNanos, long birthNanos, long modifiedNanos) {
+public record RootIdentity(long inode, long changeNanos, long birthNanos) {
   /**
-   * A remount can renumber inodes, chmod sets the change time, and a copy can get the inode of a
-   * deleted original. So neither value decides alone, unless there is no birth time.
+   * A remount can renumber inodes, chmod and touch set the change time, and a copy can get the
+   * inode of a deleted original. So neither value decides alone, unless there is no birth time.
    */
   public boolean isCopyOf(RootIdentity original) {
-    if (modifiedNanos != original.modifiedNanos) {
-      return true;
-    }
     if (birthNanos == 0 || original.birthNanos == 0) {
       return changeNanos != original.changeNanos;
     }

@@ -49,7 +49,7 @@ public final class MoveExecutor {
         directories.add(PathKeys.getParent(request.targetDiskPath()));
       }
     }
-    fileSystem.syncPaths(directories);
+    workingCopy.syncChanges(directories);
     workingCopy.verifyRoot();
     return results;
   }

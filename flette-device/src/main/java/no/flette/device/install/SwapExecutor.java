@@ -109,7 +109,7 @@ public final class SwapExecutor {
         results.add(new Result(Outcome.of(Kind.UNKNOWN, e)));
       }
     }
-    fileSystem.syncPaths(directoriesToSync);
+    workingCopy.syncChanges(directoriesToSync);
     workingCopy.verifyRoot();
     return results;
   }

@@ -104,7 +104,7 @@ public final class CaptureReader {
       Collections.addAll(paths, path, PathKeys.getParent(path));
     }
     try {
-      fileSystem.syncPaths(paths);
+      workingCopy.syncChanges(paths);
     } catch (IOException e) {
       for (int position : positions) {
         IOException cause =

@@ -248,7 +248,7 @@ public final class Spool {
         || !snapshot.hasContentOf(copy)) {
       throw new IOException(diskPath + " changed while it was spooled");
     }
-    fileSystem.syncPaths(
+    workingCopy.syncChanges(
         List.of(spoolPath, PathKeys.getParent(spoolPath), diskPath, PathKeys.getParent(diskPath)));
     return snapshot;
   }

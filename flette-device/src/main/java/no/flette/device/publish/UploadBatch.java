@@ -80,19 +80,26 @@ public final class UploadBatch {
   private UploadBatch(FolderContext context, Priority priority, Set<String> pathsToSync) {
     this.context = context;
     this.priority = priority;
+    // The change count has a worker of its own, so that a save waits for no further fsync.
     this.synced =
-        Workers.runAction(
-            context.getScheduler(),
-            priority.getLane(),
-            () -> {
-              try {
-                context.getFileSystem().syncPaths(pathsToSync);
-              } catch (IOException e) {
-                // The type tells a failure of the disk from one of the grid.
-                throw (IOException)
-                    new FileSystemException(null, null, Errors.describeError(e)).initCause(e);
-              }
-            });
+        CompletableFuture.allOf(
+            startSync(() -> context.getFileSystem().syncPaths(pathsToSync)),
+            startSync(() -> context.workingCopy().syncChanges(List.of())));
+  }
+
+  private CompletableFuture<Void> startSync(Workers.Action sync) {
+    return Workers.runAction(
+        context.getScheduler(),
+        priority.getLane(),
+        () -> {
+          try {
+            sync.run();
+          } catch (IOException e) {
+            // The type tells a failure of the disk from one of the grid.
+            throw (IOException)
+                new FileSystemException(null, null, Errors.describeError(e)).initCause(e);
+          }
+        });
   }
 
   /**

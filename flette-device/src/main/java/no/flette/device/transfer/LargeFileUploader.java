@@ -94,6 +94,7 @@ public final class LargeFileUploader {
   final RunningTransfers running;
   private final Environment environment;
   private final Scheduler scheduler;
+  private final WorkingCopy workingCopy;
   private final FileSystem fileSystem;
   private final FolderContent content;
   private final DiskReserve reserve;
@@ -108,6 +109,7 @@ public final class LargeFileUploader {
     this.running = new RunningTransfers(environment.clock(), Direction.UPLOAD);
     this.environment = environment;
     this.scheduler = environment.scheduler();
+    this.workingCopy = workingCopy;
     this.fileSystem = workingCopy.fileSystem();
     this.content = content;
     this.reserve = reserve;
@@ -281,7 +283,7 @@ public final class LargeFileUploader {
 
     /** The caller's sync may have preceded the writes that were read. Blocking. */
     private void syncSource(Request request) throws IOException {
-      fileSystem.syncPaths(List.of(request.diskPath()));
+      workingCopy.syncChanges(List.of(request.diskPath()));
     }
 
     private CompletableFuture<Result> uploadCopy(Copy copy) {

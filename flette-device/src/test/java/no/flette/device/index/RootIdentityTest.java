@@ -2,16 +2,10 @@ package no.flette.device.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RootIdentityTest {
-  @Test
-  void overwriteInPlaceWithoutTimestampsIsACopy() {
-    assertThat(new RootIdentity(1, 9, 3, 9).isCopyOf(new RootIdentity(1, 2, 3, 4))).isTrue();
-  }
-
   @ParameterizedTest
   @CsvSource({
     "unchanged, 3, 1, 2, 3, false",
@@ -30,8 +24,8 @@ class RootIdentityTest {
       long birthNanos,
       boolean isCopy) {
     assertThat(
-            new RootIdentity(inode, changeNanos, birthNanos, 4)
-                .isCopyOf(new RootIdentity(1, 2, originalBirthNanos, 4)))
+            new RootIdentity(inode, changeNanos, birthNanos)
+                .isCopyOf(new RootIdentity(1, 2, originalBirthNanos)))
         .as(event)
         .isEqualTo(isCopy);
   }

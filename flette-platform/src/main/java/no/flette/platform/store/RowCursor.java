@@ -1,10 +1,10 @@
 package no.flette.platform.store;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import no.flette.platform.store.KeyValueStore.Row;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package no.flette.platform.store;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import no.flette.platform.store.KeyValueStore.Row;
 import org.jspecify.annotations.Nullable;
@@ -131,10 +131,13 @@ final class SqliteDatabase implements AutoCloseable {
 
   /** Compares all rows with their digest, and from then on each read with those rows. */
   void startVerifiedReads() throws SQLException, StoreDamagedException {
-    VerifiedRanges scanned = new VerifiedRanges((fromKey, toKey) -> {
-      List<Row> rows = queryRange(selectRange, selectTail, fromKey, toKey);
-      return committingBuffer == null ? rows : committingBuffer.applyWrites(fromKey, toKey, rows);
-    });
+    VerifiedRanges scanned =
+        new VerifiedRanges((fromKey, toKey) -> {
+          List<Row> rows = queryRange(selectRange, selectTail, fromKey, toKey);
+          return committingBuffer == null
+              ? rows
+              : committingBuffer.applyWrites(fromKey, toKey, rows);
+        });
     while (verifySlice(scanned::appendRows)) {}
     ranges = scanned;
   }
@@ -147,7 +150,8 @@ final class SqliteDatabase implements AutoCloseable {
   synchronized List<Row> readRange(
       byte[] fromKey, byte[] toKey, int limit, List<WriteBuffer> buffers) throws SQLException {
     if (ranges != null) {
-      return overlayBuffers(ranges.openCursor(fromKey, toKey), fromKey, toKey, buffers).readRows(limit);
+      return overlayBuffers(ranges.openCursor(fromKey, toKey), fromKey, toKey, buffers)
+          .readRows(limit);
     }
     try (ResultSet result = executeRange(selectRange, fromKey, toKey)) {
       return overlayBuffers(() -> readRow(result), fromKey, toKey, buffers).readRows(limit);
@@ -190,7 +194,8 @@ final class SqliteDatabase implements AutoCloseable {
     return verifySlice(_ -> {});
   }
 
-  private boolean verifySlice(Consumer<List<Row>> onRows) throws SQLException, StoreDamagedException {
+  private boolean verifySlice(Consumer<List<Row>> onRows)
+      throws SQLException, StoreDamagedException {
     writerLock.lock();
     try (var select = writer.prepareStatement(SELECT_TAIL)) {
       if (isDigestUncommitted) {

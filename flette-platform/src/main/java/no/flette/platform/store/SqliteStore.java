@@ -90,7 +90,8 @@ public final class SqliteStore implements KeyValueStore {
   /**
    * The same for stores that rewrite their file after a burst has left it sparse. A burst that
    * starts during a rewrite can stall, so a server's large index is not compacted. These stores are
-   * verified at their open and with each read, because a device would publish the effect of a lost row.
+   * verified at their open and with each read, because a device would publish the effect of a lost
+   * row.
    */
   public static Factory createCompactingFactory(Path directory) {
     return new SqliteFactory(directory.toAbsolutePath(), true, Long.MAX_VALUE);

@@ -114,10 +114,7 @@ final class VerifiedRanges {
       buffer
           .getEntries(range.fromKey, range.toKey)
           .forEach((writtenKey, value) ->
-              digest.replaceRow(
-                  writtenKey,
-                  range.findValue(writtenKey),
-                  value));
+              digest.replaceRow(writtenKey, range.findValue(writtenKey), value));
       List<Row> rows = buffer.applyWrites(range.fromKey, range.toKey, range.rows);
       if (rows.isEmpty() && range.fromKey.length > 0) {
         emptiedKeys.add(range.fromKey);

@@ -1,14 +1,14 @@
 package no.flette.platform.store;
 
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import no.flette.platform.store.KeyValueStore.Row;
 import org.jspecify.annotations.Nullable;
-import java.sql.SQLException;
-import java.util.Iterator;
-import java.util.SortedMap;
-import java.util.List;
-import java.util.Arrays;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /** Sorted writes that the database does not hold yet. Not modified once its flush has started. */
 final class WriteBuffer {

@@ -1,11 +1,11 @@
 package no.flette.testkit.simulator;
 
-import java.util.Set;
 import static no.flette.testkit.simulator.ScriptedPhase.getPath;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import no.flette.testkit.simulator.Violation.Invariant;
 
 /** Scripts in which files leave one working copy, and only some of that is a user's delete. */

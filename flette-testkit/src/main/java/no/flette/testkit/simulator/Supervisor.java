@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
-import no.flette.core.PathKeys;
 import no.flette.platform.store.StoreDamagedException;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;

@@ -52,6 +52,33 @@ class DeviceRestoreTest {
     }
   }
 
+  @Test
+  void backupOfHardLinksRevertsNothing() throws IOException {
+    try (ProcessCluster cluster =
+        ProcessCluster.createCluster(directory.resolve("cluster"), 10, 2, FOLDER)) {
+      cluster.startAll();
+      ClusterDevice device = cluster.getDevice(0);
+      Path root = device.getRoot(FOLDER);
+      Path backup = directory.resolve("backup");
+      Path plan = cluster.getDevice(1).getRoot(FOLDER).resolve("plan");
+      Files.writeString(plan, "version 1");
+      cluster.syncDevices(cluster.getDevices(), TIMEOUT);
+      CommandResult.runCommand(new ProcessBuilder("cp", "-al", root.toString(), backup.toString()))
+          .requireSuccess();
+      Files.writeString(plan, "version 2");
+      cluster.syncDevices(cluster.getDevices(), TIMEOUT);
+      assertThat(device.stopDaemon()).isZero();
+      Files.move(root, directory.resolve("replaced"));
+      Files.move(backup, root);
+      device.startDaemon();
+
+      cluster.syncDevices(cluster.getDevices(), TIMEOUT);
+
+      assertThat(plan).hasContent("version 2");
+      assertThat(root.resolve("plan")).hasContent("version 2");
+    }
+  }
+
   private void runTar(ClusterDevice device, String mode, String... members) throws IOException {
     ProcessBuilder tar =
         new ProcessBuilder(

@@ -136,6 +136,19 @@ class BackupScenarioTest extends BaseScenarioTest {
     assertEverywhere(CURRENT);
   }
 
+  /** A backup of a busy folder misses the marker, which is renamed after its listing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupWithoutTheMarkerIsARestoreInPlace(boolean isRunning) throws IOException {
+    backup.keySet().removeIf(path -> path.startsWith(".flette/root-"));
+    restoreWorkingCopy(Restore.OVERWRITE);
+    if (!isRunning) {
+      beta.restartProcess();
+    }
+    runFor(20);
+    assertEverywhere(CURRENT);
+  }
+
   @Test
   void backupThatReadTheFilesBeforeTheMarkerRevertsNothing() throws IOException {
     beta.getNode().crashNode();
