@@ -22,7 +22,7 @@ final class LinuxMappings {
   private record Mappings(List<String> counters, List<String> paths) {}
 
   // All trees share the latest listing.
-  private static Map<Path, Mappings> mappingsByProcess = Map.of();
+  private static Map<String, Mappings> mappingsByProcess = Map.of();
   private static long listingStartNanos;
 
   private LinuxMappings() {}
@@ -37,7 +37,7 @@ final class LinuxMappings {
         .collect(Collectors.toSet());
   }
 
-  private static synchronized Map<Path, Mappings> getListing(long minStartNanos)
+  private static synchronized Map<String, Mappings> getListing(long minStartNanos)
       throws IOException {
     if (mappingsByProcess.isEmpty() || listingStartNanos - minStartNanos < 0) {
       long startNanos = System.nanoTime();
@@ -47,56 +47,42 @@ final class LinuxMappings {
     return mappingsByProcess;
   }
 
-  private static Map<Path, Mappings> readProcesses() throws IOException {
-    Set<String> kernelThreadIds = readKernelThreadIds();
-    Map<Path, Mappings> current = new HashMap<>();
-    try (DirectoryStream<Path> processes = Files.newDirectoryStream(Path.of("/proc"), "[0-9]*")) {
-      for (Path process : processes) {
-        try {
-          if (!kernelThreadIds.contains(process.getFileName().toString())) {
-            current.put(process, readMappings(process));
-          }
-        } catch (IOException _) {
-          // The process has ended, or belongs to another user.
-        }
-      }
-    }
-    return current;
-  }
+private static Map<String, Mappings> readProcesses() throws IOException {
+Set<String> kernelThreadIds = readKernelThreadIds();
+Map<String, Mappings> current = new HashMap<>();
+for (String name : new LinuxFileSystem("/proc").listNames("")) {
+try {
+if (Character.isDigit(name.charAt(0)) && !kernelThreadIds.contains(name)) { current.put(name, readMappings(name)); }
+} catch (IOException _) {
+// The process has ended, or belongs to another user.
+}}
+return current;
+}
 
   /** Most entries of /proc are kernel threads, which have no mappings. */
   private static Set<String> readKernelThreadIds() {
     try {
-      return readText(Path.of("/proc/2/comm")).equals("kthreadd\n")
-          ? Set.copyOf(List.of(readText(Path.of("/proc/2/task/2/children")).split(" ", -1)))
+      return ProcessMaps.readText("2/comm").equals("kthreadd\n")
+          ? Set.copyOf(List.of(ProcessMaps.readText("2/task/2/children").split(" ", -1)))
           : Set.of();
     } catch (IOException _) {
       return Set.of(); // A container has none, and the kernel may lack CONFIG_PROC_CHILDREN.
     }
   }
 
-  private static Mappings readMappings(Path process) throws IOException {
-    String stat = readText(process.resolve("stat"));
+  private static Mappings readMappings(String processId) throws IOException {
+    String stat = ProcessMaps.readText(processId + "/stat");
     List<String> fields = List.of(stat.substring(stat.lastIndexOf(')') + 1).strip().split(" ", -1));
     if (fields.size() <= COUNTER_INDEXES.getLast()) {
-      throw new IOException(process + "/stat has only " + fields.size() + " fields");
+      throw new IOException("/proc/" + processId + "/stat has only " + fields.size() + " fields");
     }
     List<String> counters = COUNTER_INDEXES.stream().map(fields::get).toList();
-    Mappings cached = mappingsByProcess.get(process);
+    Mappings cached = mappingsByProcess.get(processId);
     if (cached != null && cached.counters().equals(counters)) {
       return cached;
     }
     return new Mappings(
         counters,
-        readText(process.resolve("maps"))
-            .lines()
-            .filter(line -> line.startsWith(" rw-s ", line.indexOf(' ')) && line.contains("/"))
-            .map(line -> line.substring(line.indexOf('/')))
-            .toList());
-  }
-
-  /** Replaces invalid UTF-8, which the names of commands and of other trees' files may contain. */
-  private static String readText(Path file) throws IOException {
-    return new String(Files.readAllBytes(file), UTF_8);
+        ProcessMaps.listPaths(processId));
   }
 }
