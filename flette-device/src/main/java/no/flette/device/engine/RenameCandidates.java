@@ -41,9 +41,9 @@ final class RenameCandidates {
   }
 
   private final FolderIndex index;
-  private final Map<FileKey, Set<String>> vanishedFiles = new HashMap<>();
-  private final Map<FileKey, Set<String>> newFiles = new HashMap<>();
-  private final Map<String, FileKey> keysByPath = new HashMap<>();
+  private final SetMultimap<FileKey, String> vanishedFiles = new SetMultimap<>();
+  private final SetMultimap<FileKey, String> newFiles = new SetMultimap<>();
+  private Map<String, FileKey> keysByPath = new HashMap<>();
   private final SequencedMap<String, Long> vanishedDirectories = new LinkedHashMap<>();
 
   RenameCandidates(FolderIndex index) {
@@ -75,33 +75,31 @@ final class RenameCandidates {
     FileKey key = FileKey.of(known);
     keysByPath.put(path, key);
     (stat == null ? vanishedFiles : newFiles)
-        .computeIfAbsent(key, _ -> new LinkedHashSet<>())
-        .add(path);
+        .addValue(key, path);
     return stat != null ? List.of(path) : listFileTargets(path);
   }
 
   /** Returns the new files that the vanished file at {@code path} may have become. */
   List<String> listFileTargets(String path) {
-    return newFiles.getOrDefault(keysByPath.get(path), Set.of()).stream()
-        .limit(MAX_CANDIDATE_COUNT)
-        .toList();
+    return newFiles.listValues(keysByPath.get(path), MAX_CANDIDATE_COUNT);
   }
 
   void removePath(String path) {
     vanishedDirectories.remove(path);
     FileKey key = keysByPath.remove(path);
     if (key != null) {
-      for (Map<FileKey, Set<String>> files : List.of(vanishedFiles, newFiles)) {
-        files.computeIfPresent(
-            key, (_, paths) -> paths.remove(path) && paths.isEmpty() ? null : paths);
-      }
+      vanishedFiles.removeValue(key, path);
+newFiles.removeValue(key, path);
+if (keysByPath.isEmpty()) {
+keysByPath = new HashMap<>(); // A hash table never shrinks.
+}
     }
   }
 
   /** Returns the paths that the new file at {@code path} may have had, the likeliest first. */
   List<String> listFileSources(String path) {
-    return vanishedFiles.getOrDefault(keysByPath.get(path), Set.of()).stream()
-        .limit(MAX_CANDIDATE_COUNT)
+    List<String> sources = vanishedFiles.listValues(keysByPath.get(path), MAX_CANDIDATE_COUNT);
+return sources.isEmpty() ? sources : sources.stream()
         .filter(source -> !MoveRules.isBackupName(source, path))
         .sorted(orderByLikelihood(path))
         .toList();

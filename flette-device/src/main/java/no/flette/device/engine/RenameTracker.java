@@ -32,49 +32,25 @@ final class RenameTracker {
   }
 
   // Without inodes, files of equal size and time share a key.
-  private SequencedMap<FileKey, SequencedSet<RenameSource>> sources = new LinkedHashMap<>();
+  private final SetMultimap<FileKey, RenameSource> sources = new SetMultimap<>();
 
   /** The changed files for which no source was known. A scan can find the target first. */
-  private SequencedMap<FileKey, SequencedSet<String>> targetPaths = new LinkedHashMap<>();
+  private final SetMultimap<FileKey, String> targetPaths = new SetMultimap<>();
 
   /** Returns where the file of {@code source} was found, if that came first. */
   @Nullable String addSource(RenameSource source) {
     FileKey key = new FileKey(source.snapshot().stat());
-    addCandidate(sources, key, source);
-    return takeCandidate(targetPaths, key);
+    sources.addValue(key, source); sources.limitKeys(MAX_RENAME_SOURCE_COUNT);
+    return targetPaths.takeValue(key);
   }
 
   @Nullable RenameSource claimSource(String targetPath, FileStat stat) {
-    RenameSource source = takeCandidate(sources, new FileKey(stat));
+    RenameSource source = sources.takeValue(new FileKey(stat));
     if (source == null) {
-      addCandidate(targetPaths, new FileKey(stat), targetPath);
+      targetPaths.addValue(new FileKey(stat), targetPath); targetPaths.limitKeys(MAX_RENAME_SOURCE_COUNT);
     }
     return source;
   }
 
-  void clearCandidates() {
-    if (!sources.isEmpty() || !targetPaths.isEmpty()) {
-      sources = new LinkedHashMap<>();
-      targetPaths = new LinkedHashMap<>();
-    }
-  }
-
-  private static <T> void addCandidate(
-      SequencedMap<FileKey, SequencedSet<T>> map, FileKey key, T value) {
-    map.computeIfAbsent(key, _ -> LinkedHashSet.newLinkedHashSet(1)).add(value);
-    if (map.size() > MAX_RENAME_SOURCE_COUNT) {
-      map.pollFirstEntry();
-    }
-  }
-
-  private static <T> @Nullable T takeCandidate(Map<FileKey, SequencedSet<T>> map, FileKey key) {
-    SequencedSet<T> values = map.get(key);
-    if (values == null) {
-      return null;
-    }
-    if (values.size() == 1) {
-      map.remove(key);
-    }
-    return values.removeFirst();
-  }
+void clearCandidates() { sources.clearValues(); targetPaths.clearValues(); }
 }
