@@ -1,5 +1,6 @@
 package no.flette.cli.daemon;
 
+import no.flette.grid.coding.CodingWarmUp;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -57,7 +58,7 @@ public final class Daemon implements Closeable {
   public static void preloadLibraries() {
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       // The first use of a library repeats a failed load and reports its error.
-      threads.execute(NettyNetwork::preloadLibrary);
+      threads.execute(NettyNetwork::preloadLibrary); threads.execute(CodingWarmUp::preloadLibrary);
       var _ =
           threads.submit(() -> {
             SqliteLibrary.loadLibrary();

@@ -29,7 +29,10 @@ public final class CodingWarmUp {
 
   private CodingWarmUp() {}
 
-  /** Encodes and decodes synthetic packs. Blocks; run it once on a background thread. */
+  /** Loads zstd, which the first segment would otherwise load on the event loop. */
+public static void preloadLibrary() { var _ = Compression.compressBytes(new byte[1024], 0, 1024); }
+
+/** Encodes and decodes synthetic packs. Blocks; run it once on a background thread. */
   public static void warmUp() {
     SplittableRandom random = new SplittableRandom(1);
     byte[] data = new byte[2 * ChunkCipher.RECORD_BYTES];
