@@ -156,8 +156,8 @@ public final class AttemptGroup {
     return running.stream().filter(attempt -> !attempt.isOverdue).map(Attempt::getServer).toList();
   }
 
-  private int countTimelyAttempts() {
-    return (int) running.stream().filter(attempt -> !attempt.isOverdue).count();
+  int countTimelyAttempts() {
+    int count = 0; for (Attempt attempt : running) { count += attempt.isOverdue ? 0 : 1; } return count;
   }
 
   public boolean isClosed() {
