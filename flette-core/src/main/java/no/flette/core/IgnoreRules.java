@@ -59,7 +59,10 @@ public final class IgnoreRules {
     return switch (name) {
       case ".spotlight-v100", ".fseventsd", ".temporaryitems" -> Tier.OS_METADATA;
       case "revit_temp", ".trashes", "$recycle.bin" -> Tier.TEMPORARY;
-      default -> name.startsWith(".") && FREEDESKTOP_TRASH.matcher(name).matches() ? Tier.TEMPORARY : Tier.SYNCED;
+      default ->
+          name.startsWith(".") && FREEDESKTOP_TRASH.matcher(name).matches()
+              ? Tier.TEMPORARY
+              : Tier.SYNCED;
     };
   }
 

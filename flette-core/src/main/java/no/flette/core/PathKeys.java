@@ -2,7 +2,6 @@ package no.flette.core;
 
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
-import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -99,19 +98,25 @@ public final class PathKeys {
    */
   public static int compareInIndexOrder(String left, String right) {
     int leftSlashIndex = left.lastIndexOf('/');
-int rightSlashIndex = right.lastIndexOf('/');
-int order = compareCodePoints(left, Math.max(0, leftSlashIndex), right, Math.max(0, rightSlashIndex), 0);
-return order != 0 ? order : compareCodePoints(left, left.length(), right, right.length(), leftSlashIndex + 1);
-}
+    int rightSlashIndex = right.lastIndexOf('/');
+    int order =
+        compareCodePoints(
+            left, Math.max(0, leftSlashIndex), right, Math.max(0, rightSlashIndex), 0);
+    return order != 0
+        ? order
+        : compareCodePoints(left, left.length(), right, right.length(), leftSlashIndex + 1);
+  }
 
-/** Compares the substrings from {@code startIndex} to each end, without an allocation. */
-private static int compareCodePoints(String left, int leftEnd, String right, int rightEnd, int startIndex) {
-for (int index = startIndex; index < Math.min(leftEnd, rightEnd); index++) {
-if (left.charAt(index) != right.charAt(index)) {
-return Integer.compare(left.codePointAt(index), right.codePointAt(index));
-}}
-return Integer.compare(leftEnd, rightEnd);
-}
+  /** Compares the substrings from {@code startIndex} to each end, without an allocation. */
+  private static int compareCodePoints(
+      String left, int leftEnd, String right, int rightEnd, int startIndex) {
+    for (int index = startIndex; index < Math.min(leftEnd, rightEnd); index++) {
+      if (left.charAt(index) != right.charAt(index)) {
+        return Integer.compare(left.codePointAt(index), right.codePointAt(index));
+      }
+    }
+    return Integer.compare(leftEnd, rightEnd);
+  }
 
   /** Returns the text whose UTF-8 bytes sort in index order: the parent, a NUL and the name. */
   public static String getIndexKey(String path) {

@@ -1,15 +1,15 @@
 package no.flette.core;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
 import java.nio.charset.StandardCharsets;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.params.provider.Arguments.arguments;
-
-import java.text.Normalizer;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -41,19 +41,28 @@ class PathKeysTest {
   }
 
   @Test
-void indexOrderIsTheByteOrderOfIndexKeys() {
-List<String> names = List.of("a", "a b", "a.b", "ab", "å", "\uff21", "\ud83d\ude00", "\ud83d\ude01");
-List<String> paths = new ArrayList<>(names);
-paths.add("");
-for (String parent : names) {
-names.forEach(name -> Collections.addAll(paths, parent + "/" + name, "a/" + parent + "/" + name));
-}
+  void indexOrderIsTheByteOrderOfIndexKeys() {
+    List<String> names =
+        List.of("a", "a b", "a.b", "ab", "å", "\uff21", "\ud83d\ude00", "\ud83d\ude01");
+    List<String> paths = new ArrayList<>(names);
+    paths.add("");
+    for (String parent : names) {
+      names.forEach(
+          name -> Collections.addAll(paths, parent + "/" + name, "a/" + parent + "/" + name));
+    }
 
-assertThat(paths.stream().sorted(PathKeys::compareInIndexOrder))
-.containsExactlyElementsOf(paths.stream().sorted(Comparator.comparing((String path) -> PathKeys.getIndexKey(path).getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned)).toList());
-}
+    assertThat(paths.stream().sorted(PathKeys::compareInIndexOrder))
+        .containsExactlyElementsOf(
+            paths.stream()
+                .sorted(
+                    Comparator.comparing(
+                        (String path) ->
+                            PathKeys.getIndexKey(path).getBytes(StandardCharsets.UTF_8),
+                        Arrays::compareUnsigned))
+                .toList());
+  }
 
-static Stream<String> listValidPaths() {
+  static Stream<String> listValidPaths() {
     return Stream.of(
         "Målestokk/Plan 1:100.pdf",
         "Bygg A.S./Tilbud ",

@@ -1,6 +1,5 @@
 package no.flette.cli.daemon;
 
-import no.flette.grid.coding.CodingWarmUp;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +19,7 @@ import no.flette.cli.home.HomeReserve;
 import no.flette.cli.home.LastFailure;
 import no.flette.cli.home.NodeKind;
 import no.flette.device.Device;
+import no.flette.grid.coding.CodingWarmUp;
 import no.flette.platform.Errors;
 import no.flette.platform.Futures;
 import no.flette.platform.fs.FileSystems;
@@ -58,7 +58,8 @@ public final class Daemon implements Closeable {
   public static void preloadLibraries() {
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       // The first use of a library repeats a failed load and reports its error.
-      threads.execute(NettyNetwork::preloadLibrary); threads.execute(CodingWarmUp::preloadLibrary);
+      threads.execute(NettyNetwork::preloadLibrary);
+      threads.execute(CodingWarmUp::preloadLibrary);
       var _ =
           threads.submit(() -> {
             SqliteLibrary.loadLibrary();

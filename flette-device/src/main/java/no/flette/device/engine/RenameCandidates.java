@@ -5,13 +5,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
 import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
@@ -74,8 +72,7 @@ final class RenameCandidates {
     }
     FileKey key = FileKey.of(known);
     keysByPath.put(path, key);
-    (stat == null ? vanishedFiles : newFiles)
-        .addValue(key, path);
+    (stat == null ? vanishedFiles : newFiles).addValue(key, path);
     return stat != null ? List.of(path) : listFileTargets(path);
   }
 
@@ -89,20 +86,22 @@ final class RenameCandidates {
     FileKey key = keysByPath.remove(path);
     if (key != null) {
       vanishedFiles.removeValue(key, path);
-newFiles.removeValue(key, path);
-if (keysByPath.isEmpty()) {
-keysByPath = new HashMap<>(); // A hash table never shrinks.
-}
+      newFiles.removeValue(key, path);
+      if (keysByPath.isEmpty()) {
+        keysByPath = new HashMap<>(); // A hash table never shrinks.
+      }
     }
   }
 
   /** Returns the paths that the new file at {@code path} may have had, the likeliest first. */
   List<String> listFileSources(String path) {
     List<String> sources = vanishedFiles.listValues(keysByPath.get(path), MAX_CANDIDATE_COUNT);
-return sources.isEmpty() ? sources : sources.stream()
-        .filter(source -> !MoveRules.isBackupName(source, path))
-        .sorted(orderByLikelihood(path))
-        .toList();
+    return sources.isEmpty()
+        ? sources
+        : sources.stream()
+            .filter(source -> !MoveRules.isBackupName(source, path))
+            .sorted(orderByLikelihood(path))
+            .toList();
   }
 
   /** Returns the directories that the new directory with {@code stat} may be. */

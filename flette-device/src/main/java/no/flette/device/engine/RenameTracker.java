@@ -1,10 +1,5 @@
 package no.flette.device.engine;
 
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.Map;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
 import no.flette.core.Version;
 import no.flette.device.index.Snapshot;
 import no.flette.platform.fs.FileStat;
@@ -40,17 +35,22 @@ final class RenameTracker {
   /** Returns where the file of {@code source} was found, if that came first. */
   @Nullable String addSource(RenameSource source) {
     FileKey key = new FileKey(source.snapshot().stat());
-    sources.addValue(key, source); sources.limitKeys(MAX_RENAME_SOURCE_COUNT);
+    sources.addValue(key, source);
+    sources.limitKeys(MAX_RENAME_SOURCE_COUNT);
     return targetPaths.takeValue(key);
   }
 
   @Nullable RenameSource claimSource(String targetPath, FileStat stat) {
     RenameSource source = sources.takeValue(new FileKey(stat));
     if (source == null) {
-      targetPaths.addValue(new FileKey(stat), targetPath); targetPaths.limitKeys(MAX_RENAME_SOURCE_COUNT);
+      targetPaths.addValue(new FileKey(stat), targetPath);
+      targetPaths.limitKeys(MAX_RENAME_SOURCE_COUNT);
     }
     return source;
   }
 
-void clearCandidates() { sources.clearValues(); targetPaths.clearValues(); }
+  void clearCandidates() {
+    sources.clearValues();
+    targetPaths.clearValues();
+  }
 }

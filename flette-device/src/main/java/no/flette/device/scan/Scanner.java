@@ -124,7 +124,8 @@ public final class Scanner {
 
   private List<Observation> readBatch(
       PathFilter filter, List<Request> batch, List<String> diskPaths) throws IOException {
-    context.workingCopy().verifyRoot();
+    // The signs of a restore remain until the full check after the batch.
+    context.workingCopy().marker().verifyIdentity();
     List<Observation> observations = new ArrayList<>(batch.size());
     for (int index = 0; index < batch.size(); index++) {
       observations.add(

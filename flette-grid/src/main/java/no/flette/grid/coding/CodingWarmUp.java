@@ -30,9 +30,11 @@ public final class CodingWarmUp {
   private CodingWarmUp() {}
 
   /** Loads zstd, which the first segment would otherwise load on the event loop. */
-public static void preloadLibrary() { var _ = Compression.compressBytes(new byte[1024], 0, 1024); }
+  public static void preloadLibrary() {
+    var _ = Compression.compressBytes(new byte[1024], 0, 1024);
+  }
 
-/** Encodes and decodes synthetic packs. Blocks; run it once on a background thread. */
+  /** Encodes and decodes synthetic packs. Blocks; run it once on a background thread. */
   public static void warmUp() {
     SplittableRandom random = new SplittableRandom(1);
     byte[] data = new byte[2 * ChunkCipher.RECORD_BYTES];

@@ -157,7 +157,11 @@ public final class AttemptGroup {
   }
 
   int countTimelyAttempts() {
-    int count = 0; for (Attempt attempt : running) { count += attempt.isOverdue ? 0 : 1; } return count;
+    int count = 0;
+    for (Attempt attempt : running) {
+      count += attempt.isOverdue ? 0 : 1;
+    }
+    return count;
   }
 
   public boolean isClosed() {

@@ -70,8 +70,12 @@ public final class QuorumWrite {
   private void advanceWrite() {
     // A server that left the membership no longer counts towards durability.
     holders.removeIf(GridServer::isClosed);
-    if (holders.size() < HOLDER_COUNT && holders.size() + attempts.countTimelyAttempts() >= HOLDER_COUNT && pool.getSites().equals(Sites.NONE)) { return; }
-List<Integer> planned = planHolders();
+    if (holders.size() < HOLDER_COUNT
+        && holders.size() + attempts.countTimelyAttempts() >= HOLDER_COUNT
+        && pool.getSites().equals(Sites.NONE)) {
+      return;
+    }
+    List<Integer> planned = planHolders();
     if (planned.size() == HOLDER_COUNT && listNumbers(holders).containsAll(planned)) {
       holders.stream()
           .filter(server -> !planned.contains(server.getNumber()))

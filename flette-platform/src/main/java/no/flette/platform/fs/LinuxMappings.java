@@ -1,11 +1,6 @@
 package no.flette.platform.fs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -47,17 +42,20 @@ final class LinuxMappings {
     return mappingsByProcess;
   }
 
-private static Map<String, Mappings> readProcesses() throws IOException {
-Set<String> kernelThreadIds = readKernelThreadIds();
-Map<String, Mappings> current = new HashMap<>();
-for (String name : new LinuxFileSystem("/proc").listNames("")) {
-try {
-if (Character.isDigit(name.charAt(0)) && !kernelThreadIds.contains(name)) { current.put(name, readMappings(name)); }
-} catch (IOException _) {
-// The process has ended, or belongs to another user.
-}}
-return current;
-}
+  private static Map<String, Mappings> readProcesses() throws IOException {
+    Set<String> kernelThreadIds = readKernelThreadIds();
+    Map<String, Mappings> current = new HashMap<>();
+    for (String name : new LinuxFileSystem("/proc").listNames("")) {
+      try {
+        if (Character.isDigit(name.charAt(0)) && !kernelThreadIds.contains(name)) {
+          current.put(name, readMappings(name));
+        }
+      } catch (IOException _) {
+        // The process has ended, or belongs to another user.
+      }
+    }
+    return current;
+  }
 
   /** Most entries of /proc are kernel threads, which have no mappings. */
   private static Set<String> readKernelThreadIds() {
@@ -81,8 +79,6 @@ return current;
     if (cached != null && cached.counters().equals(counters)) {
       return cached;
     }
-    return new Mappings(
-        counters,
-        ProcessMaps.listPaths(processId));
+    return new Mappings(counters, ProcessMaps.listPaths(processId));
   }
 }

@@ -18,7 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(OS.LINUX)
 class ProcessMapsTest {
   @Test
-  void queryAndTextListOnlySharedWritableMappings(@TempDir Path temporaryDirectory) throws IOException {
+  void queryAndTextListOnlySharedWritableMappings(@TempDir Path temporaryDirectory)
+      throws IOException {
     Path directory = temporaryDirectory.toRealPath();
     String processId = Long.toString(ProcessHandle.current().pid());
     try (Arena arena = Arena.ofConfined()) {
