@@ -60,7 +60,8 @@ final class Ancestry {
   private final Map<FileContent, Version> versions = new LinkedHashMap<>();
   private final Map<String, List<Version>> versionsByPath = new HashMap<>();
   private final Map<String, List<Version>> versionsByContentId = new HashMap<>();
-  private final Set<String> operationIds = new HashSet<>();
+  private final List<Operation> renames = new ArrayList<>();
+private final Set<String> operationIds = new HashSet<>();
 
   /** Resolutions and incomplete operations, which may displace more than they recorded. */
   private final List<Operation> inexactOperations = new ArrayList<>();
@@ -76,7 +77,7 @@ final class Ancestry {
       }
       if (operation.getKind().isSave()) {
         addVersion(new FileContent(operation.start().path(), operation.start().id()), operation);
-      } else if (operation.getKind().isRename()) {
+      } else if (operation.getKind().isRename()) { renames.add(operation);
         operation.written().forEach(written -> addVersion(written.toVersionKey(), operation));
       }
     }
@@ -132,7 +133,10 @@ final class Ancestry {
         .toList();
   }
 
-  /** Returns the operations that may have written {@code version} again, under any name. */
+  /** Returns the renames that can change the path of {@code version}. */
+List<Operation> listRenames(Version version) { String origin = paths.findOrigin(version.key.file()); return renames.stream().filter(rename -> canAffect(rename, origin)).toList(); }
+
+/** Returns the operations that may have written {@code version} again, under any name. */
   List<Operation> listRepeatedWriters(Version version) {
     return listAliases(version).stream()
         .flatMap(
@@ -169,7 +173,7 @@ final class Ancestry {
     return FileNames.isWithin(origin, paths.findOrigin(operation.start().path()));
   }
 
-  /** Returns the earliest time at which what {@code writer} wrote may have been displaced. */
+  /** Returns the earliest time at which what {@code writer} wrote may have lost its last name. */
   long findFirstDisplacementMillis(Version version, Operation writer) {
     List<Operation> inexact =
         inexactOperationsByPath.computeIfAbsent(
@@ -194,8 +198,7 @@ final class Ancestry {
     long firstMillis = Long.MAX_VALUE;
     for (List<Operation> candidates : List.of(version.displacers, aliasDisplacers, inexact)) {
       for (Operation operation : candidates) {
-        if (!operation.equals(writer)
-            && operation.endMillis() + CLOCK_TOLERANCE_MILLIS >= writeMillis) {
+        if (!operation.equals(writer) && !operation.isMove() && operation.endMillis() + CLOCK_TOLERANCE_MILLIS >= writeMillis) {
           firstMillis = Math.min(firstMillis, operation.getStartMillis());
         }
       }
@@ -223,22 +226,9 @@ final class Ancestry {
     return visited.contains(descendant);
   }
 
-  /**
-   * Returns whether {@code displacer} of {@code alias} can also remove what {@code writer} wrote. A
-   * rename removes nothing under other names, and a renamed file survives a delete of its old name.
-   */
-  private static boolean canFollowRename(Operation displacer, Version alias, Operation writer) {
-    if (displacer.getKind() == OperationKind.RENAME_DIRECTORY) {
-      return false;
-    }
-    if (displacer.isEdit()
-        || !displacer.isIsolated()
-        || !displacer.displaced().contains(alias.key)) {
-      return true;
-    }
-    return displacer.getKind() != OperationKind.RENAME
-        && !(writer.getKind() == OperationKind.RENAME && writer.displaced().contains(alias.key));
-  }
+/** Returns whether {@code displacer} of {@code alias} can also remove what {@code writer} wrote. A renamed file survives a delete of its old name. */
+private static boolean canFollowRename(Operation displacer, Version alias, Operation writer) {
+return displacer.isEdit() || !displacer.isIsolated() || !displacer.displaced().contains(alias.key) || writer.getKind() != OperationKind.RENAME || !writer.displaced().contains(alias.key); }
 
   private Version addVersion(FileContent key, Operation writer) {
     // A directory can be renamed while both a copy and the main file show one version.

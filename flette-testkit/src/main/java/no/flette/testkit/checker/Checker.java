@@ -48,15 +48,13 @@ final class Checker {
 
   private Report runChecks() {
     plan.faults().stream()
-        .filter(fault -> fault.kind() == Fault.Kind.PARTITION)
-        .forEach(_ -> report.countFault("partition"));
+        .map(Fault::kind).filter(kind -> !kind.isRecordedByNode()).forEach(kind -> report.countFault(kind.name()));
     histories.values().forEach(this::checkNode);
     VersionChecks versionChecks = new VersionChecks(ancestry, views, reachabilities, report);
     ancestry.listVersions().forEach(versionChecks::checkVersion);
     plan.bursts().forEach(this::checkBurst);
     HistoryChecks historyChecks = new HistoryChecks(plan, ancestry, report);
-    reachabilities.forEach(
-        (device, reachability) -> historyChecks.checkDevice(getHistory(device), reachability));
+    reachabilities.forEach((device, reachability) -> { DeviceView view = views.get(device); if (view != null) { historyChecks.checkDevice(view, reachability); } });
     checkListedConflicts();
     checkFinalTrees();
     PublicationChecks publications =

@@ -139,7 +139,7 @@ final class DeviceView {
       }
       for (Version main : ancestry.listVersions(FileNames.getOriginalPath(displaced.file()))) {
         if (isShownAsMainFile(main, firstIndex, lastIndex)
-            && !main.key.equals(displaced.toVersionKey())) {
+            && (!main.key.equals(displaced.toVersionKey()) || isDuplicateRemoval(main, operation))) {
           main.possibleWriters.add(operation);
         }
       }

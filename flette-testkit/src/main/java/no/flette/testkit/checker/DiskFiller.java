@@ -32,11 +32,8 @@ final class DiskFiller {
     if (writerCount > 0) {
       return;
     }
-    long freeBytes = Files.getFileStore(file.resolveSibling("")).getUnallocatedSpace();
-    long fileBytes = Files.exists(file) ? Files.size(file) : 0;
     // Allocating is faster than writing. If it fails for lack of space, the writes take the rest.
-    CommandResult.runCommand(
-        new ProcessBuilder("fallocate", "--length=" + (fileBytes + freeBytes), file.toString()));
+allocateFile(file, 0);
     try (OutputStream output = Files.newOutputStream(file, CREATE, APPEND)) {
       while (true) {
         output.write(new byte[BLOCK_BYTES]);
@@ -46,7 +43,13 @@ final class DiskFiller {
     }
   }
 
-  synchronized void freeDisk() throws IOException {
+  /** Extends {@code file} until at most {@code freeBytes} are usable on its file system. */
+static void allocateFile(Path file, long freeBytes) throws IOException {
+long addedBytes = Files.getFileStore(file.resolveSibling("")).getUsableSpace() - freeBytes;
+if (addedBytes > 0) { long fileBytes = Files.exists(file) ? Files.size(file) : 0;
+CommandResult.runCommand(new ProcessBuilder("fallocate", "--length=" + (fileBytes + addedBytes), file.toString())); } }
+
+synchronized void freeDisk() throws IOException {
     isEnabled = false;
     Files.deleteIfExists(file);
   }

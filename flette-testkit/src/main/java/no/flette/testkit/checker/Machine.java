@@ -82,10 +82,10 @@ final class Machine implements Closeable {
   /** A full disk must affect neither another node nor the records. */
   private void requireOwnFileSystem(List<String> names) throws IOException {
     FileStore homeStore = Files.getFileStore(getNode(names.getFirst()).getHome().directory());
-    if (plan.faults().stream().anyMatch(fault -> fault.kind() == Fault.Kind.FULL_DISK)
+    if (plan.faults().stream().anyMatch(fault -> fault.kind().fillsFileSystem())
         && (names.size() > 1 || homeStore.equals(Files.getFileStore(recordDirectory)))) {
       throw new IOException(
-          "the fault FULL_DISK needs 'record' with one node, and --records on another file system"
+          "FULL_DISK and FULL_GRID need 'record' with one node, and --records on another file system"
               + " than "
               + homeStore);
     }

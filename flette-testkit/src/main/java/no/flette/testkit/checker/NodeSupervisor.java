@@ -1,5 +1,6 @@
 package no.flette.testkit.checker;
 
+import no.flette.server.config.ServerConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,9 @@ final class NodeSupervisor {
   private static final long MEASUREMENT_INTERVAL_MILLIS = 5000;
   private static final long REFILL_INTERVAL_MILLIS = 500;
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(15);
+
+/** Three quarters of a server's reserve: enough for deletes and checkpoints, but for no save. */
+private static final long FULL_SERVER_FREE_BYTES = ServerConfig.DEFAULT.reservedBytes() / 4 * 3;
 
   private final Plan plan;
   private final ClusterNode node;
@@ -79,12 +83,13 @@ final class NodeSupervisor {
     CountDownLatch faultsEnded = new CountDownLatch(1);
     if (userFaults == null) {
       tasks.startLoop(node + " volumes", MEASUREMENT_INTERVAL_MILLIS, this::recordVolumes);
+plan.faults().stream().filter(fault -> fault.kind() == Fault.Kind.FULL_GRID).forEach(fault -> tasks.startTask(node + " full grid", () -> fillServer(fault)));
     }
     tasks.startTask(
         node + " faults",
         () -> {
           for (Fault fault : plan.faults()) {
-            if (fault.kind() != Fault.Kind.PARTITION
+            if (fault.kind().isRecordedByNode()
                 && fault.nodes().contains(node.getName())
                 && fault.endMillis() > clock.getMillis()) {
               superviseUntil(fault.startMillis());
@@ -138,7 +143,14 @@ final class NodeSupervisor {
     }
   }
 
-  private void fillDiskUntil(long timeMillis) throws IOException, InterruptedException {
+  private void fillServer(Fault fault) throws IOException, InterruptedException {
+Path file = node.getHome().directory().resolve("grid-filler");
+clock.sleepUntil(fault.startMillis());
+while (clock.getMillis() < fault.endMillis()) { DiskFiller.allocateFile(file, FULL_SERVER_FREE_BYTES); Thread.sleep(REFILL_INTERVAL_MILLIS); }
+Files.deleteIfExists(file);
+}
+
+private void fillDiskUntil(long timeMillis) throws IOException, InterruptedException {
     while (clock.getMillis() < timeMillis) {
       filler.fillDisk();
       Thread.sleep(REFILL_INTERVAL_MILLIS);

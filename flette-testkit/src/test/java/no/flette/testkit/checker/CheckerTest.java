@@ -35,7 +35,8 @@ class CheckerTest {
   private final Map<String, Integer> sizesById = new HashMap<>();
   private final List<Fault> faults = new ArrayList<>();
   private final List<Burst> bursts = new ArrayList<>();
-  private long nowMillis;
+  private String operationPath = PATH;
+private long nowMillis;
 
   @BeforeEach
   void writeFirstVersion() {
@@ -384,10 +385,53 @@ class CheckerTest {
     renamePath(SECOND, OperationKind.RENAME, PATH, "shared/issued.dwg");
 
     assertThat(finishWith(isShown ? Map.of(RENAMED_PATH, "v1") : Map.of()))
-        .isEqualTo(isShown ? List.of() : List.of(Promise.P1));
+        .isEqualTo(isShown ? List.of() : List.of(Promise.P1, Promise.P4));
   }
 
   @Test
+void rejectsARenamedFileThatIsBrieflyUnderNeitherName() {
+renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
+scanFiles(SECOND, Map.of());
+scanFiles(SECOND, Map.of());
+assertThat(finishWith(Map.of(RENAMED_PATH, "v1"))).containsExactly(Promise.P4);
+}
+
+@Test
+void acceptsAnEditThatFollowsTheWinnerOfTwoRenames() {
+renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
+renamePath(SECOND, OperationKind.RENAME_DIRECTORY, "shared", "issued");
+operationPath = "issued/plan.dwg";
+saveFile(SECOND, "v2", "v1");
+assertThat(finishWith(Map.of(RENAMED_PATH, "v2"))).isEmpty();
+scanFiles(FIRST, Map.of(RENAMED_PATH, "v2", PATH, "v2"));
+assertThat(listViolations()).containsExactly(Promise.INTEGRITY);
+}
+
+@Test
+void requiresAnEditThatFollowedARenameInTheHistoryOfTheNewPath() {
+renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
+saveFile(SECOND, "v2", "v1");
+finishWith(Map.of(RENAMED_PATH, "v2"));
+operationPath = RENAMED_PATH;
+listHistory(advanceTime(), "v1", "v2");
+assertThat(listViolations()).isEmpty();
+listHistory(advanceTime(), "v1");
+assertThat(listViolations()).containsExactly(Promise.RETENTION);
+}
+
+@ParameterizedTest
+@ValueSource(booleans = {false, true})
+void acceptsARepublishedCopyOnlyIfItWasADuplicate(boolean isDuplicate) {
+Map<String, String> files = isDuplicate ? Map.of(PATH, "v1") : Map.of();
+scanFiles(SECOND, Map.of(PATH, "v1", COPY, "v1"));
+deleteCopyOfFirstVersion();
+scanFiles(SECOND, files);
+Event.Publication publication = new Event.Publication(SECOND, PATH, false, sizesById.get("v1"));
+addEvent(READER, new Event.PublicationsListed(advanceTime(), List.of(publication)));
+assertThat(finishWith(files)).isEqualTo(isDuplicate ? List.of() : List.of(Promise.USER_ACTION));
+}
+
+@Test
   void rejectsAnIgnoredFileOnAnotherDevice() {
     scanFiles(FIRST, Map.of(PATH, "v1", "secret-d000-0", ""));
     assertThat(finishWith(Map.of(PATH, "v1"))).isEmpty();
@@ -463,7 +507,7 @@ class CheckerTest {
 
   private void listHistory(long timeMillis, String... ids) {
     List<Long> sizes = Arrays.stream(ids).map(id -> (long) sizesById.get(id)).toList();
-    addEvent(FIRST, new Event.HistoryListed(timeMillis, timeMillis, PATH, sizes));
+    addEvent(FIRST, new Event.HistoryListed(timeMillis, timeMillis, operationPath, sizes));
   }
 
   private void restoreFirstVersion(String contentId, String error) {
@@ -492,14 +536,14 @@ class CheckerTest {
   private void runOperation(String device, OperationKind kind, String id, String... displacedIds) {
     sizesById.put(id, 100 + sizesById.size());
     addEvent(
-        device, new Event.OperationStarted(advanceTime(), id, kind, PATH, "", sizesById.get(id)));
+        device, new Event.OperationStarted(advanceTime(), id, kind, operationPath, "", sizesById.get(id)));
     addEvent(
         device,
         new Event.OperationEnded(
             advanceTime(),
             id,
-            kind.isSave() ? List.of(new FileContent(PATH, id)) : List.of(),
-            Arrays.stream(displacedIds).map(seenId -> new FileContent(PATH, seenId)).toList()));
+            kind.isSave() ? List.of(new FileContent(operationPath, id)) : List.of(),
+            Arrays.stream(displacedIds).map(seenId -> new FileContent(operationPath, seenId)).toList()));
     addEvent(device, new Event.Acknowledged(advanceTime(), advanceTime()));
   }
 
