@@ -134,6 +134,7 @@ final class DeviceFaults {
   private void denyAccess(Workstation workstation, Action restoreAccess) {
     context.world.traceMessage(workstation.name + " loses access to its working copy");
     workstation.inaccessibleSequence = Long.MAX_VALUE;
+    context.history.markRenamesAmbiguous(workstation.name, "");
     injector.recoverLater(() -> {
       context.world.traceMessage(workstation.name + " regains access to its working copy");
       restoreAccess.run();

@@ -59,7 +59,12 @@ final class History {
     }
   }
 
-  /** A delete and a later save at its path can be published as one edit. */
+  /** Marks the unacknowledged renames of {@code machine} that are related to {@code path}. */
+void markRenamesAmbiguous(String machine, String path) {
+for (Write write : listUnacknowledged(machine)) { RenameGraph.Rename rename = write.rename;
+if (rename != null && (path.isEmpty() || Oracle.areRelated(path, rename.source) || Oracle.areRelated(path, rename.target))) { rename.isAmbiguous = true; } } }
+
+/** A delete and a later save at its path can be published as one edit. */
   boolean mayBecomeEdit(Write delete) {
     return getWrites(delete.path).stream()
         .anyMatch(save ->

@@ -1,5 +1,7 @@
 package no.flette.testkit.simulator;
 
+import no.flette.core.FileId;
+import no.flette.core.Segment;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
@@ -35,12 +37,16 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
   private record PreparedSegment(
       Workstation author, long sequence, Map<Integer, List<Share>> sharesByServer) {}
 
-  private record StoredShare(SimulatedNode server, RangeProto range) {}
+  private record PublishedMove(Workstation author, FileId fileId, String path) {}
+
+private record StoredShare(SimulatedNode server, RangeProto range) {}
 
   private final RunContext context;
   private final Map<ByteString, PreparedSegment> preparedById = new HashMap<>();
   private final Set<ByteString> committedIds = new HashSet<>();
-  private final Set<StoredShare> storedShares = new HashSet<>();
+  private final Set<FileId> directoryIds = new HashSet<>();
+private final Set<PublishedMove> publishedMoves = new HashSet<>();
+private final Set<StoredShare> storedShares = new HashSet<>();
   private final Map<String, Long> publishedBytesByPath = new HashMap<>();
   private final Map<Integer, FolderKeys> keysByEpoch = new HashMap<>();
   private long storedBytes;
@@ -86,13 +92,7 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
       Commit commit = Commit.parseFrom(request.getPutCommit().getCommit().getPayload());
       PreparedSegment segment = preparedById.get(commit.getSegmentId());
       if (segment != null && committedIds.add(commit.getSegmentId())) {
-        for (LogRecord record : decodeRecords(segment, commit)) {
-          if (record.isCollection()) {
-            recordReaction(segment.author());
-          } else {
-            checkRecord(segment, record);
-          }
-        }
+        checkSegment(segment, decodeSegment(segment, commit));
       }
     }
   }
@@ -110,7 +110,15 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
     }
   }
 
-  private void checkRecord(PreparedSegment segment, LogRecord record) {
+  /** A segment is atomic, so its deletes are judged after its other records. */
+private void checkSegment(PreparedSegment prepared, Segment segment) {
+for (boolean isDelete : List.of(false, true)) {
+for (int index = 0; index < segment.records().size(); index++) {
+LogRecord record = segment.records().get(index);
+if (record.isCollection()) { recordReaction(prepared.author()); } else if (record.isDelete() == isDelete) {
+checkRecord(prepared, record, record.lineage().getFileId(record.path(), segment.getDot(index))); } } } }
+
+private void checkRecord(PreparedSegment segment, LogRecord record, FileId fileId) {
     Workstation author = segment.author();
     String path = record.getWrittenPath();
     Item item = record.item();
@@ -129,7 +137,7 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
     publishedBytesByPath.merge(path, item == null ? 0 : item.getFileSize(), Long::sum);
     PublicationOracle oracle =
         new PublicationOracle(
-            context.history, author.name, segment.sequence(), author.removedDirectories);
+            context.history, author.name, segment.sequence(), author.removedDirectories, author.inheritedWrites, context.ignoreActions::mayBeIgnored);
     if (switch (item) {
       case Item.Location move -> move.shownDots().isEmpty();
       case Item.Directory _ -> record.lineage().writtenPath() != null;
@@ -138,14 +146,14 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
       recordReaction(author);
     }
     if (item == null) {
-      oracle.checkDelete(path);
-    } else if (item instanceof Item.File || item instanceof Item.Symlink) {
+      oracle.checkDelete(path, directoryIds.contains(fileId)); } else if (item instanceof Item.Directory) { directoryIds.add(fileId); } else if (item instanceof Item.Location move && !move.shownDots().isEmpty() && !directoryIds.contains(fileId)) {
+oracle.checkMove(path, !publishedMoves.add(new PublishedMove(author, fileId, path))); } else if (item instanceof Item.File || item instanceof Item.Symlink) {
       oracle.checkEdit(path, contentIds);
     }
   }
 
   /** A run's segments are small: each is one chunk, and has no base vector. */
-  private List<LogRecord> decodeRecords(PreparedSegment segment, Commit commit) throws IOException {
+  private Segment decodeSegment(PreparedSegment segment, Commit commit) throws IOException {
     ChunkRef body = WireTypes.fromProto(commit.getBody(0));
     List<ShareSlice> slices = new ArrayList<>();
     for (Map.Entry<Integer, List<Share>> server : segment.sharesByServer().entrySet()) {
@@ -160,7 +168,7 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
     FolderKeys keys = keysByEpoch.computeIfAbsent(body.keyEpoch(), _ -> loadKeys());
     byte[] plaintext = new ChunkDecoder(keys).decodeChunk(body, slices.subList(0, 3));
     SegmentCodec.Parsed parsed = SegmentCodec.parseSegment(ChunkSalts.removeSalts(plaintext));
-    return SegmentCodec.decodeSegment(parsed, DotSet.EMPTY).additions().records();
+    return SegmentCodec.decodeSegment(parsed, DotSet.EMPTY).additions();
   }
 
   /** The spare device never loses its access. */

@@ -8,34 +8,63 @@ import java.util.function.Predicate;
 import no.flette.testkit.simulator.Violation.Invariant;
 
 /**
- * Checks that a user's action explains each edit and delete that {@code machine} publishes.
+ * Checks that a user's action explains each edit, move and delete that {@code machine} publishes.
  *
  * @param sequence when the records were sealed
  * @param removedDirectories the directories that its user has deleted or renamed
+ * @param inheritedWrites see {@link Workstation#inheritedWrites}
  */
 record PublicationOracle(
-    History history, String machine, long sequence, Set<String> removedDirectories) {
-  /** Checks a version whose content is one of {@code contentIds}. */
+    History history, String machine, long sequence, Set<String> removedDirectories, List<Write> inheritedWrites, Predicate<String> mayBeIgnored) {
+/** Enables the checks that the device still fails; see journal/open-violations.md. */
+private static final boolean HAS_FAILING_CHECKS = Boolean.getBoolean("flette.failingChecks");
+
+
+  /** Checks a version whose content is one of {@code contentIds}. A save explains only one. */
   void checkEdit(String path, List<Integer> contentIds) {
     if (IgnoreActions.isSecret(path) || WorkingCopyReader.isApplicationFile(path)) {
       throw new Violation(Invariant.NO_LEAK, machine + " publishes the ignored " + path);
     }
-    requireExplanation(
-        "the content " + contentIds,
-        path,
-        write ->
-            contentIds.contains(write.contentId)
-                && (isQueued(write)
-                    || isRenameAgainstDelete(write)
-                    || followsForgottenRename(write, path)));
+    if (!WorkingCopyReader.isRecorded(path)) {
+      return;
+    }
+    List<Write> versions = listWrites(write -> contentIds.contains(write.contentId));
+    List<Write> saves = versions.stream().filter(this::isQueued).toList();
+    saves.forEach(this::markPublished);
+    if (versions.stream().anyMatch(write -> write.isRepeatable || isRenameAgainstDelete(write) || followsForgottenRename(write, path))) {
+      return;
+    }
+    Write save = takeUnusedWrite(saves, "the content " + contentIds, path);
+    if (RenameRules.requiresMove(history, save) && history.renames.listConnectedPaths(path).stream().noneMatch(mayBeIgnored)) {
+      throw new Violation(Invariant.RENAME, "%s publishes the renamed %s as a new file".formatted(machine, save));
+    }
   }
 
-  /** A save or a resolve also deletes the other files that were shown at its path. */
-  void checkDelete(String path) {
+  /** Checks a user's move to {@code path}, as opposed to a follow-up. */
+  void checkMove(String path, boolean isRepeated) {
+    List<Write> targets = listWrites(write -> write.rename != null && isQueued(write) && history.renames.canAppearAt(write, path));
+    if (HAS_FAILING_CHECKS && isRepeated && WorkingCopyReader.isRecorded(path) && targets.stream().noneMatch(write -> write.isRepeatable || !write.isPublished())) {
+      throw createViolation("another move", path);
+    }
+    targets.stream().filter(write -> write.path.equals(path)).forEach(this::markPublished);
+  }
+
+  /**
+   * Checks a delete, after the other records of its segment. A save or a resolve also deletes the
+   * other files that were shown at its path, but only once it is published itself.
+   */
+  void checkDelete(String path, boolean isDirectory) {
     Set<String> paths = new HashSet<>(history.renames.listConnectedPaths(path));
     paths.addAll(history.renames.listConnectedPaths(WorkingCopyReader.removeCopyMarkers(path)));
-    if (Collections.disjoint(paths, removedDirectories)) {
-      requireExplanation("a delete", path, write -> paths.contains(write.path) && isQueued(write));
+    if (!WorkingCopyReader.isRecorded(path) || (isDirectory && !Collections.disjoint(paths, removedDirectories))) {
+      return;
+    }
+    List<Write> causes = listWrites(write -> paths.contains(write.path) && isQueued(write) && (write.isDelete() || write.isPublished()));
+    if (causes.isEmpty()) {
+      throw createViolation("a delete", path);
+    }
+    if (HAS_FAILING_CHECKS && causes.stream().allMatch(write -> RenameRules.awaitsNewName(write, mayBeIgnored))) {
+      throw new Violation(Invariant.RENAME, "%s publishes a delete at %s before the new name %s".formatted(machine, path, causes.getFirst().pairedWrite));
     }
   }
 
@@ -44,18 +73,27 @@ record PublicationOracle(
         .anyMatch(write -> contentIds.contains(write.contentId) && isRenameAgainstDelete(write));
   }
 
-  private void requireExplanation(String change, String path, Predicate<Write> isExplanation) {
-    if (WorkingCopyReader.isRecorded(path)
-        && history.getWrites().stream().noneMatch(isExplanation)) {
-      throw new Violation(
-          Invariant.I10_USER_ACTION,
-          "%s publishes %s at %s without a user's action".formatted(machine, change, path));
-    }
+  private Write takeUnusedWrite(List<Write> writes, String change, String path) {
+    Write unused = writes.stream().filter(write -> !write.hasExplainedRecord).findFirst().orElseThrow(() -> createViolation(change, path));
+    unused.hasExplainedRecord = true;
+    return unused;
+  }
+
+  private void markPublished(Write write) {
+    write.publishedSequence = Math.min(write.publishedSequence, sequence);
+  }
+
+  private List<Write> listWrites(Predicate<Write> isIncluded) {
+    return history.getWrites().stream().filter(isIncluded).toList();
+  }
+
+  private Violation createViolation(String change, String path) {
+    return new Violation(Invariant.I10_USER_ACTION, "%s publishes %s at %s without a user's action".formatted(machine, change, path));
   }
 
   private boolean isQueued(Write write) {
-    return write.isRepeatable
-        || (write.machine.equals(machine) && write.acknowledgedSequence > sequence);
+    return inheritedWrites.contains(write)
+        || (write.machine.equals(machine) && write.sequence < sequence && (write.isRepeatable || write.acknowledgedSequence > sequence));
   }
 
   /**

@@ -22,6 +22,9 @@ final class RenameGraph {
     final String target;
     final boolean isDirectory;
 
+/** Whether an application used its paths, or the device could not read them, before its acknowledgement. */
+boolean isAmbiguous;
+
     private Rename(String source, String target, boolean isDirectory) {
       this.source = source;
       this.target = target;
@@ -131,7 +134,7 @@ final class RenameGraph {
   }
 
   /** Nothing follows a change of the extension, such as a rename to a backup name. */
-  private static boolean hasSameExtension(String first, String second) {
+  static boolean hasSameExtension(String first, String second) {
     return getExtension(first).equals(getExtension(second));
   }
 

@@ -45,6 +45,12 @@ final class Write {
 
   long acknowledgedSequence = NOT_ACKNOWLEDGED;
 
+  /** When a segment with its content or, for a rename, its move was first prepared. */
+  long publishedSequence = Long.MAX_VALUE;
+
+  /** Whether {@link PublicationOracle} has attributed a record to this write. */
+  boolean hasExplainedRecord;
+
   /** Whether the write may never take effect, such as an unacknowledged one on a wiped disk. */
   boolean isOptional;
 
@@ -68,7 +74,9 @@ final class Write {
     return acknowledgedSequence != NOT_ACKNOWLEDGED;
   }
 
-  VersionKey getKey() {
+  boolean isPublished() { return publishedSequence != Long.MAX_VALUE; }
+
+VersionKey getKey() {
     return new VersionKey(path, contentId);
   }
 
