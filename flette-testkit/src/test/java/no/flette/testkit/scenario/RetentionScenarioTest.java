@@ -88,13 +88,11 @@ class RetentionScenarioTest extends BaseScenarioTest {
     long retainedFloor = computeFloor(LIVE_FILE_COUNT + 2 + RETENTION_DAYS);
     System.out.println("floor " + retainedFloor + ", every 30 days: " + samples);
     Sizes early = samples.get(2);
-    // The index also holds the commits since the last checkpoint, whose age varies among samples.
-    long earlyIndexBytes =
-        samples.stream().limit(3).mapToLong(Sizes::deviceIndexBytes).max().orElseThrow();
+    
     for (Sizes sizes : samples.subList(3, samples.size())) {
       assertThat(sizes.volumeBytes()).isLessThan(early.volumeBytes() * 115 / 100);
       assertThat(sizes.serverIndexBytes()).isLessThan(early.serverIndexBytes() * 125 / 100);
-      assertThat(sizes.deviceIndexBytes()).isLessThan(earlyIndexBytes * 110 / 100);
+      assertThat(sizes.deviceIndexBytes()).isLessThan(early.deviceIndexBytes() * 105 / 100);
       assertThat(sizes.checkpointEntryCount())
           .isLessThanOrEqualTo(early.checkpointEntryCount() + 2);
       assertThat(sizes.checkpointBytes()).isLessThan(early.checkpointBytes() * 110 / 100);
@@ -196,7 +194,7 @@ class RetentionScenarioTest extends BaseScenarioTest {
 
   /** Each day one device creates a file and deletes the one that it created 2 days earlier. */
   private List<Sizes> runChurn() throws IOException {
-    List<Sizes> samples = new ArrayList<>();
+    List<Sizes> samples = new ArrayList<>(); long indexByteSum = 0;
     for (int day = 0; day < 365; day++) {
       SimulatedDevice device = day % 2 == 0 ? alpha : beta;
       device.getDisk().writeFile("live/day-" + day, createRandomBytes(FILE_BYTES, day));
@@ -204,8 +202,10 @@ class RetentionScenarioTest extends BaseScenarioTest {
         device.getDisk().deleteFile("live/day-" + (day - 2));
       }
       runFor(SECONDS_PER_DAY);
-      if (day % 30 == 29) {
-        samples.add(measureSizes());
+// The index holds the commits since the last checkpoint, so a single day is no baseline.
+indexByteSum += alpha.getNode().getStoreBytes();
+if (day % 30 == 29) {
+        samples.add(measureSizes(indexByteSum / 30)); indexByteSum = 0;
       }
     }
     return samples;
@@ -263,12 +263,13 @@ class RetentionScenarioTest extends BaseScenarioTest {
     }
   }
 
-  private Sizes measureSizes() {
+  private Sizes measureSizes() { return measureSizes(alpha.getNode().getStoreBytes()); }
+
+private Sizes measureSizes(long deviceIndexBytes) {
     return new Sizes(
         cluster.getServers().stream().mapToLong(SimulatedServer::getVolumeBytes).sum(),
         cluster.getServers().stream().mapToLong(server -> server.getNode().getStoreBytes()).sum(),
-        alpha.getNode().getStoreBytes(),
-        checkpointEntryCount,
+        deviceIndexBytes, checkpointEntryCount,
         checkpointBytes);
   }
 
