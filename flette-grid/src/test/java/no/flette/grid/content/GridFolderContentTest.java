@@ -244,9 +244,9 @@ class GridFolderContentTest {
     uploadBatch(Lane.INTERACTIVE, new byte[100]);
     assertThat(store.sharesByPack).hasSize(storedPackCount);
     assertThat(store.maxInFlightByteCount).isLessThan(2L * BLOCK_BYTES + 65_536);
-store.sentByteCount = 0; 
-uploadFile(createRandomBytes(3, 5_000_000), null);
-assertThat(store.sentByteCount).isLessThan(5_000_000 + 4L * BLOCK_BYTES);
+    store.sentByteCount = 0;
+    uploadFile(createRandomBytes(3, 5_000_000), null);
+    assertThat(store.sentByteCount).isLessThan(5_000_000 + 4L * BLOCK_BYTES);
     assertThat(largeUpload).isNotDone();
     assertThat(store.maxInFlightByteCount)
         .as("2 blocks per file")

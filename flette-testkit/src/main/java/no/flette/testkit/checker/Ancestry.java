@@ -61,7 +61,7 @@ final class Ancestry {
   private final Map<String, List<Version>> versionsByPath = new HashMap<>();
   private final Map<String, List<Version>> versionsByContentId = new HashMap<>();
   private final List<Operation> renames = new ArrayList<>();
-private final Set<String> operationIds = new HashSet<>();
+  private final Set<String> operationIds = new HashSet<>();
 
   /** Resolutions and incomplete operations, which may displace more than they recorded. */
   private final List<Operation> inexactOperations = new ArrayList<>();
@@ -77,7 +77,8 @@ private final Set<String> operationIds = new HashSet<>();
       }
       if (operation.getKind().isSave()) {
         addVersion(new FileContent(operation.start().path(), operation.start().id()), operation);
-      } else if (operation.getKind().isRename()) { renames.add(operation);
+      } else if (operation.getKind().isRename()) {
+        renames.add(operation);
         operation.written().forEach(written -> addVersion(written.toVersionKey(), operation));
       }
     }
@@ -134,9 +135,12 @@ private final Set<String> operationIds = new HashSet<>();
   }
 
   /** Returns the renames that can change the path of {@code version}. */
-List<Operation> listRenames(Version version) { String origin = paths.findOrigin(version.key.file()); return renames.stream().filter(rename -> canAffect(rename, origin)).toList(); }
+  List<Operation> listRenames(Version version) {
+    String origin = paths.findOrigin(version.key.file());
+    return renames.stream().filter(rename -> canAffect(rename, origin)).toList();
+  }
 
-/** Returns the operations that may have written {@code version} again, under any name. */
+  /** Returns the operations that may have written {@code version} again, under any name. */
   List<Operation> listRepeatedWriters(Version version) {
     return listAliases(version).stream()
         .flatMap(
@@ -164,7 +168,9 @@ List<Operation> listRenames(Version version) { String origin = paths.findOrigin(
     return displacers.stream()
         .filter(displacer ->
             version.displacers.contains(displacer)
-                || (isOneVersion && !displacer.getKind().isRename()))
+                || (isOneVersion
+                    && !displacer.getKind().isRename()
+                    && !isDeletedElsewhere(displacer, version.key.file())))
         .toList();
   }
 
@@ -198,7 +204,9 @@ List<Operation> listRenames(Version version) { String origin = paths.findOrigin(
     long firstMillis = Long.MAX_VALUE;
     for (List<Operation> candidates : List.of(version.displacers, aliasDisplacers, inexact)) {
       for (Operation operation : candidates) {
-        if (!operation.equals(writer) && !operation.isMove() && operation.endMillis() + CLOCK_TOLERANCE_MILLIS >= writeMillis) {
+        if (!operation.equals(writer)
+            && !operation.isMove()
+            && operation.endMillis() + CLOCK_TOLERANCE_MILLIS >= writeMillis) {
           firstMillis = Math.min(firstMillis, operation.getStartMillis());
         }
       }
@@ -226,9 +234,34 @@ List<Operation> listRenames(Version version) { String origin = paths.findOrigin(
     return visited.contains(descendant);
   }
 
-/** Returns whether {@code displacer} of {@code alias} can also remove what {@code writer} wrote. A renamed file survives a delete of its old name. */
-private static boolean canFollowRename(Operation displacer, Version alias, Operation writer) {
-return displacer.isEdit() || !displacer.isIsolated() || !displacer.displaced().contains(alias.key) || writer.getKind() != OperationKind.RENAME || !writer.displaced().contains(alias.key); }
+  /**
+   * Returns whether {@code displacer} of {@code alias} can also remove what {@code writer} wrote. A
+   * renamed file survives a delete of its old name.
+   */
+  private static boolean canFollowRename(Operation displacer, Version alias, Operation writer) {
+    return displacer.isEdit()
+        || !displacer.isIsolated()
+        || !displacer.displaced().contains(alias.key)
+        || writer.getKind() != OperationKind.RENAME
+        || !writer.displaced().contains(alias.key);
+  }
+
+  /**
+   * Returns whether what {@code edit} or a successor wrote was deleted at another path than {@code
+   * path}. The renamed version then survives that delete.
+   */
+  private boolean isDeletedElsewhere(Operation edit, String path) {
+    for (Version alias : versionsByContentId.getOrDefault(edit.start().id(), List.of())) {
+      for (Operation displacer : alias.displacers) {
+        if (!alias.key.file().equals(path)
+            && !displacer.isMove()
+            && (!displacer.getKind().isSave() || isDeletedElsewhere(displacer, path))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
 
   private Version addVersion(FileContent key, Operation writer) {
     // A directory can be renamed while both a copy and the main file show one version.

@@ -48,13 +48,20 @@ final class Checker {
 
   private Report runChecks() {
     plan.faults().stream()
-        .map(Fault::kind).filter(kind -> !kind.isRecordedByNode()).forEach(kind -> report.countFault(kind.name()));
+        .map(Fault::kind)
+        .filter(kind -> !kind.isRecordedByNode())
+        .forEach(kind -> report.countFault(kind.name()));
     histories.values().forEach(this::checkNode);
     VersionChecks versionChecks = new VersionChecks(ancestry, views, reachabilities, report);
     ancestry.listVersions().forEach(versionChecks::checkVersion);
     plan.bursts().forEach(this::checkBurst);
     HistoryChecks historyChecks = new HistoryChecks(plan, ancestry, report);
-    reachabilities.forEach((device, reachability) -> { DeviceView view = views.get(device); if (view != null) { historyChecks.checkDevice(view, reachability); } });
+    reachabilities.forEach((device, reachability) -> {
+      DeviceView view = views.get(device);
+      if (view != null) {
+        historyChecks.checkDevice(view, reachability);
+      }
+    });
     checkListedConflicts();
     checkFinalTrees();
     PublicationChecks publications =

@@ -139,7 +139,8 @@ final class DeviceView {
       }
       for (Version main : ancestry.listVersions(FileNames.getOriginalPath(displaced.file()))) {
         if (isShownAsMainFile(main, firstIndex, lastIndex)
-            && (!main.key.equals(displaced.toVersionKey()) || isDuplicateRemoval(main, operation))) {
+            && (!main.key.equals(displaced.toVersionKey())
+                || isDuplicateRemoval(main, operation))) {
           main.possibleWriters.add(operation);
         }
       }

@@ -33,7 +33,7 @@ final class DiskFiller {
       return;
     }
     // Allocating is faster than writing. If it fails for lack of space, the writes take the rest.
-allocateFile(file, 0);
+    allocateFile(file, 0);
     try (OutputStream output = Files.newOutputStream(file, CREATE, APPEND)) {
       while (true) {
         output.write(new byte[BLOCK_BYTES]);
@@ -44,12 +44,16 @@ allocateFile(file, 0);
   }
 
   /** Extends {@code file} until at most {@code freeBytes} are usable on its file system. */
-static void allocateFile(Path file, long freeBytes) throws IOException {
-long addedBytes = Files.getFileStore(file.resolveSibling("")).getUsableSpace() - freeBytes;
-if (addedBytes > 0) { long fileBytes = Files.exists(file) ? Files.size(file) : 0;
-CommandResult.runCommand(new ProcessBuilder("fallocate", "--length=" + (fileBytes + addedBytes), file.toString())); } }
+  static void allocateFile(Path file, long freeBytes) throws IOException {
+    long addedBytes = Files.getFileStore(file.resolveSibling("")).getUsableSpace() - freeBytes;
+    if (addedBytes > 0) {
+      long fileBytes = Files.exists(file) ? Files.size(file) : 0;
+      CommandResult.runCommand(
+          new ProcessBuilder("fallocate", "--length=" + (fileBytes + addedBytes), file.toString()));
+    }
+  }
 
-synchronized void freeDisk() throws IOException {
+  synchronized void freeDisk() throws IOException {
     isEnabled = false;
     Files.deleteIfExists(file);
   }

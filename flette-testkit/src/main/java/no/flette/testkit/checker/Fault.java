@@ -22,8 +22,8 @@ record Fault(Kind kind, long startMillis, long endMillis, List<String> nodes, Li
     ROLLBACK,
     /** Takes all free space of the node's file system, and frees it at the end. */
     FULL_DISK,
-/** Leaves every server less than its reserve until the end, so the grid refuses all saves. */
-FULL_GRID,
+    /** Leaves every server less than its reserve until the end, so the grid refuses all saves. */
+    FULL_GRID,
     /** A kill that also damages a file of the node's key-value stores. */
     DAMAGE,
     /**
@@ -38,12 +38,18 @@ FULL_GRID,
     /** Takes a device's write access until the end. */
     READ_ONLY;
 
-    /** Returns whether the fault is an outage in a node's record. The others can overlap with one. */
-boolean isRecordedByNode() { return this != PARTITION && this != FULL_GRID; }
+    /**
+     * Returns whether the fault is an outage in a node's record. The others can overlap with one.
+     */
+    boolean isRecordedByNode() {
+      return this != PARTITION && this != FULL_GRID;
+    }
 
-boolean fillsFileSystem() { return this == FULL_DISK || this == FULL_GRID; }
+    boolean fillsFileSystem() {
+      return this == FULL_DISK || this == FULL_GRID;
+    }
 
-boolean isDataLoss() {
+    boolean isDataLoss() {
       return this == WIPE || this == ROLLBACK || this == DAMAGE;
     }
 

@@ -41,15 +41,27 @@ final class FaultPlanner {
     this.runMillis = runMillis;
   }
 
-  /** Returns faults in start order that end with the workload. Only a full grid overlaps others on a node. */
+  /**
+   * Returns faults in start order that end with the workload. Only a full grid overlaps others on a
+   * node.
+   */
   List<Fault> planFaults(List<Kind> kinds) {
-    addFrequentFaults(kinds.stream().filter(kind -> !kind.isRare() && kind != Kind.FULL_GRID).toList());
+    addFrequentFaults(
+        kinds.stream().filter(kind -> !kind.isRare() && kind != Kind.FULL_GRID).toList());
     long rareCount = Math.ceilDiv(runMillis * devices.size(), RARE_GAP_PER_DEVICE_MILLIS);
     for (long index = 0; index < rareCount; index++) {
       kinds.stream().filter(Kind::isRare).forEach(this::addRareFault);
     }
-    if (kinds.contains(Kind.FULL_GRID)) { faults.add(new Fault(Kind.FULL_GRID, runMillis / 2, runMillis / 2 + Math.min(LONG_DURATION_MILLIS, runMillis / 4), servers, List.of())); }
-faults.sort(Comparator.comparingLong(Fault::startMillis));
+    if (kinds.contains(Kind.FULL_GRID)) {
+      faults.add(
+          new Fault(
+              Kind.FULL_GRID,
+              runMillis / 2,
+              runMillis / 2 + Math.min(LONG_DURATION_MILLIS, runMillis / 4),
+              servers,
+              List.of()));
+    }
+    faults.sort(Comparator.comparingLong(Fault::startMillis));
     return faults;
   }
 

@@ -1,6 +1,5 @@
 package no.flette.testkit.checker;
 
-import java.util.List;
 import no.flette.testkit.checker.Ancestry.Version;
 
 /**
@@ -18,43 +17,73 @@ final class HistoryChecks {
     this.report = report;
   }
 
-  void checkDevice(DeviceView view, Reachability reachability) { NodeHistory device = view.history;
+  void checkDevice(DeviceView view, Reachability reachability) {
+    NodeHistory device = view.history;
     device.listEvents(Event.HistoryListed.class).forEach(event -> checkListing(view, event));
     device
         .listEvents(Event.VersionRestored.class)
         .forEach(event -> checkRestore(device, reachability, event));
   }
 
-private void checkListing(DeviceView view, Event.HistoryListed listing) {
-for (Version version : ancestry.listVersions(listing.path())) {
-Version saved = ancestry.listAliases(version).getFirst();
-Operation save = saved.writers.getFirst();
-if (isRetainedSave(saved, listing.timeMillis()) && save.isComplete()
-&& save.acknowledgedMillis() + Ancestry.CLOCK_TOLERANCE_MILLIS < findFirstChangeMillis(saved, listing)
-&& (version.equals(saved) ? !hasFollowedRename(saved) : wasSettledAtPath(view, version, listing))) {
-report.addChecks(Promise.RETENTION, 1);
-if (!listing.sizes().contains(getSize(saved))) {
-report.addViolation(Promise.RETENTION, "the history on %s at %s lacks %s".formatted(view.history.name, Report.formatTime(listing.timeMillis()), version));
-} } } }
+  private void checkListing(DeviceView view, Event.HistoryListed listing) {
+    for (Version version : ancestry.listVersions(listing.path())) {
+      Version saved = ancestry.listAliases(version).getFirst();
+      Operation save = saved.writers.getFirst();
+      if (isRetainedSave(saved, listing.timeMillis())
+          && save.isComplete()
+          && save.acknowledgedMillis() + Ancestry.CLOCK_TOLERANCE_MILLIS
+              < findFirstChangeMillis(saved, listing)
+          && (version.equals(saved)
+              ? !hasFollowedRename(saved)
+              : wasSettledAtPath(view, version, listing))) {
+        report.addChecks(Promise.RETENTION, 1);
+        if (!listing.sizes().contains(getSize(saved))) {
+          report.addViolation(
+              Promise.RETENTION,
+              "the history on %s at %s lacks %s"
+                  .formatted(view.history.name, Report.formatTime(listing.timeMillis()), version));
+        }
+      }
+    }
+  }
 
-/** A save that is displaced or renamed before its acknowledgement need not become a version there. */
-private long findFirstChangeMillis(Version saved, Event.HistoryListed listing) {
-return saved.displacers.stream().mapToLong(Operation::getStartMillis).reduce(Math.min(listing.startMillis(), ancestry.findFirstDisplacementMillis(saved, saved.writers.getFirst())), Math::min);
-}
+  /**
+   * A save that is displaced or renamed before its acknowledgement need not become a version there.
+   */
+  private long findFirstChangeMillis(Version saved, Event.HistoryListed listing) {
+    return saved.displacers.stream()
+        .mapToLong(Operation::getStartMillis)
+        .reduce(
+            Math.min(
+                listing.startMillis(),
+                ancestry.findFirstDisplacementMillis(saved, saved.writers.getFirst())),
+            Math::min);
+  }
 
-/** A save that has followed a concurrent rename is listed under the new path instead. */
-private boolean hasFollowedRename(Version saved) {
-return ancestry.listAliases(saved).stream().anyMatch(alias -> alias.hasFollowedRename && ancestry.paths.canFollow(saved.key.file(), alias.key.file()));
-}
+  /** A save that has followed a concurrent rename is listed under the new path instead. */
+  private boolean hasFollowedRename(Version saved) {
+    return ancestry.listAliases(saved).stream()
+        .anyMatch(alias ->
+            alias.hasFollowedRename
+                && ancestry.paths.canFollow(saved.key.file(), alias.key.file()));
+  }
 
-/** Returns whether the device showed {@code version} when it had synced every earlier rename. */
-private boolean wasSettledAtPath(DeviceView view, Version version, Event.HistoryListed listing) {
-long renamedMillis = ancestry.listRenames(version).stream()
-.filter(rename -> rename.getStartMillis() < listing.timeMillis() + Ancestry.CLOCK_TOLERANCE_MILLIS)
-.mapToLong(Operation::acknowledgedMillis).max().orElse(0);
-int scanIndex = view.findShowingScans(version).nextSetBit(view.findBindingScan(version.key.file(), renamedMillis));
-return scanIndex >= 0 && !view.staleScans.get(scanIndex) && view.getScanMillis(scanIndex) < listing.startMillis();
-}
+  /** Returns whether the device showed {@code version} when it had synced every earlier rename. */
+  private boolean wasSettledAtPath(DeviceView view, Version version, Event.HistoryListed listing) {
+    long renamedMillis =
+        ancestry.listRenames(version).stream()
+            .filter(rename ->
+                rename.getStartMillis() < listing.timeMillis() + Ancestry.CLOCK_TOLERANCE_MILLIS)
+            .mapToLong(Operation::acknowledgedMillis)
+            .max()
+            .orElse(0);
+    int scanIndex =
+        view.findShowingScans(version)
+            .nextSetBit(view.findBindingScan(version.key.file(), renamedMillis));
+    return scanIndex >= 0
+        && !view.staleScans.get(scanIndex)
+        && view.getScanMillis(scanIndex) < listing.startMillis();
+  }
 
   private void checkRestore(
       NodeHistory device, Reachability reachability, Event.VersionRestored restore) {
@@ -70,7 +99,8 @@ return scanIndex >= 0 && !view.staleScans.get(scanIndex) && view.getScanMillis(s
       isViolation =
           reachability.measureDelayMillis(restore.startMillis(), restore.timeMillis())
                   == restore.timeMillis() - restore.startMillis()
-              && ancestry.listVersions(restore.path()).stream().filter(version -> isRetainedSave(version, restore.timeMillis()))
+              && ancestry.listVersions(restore.path()).stream()
+                  .filter(version -> isRetainedSave(version, restore.timeMillis()))
                   .anyMatch(version -> getSize(version) == restore.size());
     }
     if (isViolation) {
@@ -78,8 +108,10 @@ return scanIndex >= 0 && !view.staleScans.get(scanIndex) && view.getScanMillis(s
     }
   }
 
-private boolean isRetainedSave(Version version, long timeMillis) {
-return isSave(version) && version.writers.getFirst().getStartMillis() > timeMillis - plan.retentionMillis(); }
+  private boolean isRetainedSave(Version version, long timeMillis) {
+    return isSave(version)
+        && version.writers.getFirst().getStartMillis() > timeMillis - plan.retentionMillis();
+  }
 
   private static boolean isSave(Version version) {
     return version.writers.getFirst().getKind().isSave();

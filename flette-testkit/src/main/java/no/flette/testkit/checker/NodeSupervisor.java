@@ -1,6 +1,5 @@
 package no.flette.testkit.checker;
 
-import no.flette.server.config.ServerConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import no.flette.cli.api.Deadline;
 import no.flette.cli.home.Directories;
+import no.flette.server.config.ServerConfig;
 import no.flette.testkit.process.ClusterDevice;
 import no.flette.testkit.process.ClusterNode;
 import no.flette.testkit.process.CommandResult;
@@ -23,8 +23,8 @@ final class NodeSupervisor {
   private static final long REFILL_INTERVAL_MILLIS = 500;
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(15);
 
-/** Three quarters of a server's reserve: enough for deletes and checkpoints, but for no save. */
-private static final long FULL_SERVER_FREE_BYTES = ServerConfig.DEFAULT.reservedBytes() / 4 * 3;
+  /** Three quarters of a server's reserve: enough for deletes and checkpoints, but for no save. */
+  private static final long FULL_SERVER_FREE_BYTES = ServerConfig.DEFAULT.reservedBytes() / 4 * 3;
 
   private final Plan plan;
   private final ClusterNode node;
@@ -83,7 +83,9 @@ private static final long FULL_SERVER_FREE_BYTES = ServerConfig.DEFAULT.reserved
     CountDownLatch faultsEnded = new CountDownLatch(1);
     if (userFaults == null) {
       tasks.startLoop(node + " volumes", MEASUREMENT_INTERVAL_MILLIS, this::recordVolumes);
-plan.faults().stream().filter(fault -> fault.kind() == Fault.Kind.FULL_GRID).forEach(fault -> tasks.startTask(node + " full grid", () -> fillServer(fault)));
+      plan.faults().stream()
+          .filter(fault -> fault.kind() == Fault.Kind.FULL_GRID)
+          .forEach(fault -> tasks.startTask(node + " full grid", () -> fillServer(fault)));
     }
     tasks.startTask(
         node + " faults",
@@ -144,13 +146,16 @@ plan.faults().stream().filter(fault -> fault.kind() == Fault.Kind.FULL_GRID).for
   }
 
   private void fillServer(Fault fault) throws IOException, InterruptedException {
-Path file = node.getHome().directory().resolve("grid-filler");
-clock.sleepUntil(fault.startMillis());
-while (clock.getMillis() < fault.endMillis()) { DiskFiller.allocateFile(file, FULL_SERVER_FREE_BYTES); Thread.sleep(REFILL_INTERVAL_MILLIS); }
-Files.deleteIfExists(file);
-}
+    Path file = node.getHome().directory().resolve("grid-filler");
+    clock.sleepUntil(fault.startMillis());
+    while (clock.getMillis() < fault.endMillis()) {
+      DiskFiller.allocateFile(file, FULL_SERVER_FREE_BYTES);
+      Thread.sleep(REFILL_INTERVAL_MILLIS);
+    }
+    Files.deleteIfExists(file);
+  }
 
-private void fillDiskUntil(long timeMillis) throws IOException, InterruptedException {
+  private void fillDiskUntil(long timeMillis) throws IOException, InterruptedException {
     while (clock.getMillis() < timeMillis) {
       filler.fillDisk();
       Thread.sleep(REFILL_INTERVAL_MILLIS);

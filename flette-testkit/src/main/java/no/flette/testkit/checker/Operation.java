@@ -50,9 +50,11 @@ record Operation(
   }
 
   /** Returns whether the operation only changes paths. A renamed copy becomes another file. */
-boolean isMove() { return isComplete && getKind().isRename() && !FileNames.isCopy(start.path()); }
+  boolean isMove() {
+    return isComplete && getKind().isRename() && !FileNames.isCopy(start.path());
+  }
 
-/** Returns whether the operation leaves a version at the path where it displaces one. */
+  /** Returns whether the operation leaves a version at the path where it displaces one. */
   boolean isEdit() {
     return getKind().isSave() || getKind() == OperationKind.RESOLVE;
   }

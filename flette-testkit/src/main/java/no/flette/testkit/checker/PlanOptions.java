@@ -36,8 +36,10 @@ final class PlanOptions {
       split = ",",
       arity = "0..1",
       description =
-          "Any of ${COMPLETION-CANDIDATES}, or no value for none. Default: all but FULL_DISK and" + " FULL_GRID, which need a file system for each node.")
-  List<Fault.Kind> faultKinds = List.copyOf(EnumSet.complementOf(EnumSet.of(Fault.Kind.FULL_DISK, Fault.Kind.FULL_GRID)));
+          "Any of ${COMPLETION-CANDIDATES}, or no value for none. Default: all but FULL_DISK and"
+              + " FULL_GRID, which need a file system for each node.")
+  List<Fault.Kind> faultKinds =
+      List.copyOf(EnumSet.complementOf(EnumSet.of(Fault.Kind.FULL_DISK, Fault.Kind.FULL_GRID)));
 
   @Option(names = "--retention", description = "As in 'cluster init'. Default: 30d.")
   Duration retention = Duration.ofDays(30);

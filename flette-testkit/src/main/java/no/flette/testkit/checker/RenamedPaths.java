@@ -17,14 +17,14 @@ import no.flette.core.PathKeys;
 final class RenamedPaths {
   private final Map<String, String> oldNamesByNewName = new HashMap<>();
   private final Set<String> fileTargets = new HashSet<>();
-private final Set<String> republishableCopyNames = new HashSet<>();
+  private final Set<String> republishableCopyNames = new HashSet<>();
 
   RenamedPaths(List<Operation> operations) {
     for (Operation operation : operations) {
       // A renamed copy becomes a new file.
       if (operation.getKind().isRename() && !FileNames.isCopy(operation.start().path())) {
         fileTargets.add(operation.start().target());
-oldNamesByNewName.put(
+        oldNamesByNewName.put(
             PathKeys.getName(operation.start().target()),
             PathKeys.getName(operation.start().path()));
         operation.written().stream()
@@ -53,7 +53,9 @@ oldNamesByNewName.put(
     }
     // A device that defers a rename shows newer versions as copies beside the old name.
     // The rename of a file also wins against a concurrent one of its directory.
-return FileNames.isCopy(file) || fileTargets.contains(file) || IntStream.range(0, names.length)
+    return FileNames.isCopy(file)
+        || fileTargets.contains(file)
+        || IntStream.range(0, names.length)
             .allMatch(index ->
                 names[index].equals(sourceNames[index])
                     || oldNamesByNewName.containsKey(names[index]));

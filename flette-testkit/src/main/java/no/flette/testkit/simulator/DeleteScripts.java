@@ -38,7 +38,10 @@ final class DeleteScripts {
     Duration interval = context.sampleDuration(0.01, 0.04);
     context.world.traceMessage(actor.name + " removes its root, one entry per " + interval);
     for (String path : actor.device.listEntries().reversed().keySet()) {
-      actor.disk.deleteRecursively(path);
+      // A follow-up can move a listed entry meanwhile.
+      if (actor.disk.statPath(path) != null) {
+        actor.disk.deleteRecursively(path);
+      }
       context.world.runFor(interval);
     }
     actor.deleteAllEntries();

@@ -60,11 +60,19 @@ final class History {
   }
 
   /** Marks the unacknowledged renames of {@code machine} that are related to {@code path}. */
-void markRenamesAmbiguous(String machine, String path) {
-for (Write write : listUnacknowledged(machine)) { RenameGraph.Rename rename = write.rename;
-if (rename != null && (path.isEmpty() || Oracle.areRelated(path, rename.source) || Oracle.areRelated(path, rename.target))) { rename.isAmbiguous = true; } } }
+  void markRenamesAmbiguous(String machine, String path) {
+    for (Write write : listUnacknowledged(machine)) {
+      RenameGraph.Rename rename = write.rename;
+      if (rename != null
+          && (path.isEmpty()
+              || Oracle.areRelated(path, rename.source)
+              || Oracle.areRelated(path, rename.target))) {
+        rename.isAmbiguous = true;
+      }
+    }
+  }
 
-/** A delete and a later save at its path can be published as one edit. */
+  /** A delete and a later save at its path can be published as one edit. */
   boolean mayBecomeEdit(Write delete) {
     return getWrites(delete.path).stream()
         .anyMatch(save ->

@@ -1,7 +1,5 @@
 package no.flette.testkit.simulator;
 
-import no.flette.core.FileId;
-import no.flette.core.Segment;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
@@ -14,10 +12,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import no.flette.core.ChunkRef;
 import no.flette.core.DotSet;
+import no.flette.core.FileId;
 import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.core.PackRange;
+import no.flette.core.Segment;
 import no.flette.grid.coding.ChunkDecoder;
 import no.flette.grid.coding.FolderKeys;
 import no.flette.grid.coding.ShareSlice;
@@ -39,14 +39,14 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
 
   private record PublishedMove(Workstation author, FileId fileId, String path) {}
 
-private record StoredShare(SimulatedNode server, RangeProto range) {}
+  private record StoredShare(SimulatedNode server, RangeProto range) {}
 
   private final RunContext context;
   private final Map<ByteString, PreparedSegment> preparedById = new HashMap<>();
   private final Set<ByteString> committedIds = new HashSet<>();
   private final Set<FileId> directoryIds = new HashSet<>();
-private final Set<PublishedMove> publishedMoves = new HashSet<>();
-private final Set<StoredShare> storedShares = new HashSet<>();
+  private final Set<PublishedMove> publishedMoves = new HashSet<>();
+  private final Set<StoredShare> storedShares = new HashSet<>();
   private final Map<String, Long> publishedBytesByPath = new HashMap<>();
   private final Map<Integer, FolderKeys> keysByEpoch = new HashMap<>();
   private long storedBytes;
@@ -111,14 +111,21 @@ private final Set<StoredShare> storedShares = new HashSet<>();
   }
 
   /** A segment is atomic, so its deletes are judged after its other records. */
-private void checkSegment(PreparedSegment prepared, Segment segment) {
-for (boolean isDelete : List.of(false, true)) {
-for (int index = 0; index < segment.records().size(); index++) {
-LogRecord record = segment.records().get(index);
-if (record.isCollection()) { recordReaction(prepared.author()); } else if (record.isDelete() == isDelete) {
-checkRecord(prepared, record, record.lineage().getFileId(record.path(), segment.getDot(index))); } } } }
+  private void checkSegment(PreparedSegment prepared, Segment segment) {
+    for (boolean isDelete : List.of(false, true)) {
+      for (int index = 0; index < segment.records().size(); index++) {
+        LogRecord record = segment.records().get(index);
+        if (record.isCollection()) {
+          recordReaction(prepared.author());
+        } else if (record.isDelete() == isDelete) {
+          checkRecord(
+              prepared, record, record.lineage().getFileId(record.path(), segment.getDot(index)));
+        }
+      }
+    }
+  }
 
-private void checkRecord(PreparedSegment segment, LogRecord record, FileId fileId) {
+  private void checkRecord(PreparedSegment segment, LogRecord record, FileId fileId) {
     Workstation author = segment.author();
     String path = record.getWrittenPath();
     Item item = record.item();
@@ -137,7 +144,12 @@ private void checkRecord(PreparedSegment segment, LogRecord record, FileId fileI
     publishedBytesByPath.merge(path, item == null ? 0 : item.getFileSize(), Long::sum);
     PublicationOracle oracle =
         new PublicationOracle(
-            context.history, author.name, segment.sequence(), author.removedDirectories, author.inheritedWrites, context.ignoreActions::mayBeIgnored);
+            context.history,
+            author.name,
+            segment.sequence(),
+            author.removedDirectories,
+            author.inheritedWrites,
+            context.ignoreActions::mayBeIgnored);
     if (switch (item) {
       case Item.Location move -> move.shownDots().isEmpty();
       case Item.Directory _ -> record.lineage().writtenPath() != null;
@@ -146,8 +158,14 @@ private void checkRecord(PreparedSegment segment, LogRecord record, FileId fileI
       recordReaction(author);
     }
     if (item == null) {
-      oracle.checkDelete(path, directoryIds.contains(fileId)); } else if (item instanceof Item.Directory) { directoryIds.add(fileId); } else if (item instanceof Item.Location move && !move.shownDots().isEmpty() && !directoryIds.contains(fileId)) {
-oracle.checkMove(path, !publishedMoves.add(new PublishedMove(author, fileId, path))); } else if (item instanceof Item.File || item instanceof Item.Symlink) {
+      oracle.checkDelete(path, directoryIds.contains(fileId));
+    } else if (item instanceof Item.Directory) {
+      directoryIds.add(fileId);
+    } else if (item instanceof Item.Location move
+        && !move.shownDots().isEmpty()
+        && !directoryIds.contains(fileId)) {
+      oracle.checkMove(path, !publishedMoves.add(new PublishedMove(author, fileId, path)));
+    } else if (item instanceof Item.File || item instanceof Item.Symlink) {
       oracle.checkEdit(path, contentIds);
     }
   }

@@ -15,10 +15,14 @@ import no.flette.testkit.simulator.Violation.Invariant;
  * @param inheritedWrites see {@link Workstation#inheritedWrites}
  */
 record PublicationOracle(
-    History history, String machine, long sequence, Set<String> removedDirectories, List<Write> inheritedWrites, Predicate<String> mayBeIgnored) {
-/** Enables the checks that the device still fails; see journal/open-violations.md. */
-private static final boolean HAS_FAILING_CHECKS = Boolean.getBoolean("flette.failingChecks");
-
+    History history,
+    String machine,
+    long sequence,
+    Set<String> removedDirectories,
+    List<Write> inheritedWrites,
+    Predicate<String> mayBeIgnored) {
+  /** Enables the checks that the device still fails; see journal/open-violations.md. */
+  private static final boolean HAS_FAILING_CHECKS = Boolean.getBoolean("flette.failingChecks");
 
   /** Checks a version whose content is one of {@code contentIds}. A save explains only one. */
   void checkEdit(String path, List<Integer> contentIds) {
@@ -31,19 +35,30 @@ private static final boolean HAS_FAILING_CHECKS = Boolean.getBoolean("flette.fai
     List<Write> versions = listWrites(write -> contentIds.contains(write.contentId));
     List<Write> saves = versions.stream().filter(this::isQueued).toList();
     saves.forEach(this::markPublished);
-    if (versions.stream().anyMatch(write -> write.isRepeatable || isRenameAgainstDelete(write) || followsForgottenRename(write, path))) {
+    if (versions.stream()
+        .anyMatch(write ->
+            write.isRepeatable
+                || isRenameAgainstDelete(write)
+                || followsForgottenRename(write, path))) {
       return;
     }
     Write save = takeUnusedWrite(saves, "the content " + contentIds, path);
-    if (RenameRules.requiresMove(history, save) && history.renames.listConnectedPaths(path).stream().noneMatch(mayBeIgnored)) {
-      throw new Violation(Invariant.RENAME, "%s publishes the renamed %s as a new file".formatted(machine, save));
+    if (RenameRules.requiresMove(history, save)
+        && history.renames.listConnectedPaths(path).stream().noneMatch(mayBeIgnored)) {
+      throw new Violation(
+          Invariant.RENAME, "%s publishes the renamed %s as a new file".formatted(machine, save));
     }
   }
 
   /** Checks a user's move to {@code path}, as opposed to a follow-up. */
   void checkMove(String path, boolean isRepeated) {
-    List<Write> targets = listWrites(write -> write.rename != null && isQueued(write) && history.renames.canAppearAt(write, path));
-    if (HAS_FAILING_CHECKS && isRepeated && WorkingCopyReader.isRecorded(path) && targets.stream().noneMatch(write -> write.isRepeatable || !write.isPublished())) {
+    List<Write> targets =
+        listWrites(write ->
+            write.rename != null && isQueued(write) && history.renames.canAppearAt(write, path));
+    if (HAS_FAILING_CHECKS
+        && isRepeated
+        && WorkingCopyReader.isRecorded(path)
+        && targets.stream().noneMatch(write -> write.isRepeatable || !write.isPublished())) {
       throw createViolation("another move", path);
     }
     targets.stream().filter(write -> write.path.equals(path)).forEach(this::markPublished);
@@ -56,15 +71,24 @@ private static final boolean HAS_FAILING_CHECKS = Boolean.getBoolean("flette.fai
   void checkDelete(String path, boolean isDirectory) {
     Set<String> paths = new HashSet<>(history.renames.listConnectedPaths(path));
     paths.addAll(history.renames.listConnectedPaths(WorkingCopyReader.removeCopyMarkers(path)));
-    if (!WorkingCopyReader.isRecorded(path) || (isDirectory && !Collections.disjoint(paths, removedDirectories))) {
+    if (!WorkingCopyReader.isRecorded(path)
+        || (isDirectory && !Collections.disjoint(paths, removedDirectories))) {
       return;
     }
-    List<Write> causes = listWrites(write -> paths.contains(write.path) && isQueued(write) && (write.isDelete() || write.isPublished()));
+    List<Write> causes =
+        listWrites(write ->
+            paths.contains(write.path)
+                && isQueued(write)
+                && (write.isDelete() || write.isPublished()));
     if (causes.isEmpty()) {
       throw createViolation("a delete", path);
     }
-    if (HAS_FAILING_CHECKS && causes.stream().allMatch(write -> RenameRules.awaitsNewName(write, mayBeIgnored))) {
-      throw new Violation(Invariant.RENAME, "%s publishes a delete at %s before the new name %s".formatted(machine, path, causes.getFirst().pairedWrite));
+    if (HAS_FAILING_CHECKS
+        && causes.stream().allMatch(write -> RenameRules.awaitsNewName(write, mayBeIgnored))) {
+      throw new Violation(
+          Invariant.RENAME,
+          "%s publishes a delete at %s before the new name %s"
+              .formatted(machine, path, causes.getFirst().pairedWrite));
     }
   }
 
@@ -74,7 +98,11 @@ private static final boolean HAS_FAILING_CHECKS = Boolean.getBoolean("flette.fai
   }
 
   private Write takeUnusedWrite(List<Write> writes, String change, String path) {
-    Write unused = writes.stream().filter(write -> !write.hasExplainedRecord).findFirst().orElseThrow(() -> createViolation(change, path));
+    Write unused =
+        writes.stream()
+            .filter(write -> !write.hasExplainedRecord)
+            .findFirst()
+            .orElseThrow(() -> createViolation(change, path));
     unused.hasExplainedRecord = true;
     return unused;
   }
@@ -88,12 +116,16 @@ private static final boolean HAS_FAILING_CHECKS = Boolean.getBoolean("flette.fai
   }
 
   private Violation createViolation(String change, String path) {
-    return new Violation(Invariant.I10_USER_ACTION, "%s publishes %s at %s without a user's action".formatted(machine, change, path));
+    return new Violation(
+        Invariant.I10_USER_ACTION,
+        "%s publishes %s at %s without a user's action".formatted(machine, change, path));
   }
 
   private boolean isQueued(Write write) {
     return inheritedWrites.contains(write)
-        || (write.machine.equals(machine) && write.sequence < sequence && (write.isRepeatable || write.acknowledgedSequence > sequence));
+        || (write.machine.equals(machine)
+            && write.sequence < sequence
+            && (write.isRepeatable || write.acknowledgedSequence > sequence));
   }
 
   /**

@@ -22,8 +22,11 @@ final class RenameGraph {
     final String target;
     final boolean isDirectory;
 
-/** Whether an application used its paths, or the device could not read them, before its acknowledgement. */
-boolean isAmbiguous;
+    /**
+     * Whether an application used its paths, or the device could not read them, before its
+     * acknowledgement.
+     */
+    boolean isAmbiguous;
 
     private Rename(String source, String target, boolean isDirectory) {
       this.source = source;

@@ -1,6 +1,7 @@
 package no.flette.testkit.simulator;
 
 import java.util.function.Predicate;
+
 /** Decides, from a {@link History} alone, what a device must publish for a rename. */
 final class RenameRules {
   private RenameRules() {}
@@ -8,17 +9,29 @@ final class RenameRules {
   /** Returns whether publishing {@code write} now would leave a renamed file under neither name. */
   static boolean awaitsNewName(Write write, Predicate<String> mayBeIgnored) {
     Write target = write.pairedWrite;
-    return target != null && !target.path.equals(write.path) && !mayBeIgnored.test(target.path) && !target.isPublished() && !target.isAcknowledged() && !target.isOptional && target.possibleChildren.isEmpty();
+    return target != null
+        && !target.path.equals(write.path)
+        && !mayBeIgnored.test(target.path)
+        && !target.isPublished()
+        && !target.isAcknowledged()
+        && !target.isOptional
+        && target.possibleChildren.isEmpty();
   }
 
   /** Returns whether {@code target} is the new name in a rename that edits must follow. */
   static boolean requiresMove(History history, Write target) {
     RenameGraph.Rename rename = target.rename;
-    if (rename == null || rename.isAmbiguous || target.isOptional || target.renameSources.size() != 1 || !RenameGraph.hasSameExtension(rename.source, rename.target)
+    if (rename == null
+        || rename.isAmbiguous
+        || target.isOptional
+        || target.renameSources.size() != 1
+        || !RenameGraph.hasSameExtension(rename.source, rename.target)
         || !WorkingCopyReader.removeCopyMarkers(rename.source).equals(rename.source)) {
       return false;
     }
-    return history.getWrites().stream().noneMatch(other -> other.possibleChildren.contains(target) || interferes(other, target, rename));
+    return history.getWrites().stream()
+        .noneMatch(
+            other -> other.possibleChildren.contains(target) || interferes(other, target, rename));
   }
 
   /** A device publishes the net effect of the changes that it has not published yet. */
@@ -29,6 +42,7 @@ final class RenameRules {
     }
     return other.machine.equals(target.machine)
         && Math.min(other.publishedSequence, other.acknowledgedSequence) > target.sequence
-        && (Oracle.areRelated(other.path, rename.source) || Oracle.areRelated(other.path, rename.target));
+        && (Oracle.areRelated(other.path, rename.source)
+            || Oracle.areRelated(other.path, rename.target));
   }
 }

@@ -30,8 +30,8 @@ final class Violation extends AssertionError {
     I12_PROGRESS,
     /** No ignored file is published. */
     NO_LEAK,
-/** A rename is published as a move where it can be, and never as a delete alone. */
-RENAME,
+    /** A rename is published as a move where it can be, and never as a delete alone. */
+    RENAME,
     /** Concurrent changes of a known tree have the documented outcome. */
     RACE_OUTCOME
   }

@@ -152,7 +152,8 @@ final class Workstation {
     return writeHandleSequences.getOrDefault(path, 0L) > sequence;
   }
 
-  void setBusy(String path, boolean isBusy) { context.history.markRenamesAmbiguous(name, path);
+  void setBusy(String path, boolean isBusy) {
+    context.history.markRenamesAmbiguous(name, path);
     busySequences.put(path, isBusy ? Long.MAX_VALUE : context.history.advanceSequence());
   }
 

@@ -74,9 +74,11 @@ final class Write {
     return acknowledgedSequence != NOT_ACKNOWLEDGED;
   }
 
-  boolean isPublished() { return publishedSequence != Long.MAX_VALUE; }
+  boolean isPublished() {
+    return publishedSequence != Long.MAX_VALUE;
+  }
 
-VersionKey getKey() {
+  VersionKey getKey() {
     return new VersionKey(path, contentId);
   }
 

@@ -36,7 +36,7 @@ class CheckerTest {
   private final List<Fault> faults = new ArrayList<>();
   private final List<Burst> bursts = new ArrayList<>();
   private String operationPath = PATH;
-private long nowMillis;
+  private long nowMillis;
 
   @BeforeEach
   void writeFirstVersion() {
@@ -389,49 +389,57 @@ private long nowMillis;
   }
 
   @Test
-void rejectsARenamedFileThatIsBrieflyUnderNeitherName() {
-renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
-scanFiles(SECOND, Map.of());
-scanFiles(SECOND, Map.of());
-assertThat(finishWith(Map.of(RENAMED_PATH, "v1"))).containsExactly(Promise.P4);
-}
+  void rejectsARenamedFileThatIsBrieflyUnderNeitherName() {
+    renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
+    scanFiles(SECOND, Map.of());
+    scanFiles(SECOND, Map.of());
+    assertThat(finishWith(Map.of(RENAMED_PATH, "v1"))).containsExactly(Promise.P4);
+  }
 
-@Test
-void acceptsAnEditThatFollowsTheWinnerOfTwoRenames() {
-renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
-renamePath(SECOND, OperationKind.RENAME_DIRECTORY, "shared", "issued");
-operationPath = "issued/plan.dwg";
-saveFile(SECOND, "v2", "v1");
-assertThat(finishWith(Map.of(RENAMED_PATH, "v2"))).isEmpty();
-scanFiles(FIRST, Map.of(RENAMED_PATH, "v2", PATH, "v2"));
-assertThat(listViolations()).containsExactly(Promise.INTEGRITY);
-}
+  @Test
+  void acceptsAnEditThatFollowsTheWinnerOfTwoRenames() {
+    renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
+    renamePath(SECOND, OperationKind.RENAME_DIRECTORY, "shared", "issued");
+    operationPath = "issued/plan.dwg";
+    saveFile(SECOND, "v2", "v1");
+    assertThat(finishWith(Map.of(RENAMED_PATH, "v2"))).isEmpty();
+    scanFiles(FIRST, Map.of(RENAMED_PATH, "v2", PATH, "v2"));
+    assertThat(listViolations()).containsExactly(Promise.INTEGRITY);
+  }
 
-@Test
-void requiresAnEditThatFollowedARenameInTheHistoryOfTheNewPath() {
-renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
-saveFile(SECOND, "v2", "v1");
-finishWith(Map.of(RENAMED_PATH, "v2"));
-operationPath = RENAMED_PATH;
-listHistory(advanceTime(), "v1", "v2");
-assertThat(listViolations()).isEmpty();
-listHistory(advanceTime(), "v1");
-assertThat(listViolations()).containsExactly(Promise.RETENTION);
-}
+  @Test
+  void requiresAnEditThatFollowedARenameInTheHistoryOfTheNewPath() {
+    renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
+    saveFile(SECOND, "v2", "v1");
+    finishWith(Map.of(RENAMED_PATH, "v2"));
+    operationPath = RENAMED_PATH;
+    listHistory(advanceTime(), "v1", "v2");
+    assertThat(listViolations()).isEmpty();
+    listHistory(advanceTime(), "v1");
+    assertThat(listViolations()).containsExactly(Promise.RETENTION);
+  }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void acceptsARepublishedCopyOnlyIfItWasADuplicate(boolean isDuplicate) {
-Map<String, String> files = isDuplicate ? Map.of(PATH, "v1") : Map.of();
-scanFiles(SECOND, Map.of(PATH, "v1", COPY, "v1"));
-deleteCopyOfFirstVersion();
-scanFiles(SECOND, files);
-Event.Publication publication = new Event.Publication(SECOND, PATH, false, sizesById.get("v1"));
-addEvent(READER, new Event.PublicationsListed(advanceTime(), List.of(publication)));
-assertThat(finishWith(files)).isEqualTo(isDuplicate ? List.of() : List.of(Promise.USER_ACTION));
-}
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsARepublishedCopyOnlyIfItWasADuplicate(boolean isDuplicate) {
+    Map<String, String> files = isDuplicate ? Map.of(PATH, "v1") : Map.of();
+    scanFiles(SECOND, Map.of(PATH, "v1", COPY, "v1"));
+    deleteCopyOfFirstVersion();
+    scanFiles(SECOND, files);
+    Event.Publication publication = new Event.Publication(SECOND, PATH, false, sizesById.get("v1"));
+    addEvent(READER, new Event.PublicationsListed(advanceTime(), List.of(publication)));
+    assertThat(finishWith(files)).isEqualTo(isDuplicate ? List.of() : List.of(Promise.USER_ACTION));
+  }
 
-@Test
+  @Test
+  void acceptsARenamedVersionWhoseSuccessorWasDeletedAtTheOldName() {
+    saveFile(SECOND, "v2", "v1");
+    runOperation(SECOND, OperationKind.DELETE, "delete", "v2");
+    renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
+    assertThat(finishWith(Map.of(RENAMED_PATH, "v1"))).isEmpty();
+  }
+
+  @Test
   void rejectsAnIgnoredFileOnAnotherDevice() {
     scanFiles(FIRST, Map.of(PATH, "v1", "secret-d000-0", ""));
     assertThat(finishWith(Map.of(PATH, "v1"))).isEmpty();
@@ -536,14 +544,17 @@ assertThat(finishWith(files)).isEqualTo(isDuplicate ? List.of() : List.of(Promis
   private void runOperation(String device, OperationKind kind, String id, String... displacedIds) {
     sizesById.put(id, 100 + sizesById.size());
     addEvent(
-        device, new Event.OperationStarted(advanceTime(), id, kind, operationPath, "", sizesById.get(id)));
+        device,
+        new Event.OperationStarted(advanceTime(), id, kind, operationPath, "", sizesById.get(id)));
     addEvent(
         device,
         new Event.OperationEnded(
             advanceTime(),
             id,
             kind.isSave() ? List.of(new FileContent(operationPath, id)) : List.of(),
-            Arrays.stream(displacedIds).map(seenId -> new FileContent(operationPath, seenId)).toList()));
+            Arrays.stream(displacedIds)
+                .map(seenId -> new FileContent(operationPath, seenId))
+                .toList()));
     addEvent(device, new Event.Acknowledged(advanceTime(), advanceTime()));
   }
 

@@ -6,6 +6,7 @@ import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+
 /** A merged move that a power loss interrupts is never published as a change of that device. */
 class InterruptedMoveScenarioTest extends BaseScenarioTest {
   @ParameterizedTest

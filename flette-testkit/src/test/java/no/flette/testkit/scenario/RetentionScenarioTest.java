@@ -88,7 +88,7 @@ class RetentionScenarioTest extends BaseScenarioTest {
     long retainedFloor = computeFloor(LIVE_FILE_COUNT + 2 + RETENTION_DAYS);
     System.out.println("floor " + retainedFloor + ", every 30 days: " + samples);
     Sizes early = samples.get(2);
-    
+
     for (Sizes sizes : samples.subList(3, samples.size())) {
       assertThat(sizes.volumeBytes()).isLessThan(early.volumeBytes() * 115 / 100);
       assertThat(sizes.serverIndexBytes()).isLessThan(early.serverIndexBytes() * 125 / 100);
@@ -194,7 +194,8 @@ class RetentionScenarioTest extends BaseScenarioTest {
 
   /** Each day one device creates a file and deletes the one that it created 2 days earlier. */
   private List<Sizes> runChurn() throws IOException {
-    List<Sizes> samples = new ArrayList<>(); long indexByteSum = 0;
+    List<Sizes> samples = new ArrayList<>();
+    long indexByteSum = 0;
     for (int day = 0; day < 365; day++) {
       SimulatedDevice device = day % 2 == 0 ? alpha : beta;
       device.getDisk().writeFile("live/day-" + day, createRandomBytes(FILE_BYTES, day));
@@ -202,10 +203,11 @@ class RetentionScenarioTest extends BaseScenarioTest {
         device.getDisk().deleteFile("live/day-" + (day - 2));
       }
       runFor(SECONDS_PER_DAY);
-// The index holds the commits since the last checkpoint, so a single day is no baseline.
-indexByteSum += alpha.getNode().getStoreBytes();
-if (day % 30 == 29) {
-        samples.add(measureSizes(indexByteSum / 30)); indexByteSum = 0;
+      // The index holds the commits since the last checkpoint, so a single day is no baseline.
+      indexByteSum += alpha.getNode().getStoreBytes();
+      if (day % 30 == 29) {
+        samples.add(measureSizes(indexByteSum / 30));
+        indexByteSum = 0;
       }
     }
     return samples;
@@ -263,13 +265,16 @@ if (day % 30 == 29) {
     }
   }
 
-  private Sizes measureSizes() { return measureSizes(alpha.getNode().getStoreBytes()); }
+  private Sizes measureSizes() {
+    return measureSizes(alpha.getNode().getStoreBytes());
+  }
 
-private Sizes measureSizes(long deviceIndexBytes) {
+  private Sizes measureSizes(long deviceIndexBytes) {
     return new Sizes(
         cluster.getServers().stream().mapToLong(SimulatedServer::getVolumeBytes).sum(),
         cluster.getServers().stream().mapToLong(server -> server.getNode().getStoreBytes()).sum(),
-        deviceIndexBytes, checkpointEntryCount,
+        deviceIndexBytes,
+        checkpointEntryCount,
         checkpointBytes);
   }
 

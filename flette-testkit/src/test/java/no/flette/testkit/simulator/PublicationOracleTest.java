@@ -1,7 +1,7 @@
 package no.flette.testkit.simulator;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static no.flette.testkit.simulator.OracleTest.assertViolation;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
@@ -31,7 +31,7 @@ class PublicationOracleTest {
     history.addWrite("y", new VersionKey("a.dwg", Write.NO_CONTENT), List.of(KEY));
     createOracle("y").checkDelete("a.dwg", false);
     createOracle("y").checkDelete("removed", true);
-assertUnexplained(() -> createOracle("y").checkDelete("removed", false));
+    assertUnexplained(() -> createOracle("y").checkDelete("removed", false));
     assertUnexplained(() -> createOracle("y").checkDelete("removed/unseen.dwg", false));
     assertUnexplained(() -> createOracle("x").checkDelete("a.dwg", false));
   }
@@ -49,30 +49,30 @@ assertUnexplained(() -> createOracle("y").checkDelete("removed", false));
   }
 
   @Test
-void saveExplainsOneRecord() {
-history.addWrite("x", KEY, List.of());
-createOracle("x").checkEdit("a.dwg", List.of(1));
-assertUnexplained(() -> createOracle("x").checkEdit("a.dwg", List.of(1)));
-}
+  void saveExplainsOneRecord() {
+    history.addWrite("x", KEY, List.of());
+    createOracle("x").checkEdit("a.dwg", List.of(1));
+    assertUnexplained(() -> createOracle("x").checkEdit("a.dwg", List.of(1)));
+  }
 
-@Test
-void saveExplainsADeleteOnlyOnceItIsPublished() {
-history.addWrite("x", KEY, List.of());
-assertUnexplained(() -> createOracle("x").checkDelete("a.dwg", false));
-createOracle("x").checkEdit("a.dwg", List.of(1));
-createOracle("x").checkDelete("a.dwg", false);
-}
+  @Test
+  void saveExplainsADeleteOnlyOnceItIsPublished() {
+    history.addWrite("x", KEY, List.of());
+    assertUnexplained(() -> createOracle("x").checkDelete("a.dwg", false));
+    createOracle("x").checkEdit("a.dwg", List.of(1));
+    createOracle("x").checkDelete("a.dwg", false);
+  }
 
-@Test
-void renameMustBeAMoveUnlessItsOldNameIsReused() {
-history.addWrite("x", KEY, List.of());
-Write target = renameFile();
-assertViolation(Invariant.RENAME, () -> createOracle("y").checkEdit("b.dwg", List.of(1)));
-history.addWrite("y", new VersionKey("a.dwg", 2), List.of());
-assertThat(RenameRules.requiresMove(history, target)).isFalse();
-}
+  @Test
+  void renameMustBeAMoveUnlessItsOldNameIsReused() {
+    history.addWrite("x", KEY, List.of());
+    Write target = renameFile();
+    assertViolation(Invariant.RENAME, () -> createOracle("y").checkEdit("b.dwg", List.of(1)));
+    history.addWrite("y", new VersionKey("a.dwg", 2), List.of());
+    assertThat(RenameRules.requiresMove(history, target)).isFalse();
+  }
 
-@Test
+  @Test
   void ignoredFilesAreLeaks() {
     for (String path : List.of("secret-1-2.xlsx", "a.dwg.tmp", ".~lock.a.dwg#")) {
       assertViolation(Invariant.NO_LEAK, () -> createOracle("x").checkEdit(path, List.of()));
@@ -80,13 +80,15 @@ assertThat(RenameRules.requiresMove(history, target)).isFalse();
   }
 
   private Write renameFile() {
-Write delete = history.addWrite("y", new VersionKey("a.dwg", Write.NO_CONTENT), List.of(KEY));
-Write target = history.addWrite("y", new VersionKey("b.dwg", 1), List.of());
-history.pairWrites(history.renames.addRename("a.dwg", "b.dwg", false), delete, target);
-return target; }
+    Write delete = history.addWrite("y", new VersionKey("a.dwg", Write.NO_CONTENT), List.of(KEY));
+    Write target = history.addWrite("y", new VersionKey("b.dwg", 1), List.of());
+    history.pairWrites(history.renames.addRename("a.dwg", "b.dwg", false), delete, target);
+    return target;
+  }
 
-private PublicationOracle createOracle(String machine) {
-    return new PublicationOracle(history, machine, history.advanceSequence(), Set.of("removed"), List.of(), _ -> false);
+  private PublicationOracle createOracle(String machine) {
+    return new PublicationOracle(
+        history, machine, history.advanceSequence(), Set.of("removed"), List.of(), _ -> false);
   }
 
   private static void assertUnexplained(Runnable check) {
