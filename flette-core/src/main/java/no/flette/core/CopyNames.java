@@ -26,6 +26,8 @@ public final class CopyNames {
   private static final int DOT_HASH_DIGIT_COUNT = 6;
   private static final long ODD_MULTIPLIER = 0x9e3779b97f4a7c15L;
   private static final Pattern UNSAFE_AUTHOR_CHARACTER = Pattern.compile("[^\\p{L}\\p{N}_-]");
+  private static final Pattern LAST_MARKER =
+      Pattern.compile("(?s)(.*)\\.(?:conflict|incoming)-[^.]*-\\d{8}-\\d{6}-\\p{XDigit}{6}");
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss", Locale.ROOT).withZone(ZoneOffset.UTC);
 
@@ -44,6 +46,11 @@ public final class CopyNames {
   /** Returns false if {@code name} cannot be the name of a copy. */
   public static boolean hasMarker(String name) {
     return name.contains(".conflict-") || name.contains(".incoming-");
+  }
+
+  /** Returns the name of the owner of the copy {@code name}, unless the copy shortened it. */
+  public static String removeMarker(String name) {
+    return LAST_MARKER.matcher(name).replaceFirst("$1");
   }
 
   private static String getCopyPath(String path, String kind, Version version) {

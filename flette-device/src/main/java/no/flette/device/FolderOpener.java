@@ -110,8 +110,12 @@ final class FolderOpener {
             environment.random());
     if (!isKnown) {
       List<SpooledFile> saves = listUnpublishedSaves(evidence);
+      boolean isRootIntact =
+          metadata.getRootMarkers().isEmpty()
+              ? evidence.markerNames().size() == 1
+              : evidence.isNewerThan(metadata);
       index.resetIndex();
-      metadata.setJoin(evidence.markerNames().isEmpty() && evidence.identity() == null);
+      metadata.startRebuild(isRootIntact, environment.clock().getWallMillis());
       saves.forEach(index.getJournal()::putSpooled);
     }
     // A crash may leave either name on disk, so the index accepts both until the rename is durable.

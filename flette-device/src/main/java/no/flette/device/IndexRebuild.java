@@ -4,10 +4,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
+import no.flette.core.Version;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
@@ -17,9 +18,11 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.rebuild.HistorySearch;
 import no.flette.device.rebuild.LogReplay;
 import no.flette.device.rebuild.Rebuild;
+import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
+import no.flette.device.recovery.LostChanges;
 import no.flette.device.recovery.ShownVersionLog;
 import no.flette.device.recovery.ShownVersionTable;
 import no.flette.device.work.BlockedPath;
@@ -134,52 +137,63 @@ final class IndexRebuild {
     // A file that kept its path from being installed may have vanished before its scan.
     engine.requestSweep(Generations.OLDEST);
     boolean isEmpty =
-        !hasUnmatchedFiles()
+        !needsSearch()
             && (index.getCount(Counter.PUBLISHED) == 0 || !index.getMetadata().isRebuilding());
     return (isEmpty ? CompletableFuture.<Void>completedFuture(null) : matchFiles())
         .thenCompose(_ -> finishRoots(roots));
   }
 
   private CompletableFuture<Void> matchFiles() {
+    LostChanges lostChanges =
+        new LostChanges(
+            index,
+            hasLostChanges() ? rebuild.matcher().getShownVersions() : ShownVersionTable.EMPTY);
     HistorySearch history =
-        new HistorySearch(
-            context,
-            search,
-            this::hasUnmatchedFiles,
-            (path, version) -> rebuild.matcher().findMatches(path, version, this::proposeMatch));
+        new HistorySearch(context, search, this::needsSearch, this::proposeMatches, lostChanges);
     return context
         .log()
         .awaitBarrier()
         .thenCompose(_ ->
             visitIndex(entry -> proposeMatch(entry.path(), rebuild.matcher().findMatch(entry))))
         .thenCompose(_ -> history.visitVersions())
-        .thenCompose(
-            startMillis -> awaitProposals().thenCompose(_ -> withholdOldFiles(startMillis)));
+        .thenCompose(startMillis ->
+            awaitProposals()
+                .thenCompose(_ -> recoverChanges(lostChanges))
+                .thenCompose(_ -> visitIndex(entry -> withholdFile(entry, startMillis))));
   }
 
-  /** Without a log of shown versions, nothing tells such a file from one that was deleted. */
-  private CompletableFuture<Void> withholdOldFiles(long historyStartMillis) {
-    if (!index.getMetadata().isJoin() || historyStartMillis == Long.MIN_VALUE) {
+  private CompletableFuture<Void> recoverChanges(LostChanges changes) {
+    if (!hasLostChanges()) {
       return CompletableFuture.completedFuture(null);
     }
-    return visitIndex(entry -> {
-      LocalFile file = entry.local();
-      if (file != null
-          && file.hasUnknownBase()
-          && !file.isDirectory()
-          && TimeUnit.NANOSECONDS.toMillis(file.snapshot().stat().modifiedNanos())
-              < historyStartMillis) {
-        // Its directories may have been deleted with it.
-        for (String path = entry.path(); !path.isEmpty(); path = PathKeys.getParent(path)) {
-          LocalFile row = index.getEntry(path).local();
-          proposeMatch(
-              path,
-              row != null && row.hasUnknownBase()
-                  ? new Step.Match(row.withoutVersion(), true)
-                  : null);
+    return visitIndex(
+            entry -> {
+              if (engine.getLocalState(entry) instanceof LocalState.Unmatched(LocalFile file)) {
+                changes.addUnmatchedFile(entry.path(), file.snapshot());
+              }
+            })
+        .thenCompose(_ -> {
+          changes.visitMoves(engine::addMove, this::proposeMatches);
+          return visitIndex(entry -> {
+            LocalFile removed = changes.findRemovedFile(entry);
+            if (removed != null) {
+              engine.addRemoval(entry, removed);
+            }
+          });
+        })
+        .thenCompose(_ -> awaitProposals());
+  }
+
+  private void withholdFile(Entry entry, long historyStartMillis) {
+    if (rebuild.matcher().mustWithhold(entry, historyStartMillis)) {
+      // Its directories may have been deleted with it.
+      for (String path = entry.path(); !path.isEmpty(); path = PathKeys.getParent(path)) {
+        LocalFile row = index.getEntry(path).local();
+        if (row != null && row.hasUnknownBase()) {
+          proposeMatch(path, new Step.Match(row.withoutVersion(), true));
         }
       }
-    });
+    }
   }
 
   /** Each page waits for the proposals of the previous one, which bounds the engine's tasks. */
@@ -188,12 +202,20 @@ final class IndexRebuild {
         .visitEntries(
             nextPage ->
                 scheduler.observeFuture(awaitProposals(), _ -> scheduler.executeDeferred(nextPage)),
-            this::hasUnmatchedFiles,
+            this::needsSearch,
             visitor);
   }
 
-  private boolean hasUnmatchedFiles() {
-    return index.getCount(Counter.UNPUBLISHED) > 0;
+  private boolean needsSearch() {
+    return index.getCount(Counter.UNPUBLISHED) > 0 || hasLostChanges();
+  }
+
+  private boolean hasLostChanges() {
+    return rebuild.replay().hasHiddenDots();
+  }
+
+  private void proposeMatches(String path, Version version) {
+    rebuild.matcher().findMatches(path, version, this::proposeMatch);
   }
 
   private void proposeMatch(String path, Step.@Nullable Match match) {
@@ -209,16 +231,24 @@ final class IndexRebuild {
   }
 
   private CompletableFuture<Void> finishRoots(List<String> roots) {
+    if (needsSearch()) {
+      // The deletes that have waited may be halves of renames.
+      scans.startRenameSearch();
+      scans.scanTree("", Lane.BULK, Generations.OLDEST);
+    }
+    if (hasLostChanges()) {
+      rebuild.replay().setHiddenDots(DotSet.EMPTY);
+      engine.requestSweep(Generations.OLDEST);
+    }
     rebuild.scope().finishSearch(roots);
+    index.getMoves().movedDots().clearDots();
     if (!rebuild.scope().hasSyncedRoots()) {
       rebuild.matcher().setShownVersions(ShownVersionTable.EMPTY);
     }
     shownLog.finishRebuild();
     finishReplay();
     engine.endWaits(WaitCondition.HISTORY_SEARCH);
-    if (hasUnmatchedFiles()) {
-      scans.scanTree("", Lane.BULK, Generations.OLDEST);
-    }
+
     // A power loss must not repeat the matching, which cannot tell later deletes and edits.
     return index
         .getTransactions()

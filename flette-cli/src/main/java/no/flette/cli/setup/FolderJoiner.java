@@ -84,6 +84,7 @@ public record FolderJoiner(Home home) {
       // The daemon may still have the folder open after a manual edit of the configuration.
       new DeviceClient(home).reloadSettings();
       deleteIndex(folderId);
+      RootMarker.removeMarkers(FileSystems.openRoot(root), folderId);
       DeviceSettings.writeFolder(home, name, root, includedPaths, excludedPaths);
     } else if (!joinedRoot.equals(root)) {
       throw new IOException(

@@ -87,6 +87,13 @@ public final class RootMarker {
     return readEvidence(fileSystem, folderId, null);
   }
 
+  /** Unties the root from its former index, so that a join adopts none of that one's deletes. */
+  public static void removeMarkers(FileSystem fileSystem, FolderId folderId) throws IOException {
+    for (String markerName : readEvidence(fileSystem, folderId).markerNames()) {
+      FileOperations.deleteIfExists(fileSystem, getPath(markerName));
+    }
+  }
+
   public static IOException createMissingError() {
     return new IOException(
         "the root marker in "

@@ -50,6 +50,10 @@ final class BlockedTargets {
     return true;
   }
 
+  boolean isEmpty() {
+    return timesByDirectory.isEmpty();
+  }
+
   Optional<String> findTarget(long removedMillis) {
     if (pathsByTime == null) {
       NavigableMap<Long, String> paths = new TreeMap<>();

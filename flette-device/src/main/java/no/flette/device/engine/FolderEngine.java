@@ -5,10 +5,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import no.flette.core.FileId;
+import no.flette.core.FileMove;
 import no.flette.core.Segment;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.LocalState;
@@ -274,6 +277,18 @@ public final class FolderEngine {
       table.wakeTask(task);
     }
     return Objects.requireNonNull(task.install.proposal).result();
+  }
+
+  /** Publishes a move that the user made before the index was lost. */
+  public void addMove(FileId id, FileMove move) {
+    runner.getMovePublisher().addMove(id, move, Generations.OLDEST);
+  }
+
+  /** The same for a delete, which the next scan finds, unless the file may be at a blocked path. */
+  public void addRemoval(Entry entry, LocalFile removed) {
+    if (getLocalState(entry) instanceof LocalState.Absent && state.blockedTargets().isEmpty()) {
+      index.setLocal(entry.path(), removed);
+    }
   }
 
   /** Decides again for the paths that wait for one of {@code conditions}. */

@@ -145,6 +145,13 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
             && !state.table().getCounts().getChanges().isExhausted());
   }
 
+  /** The rebuild cannot end while waiting deletes pause its scan. */
+  @Override
+  public boolean isHoldingNewFiles() {
+    return state.context().index().getMetadata().isRebuilding()
+        && !state.table().getCounts().getChanges().isExhausted();
+  }
+
   @Override
   public boolean isCatchingUp() {
     return state.catchUp().isRunning();

@@ -17,6 +17,7 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.index.DirectoryInodes;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
 import no.flette.device.index.MoveJournal;
 import no.flette.device.index.Snapshot;
 import no.flette.device.install.OpenDocuments;
@@ -168,7 +169,6 @@ final class RenameDetector {
             .toList();
     if (sources.isEmpty()
         || state.suspensions().containsPath(targetPath)
-        || !isRebuilt(targetPath)
         || context.filter().getProblem().isPresent()
         || !context.writeAccess().isContinuousSince(generation)) {
       return false;
@@ -180,12 +180,14 @@ final class RenameDetector {
   }
 
   private boolean canMove(String path) {
-    return isRebuilt(path)
+    return hasKnownVersion(path)
         && context.filter().classifyEntry(index.getEntry(path)) == PathFilter.Verdict.SYNCED;
   }
 
-  private boolean isRebuilt(String path) {
-    return state.rebuild().scope().getPhase(path) == RebuildPhase.DONE;
+  private boolean hasKnownVersion(String path) {
+    LocalFile main = index.getEntry(path).getMain();
+    return state.rebuild().scope().getPhase(path) == RebuildPhase.DONE
+        || (main != null && main.version() != null);
   }
 
   private CompletableFuture<Void> probeBatch(List<Rename> renames) {

@@ -18,6 +18,7 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.index.MoveJournal;
 import no.flette.device.index.Snapshot;
 import no.flette.device.publish.RenameProbe;
+import no.flette.device.reconcile.LocalState;
 import no.flette.device.work.Generations;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
@@ -161,7 +162,13 @@ final class RowMover {
   private void moveEntry(Entry entry, FileMove move, DotSet movedDots, long generation) {
     String targetPath = move.targetPath();
     LocalFile file = entry.local();
-    boolean isSynced = state.context().filter().classifyEntry(entry) == PathFilter.Verdict.SYNCED;
+
+    // A file that the rebuild has yet to match is matched at its new path.
+    boolean isSynced =
+        state.context().filter().classifyEntry(entry) == PathFilter.Verdict.SYNCED
+            && !(state.getLocalState(entry) instanceof LocalState.Unscanned
+                || state.getLocalState(entry) instanceof LocalState.Unmatched);
+
     Version shown = file == null || file.copy() != null ? null : file.version();
     Set<FileId> ids = new RecordSealer(index).listBaseIds(entry.path(), movedDots, shown);
     for (FileState other : index.listFiles(entry.path())) {

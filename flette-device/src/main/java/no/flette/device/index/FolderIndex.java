@@ -383,6 +383,9 @@ public final class FolderIndex implements FolderState, Closeable {
           Entry entry = getEntry(path);
           Entry changed = update.apply(entry);
           putEntry(entry, changed, onChange);
+          if (metadata.isRebuilding()) {
+            moves.movedDots().addEntry(changed);
+          }
           if (entry.hasUnpublishedMove() != changed.hasUnpublishedMove()) {
             localObserver.accept(entry, changed);
           }

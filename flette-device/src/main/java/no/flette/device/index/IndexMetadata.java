@@ -24,7 +24,8 @@ public final class IndexMetadata {
   private long changeCount;
   private boolean isRebuilding = true;
   private boolean isHashing = true;
-  private boolean isJoin;
+  private boolean isRootIntact;
+  private long rebuildStartMillis;
 
   IndexMetadata(KeyValueStore store, Transactions transactions) throws IOException {
     this.store = store;
@@ -43,7 +44,8 @@ public final class IndexMetadata {
       }
       isRebuilding = metadata.getIsRebuilding();
       isHashing = metadata.getIsHashing();
-      isJoin = metadata.getIsJoin();
+      isRootIntact = metadata.getIsRootIntact();
+      rebuildStartMillis = metadata.getRebuildStartMillis();
       shownLogSize = metadata.getShownLogSize();
       COUNTERS.forEach(
           counter -> counts.put(counter, metadata.getCountersOrDefault(counter.name(), 0)));
@@ -102,13 +104,18 @@ public final class IndexMetadata {
     return isHashing;
   }
 
-  /** Returns whether the root had never been synced when the last rebuild began. */
-  public boolean isJoin() {
-    return isJoin;
+  /** Returns whether the last rebuild began in the root that the previous index had described. */
+  public boolean isRootIntact() {
+    return isRootIntact;
   }
 
-  public void setJoin(boolean newIsJoin) {
-    isJoin = newIsJoin;
+  public long getRebuildStartMillis() {
+    return rebuildStartMillis;
+  }
+
+  public void startRebuild(boolean hasIntactRoot, long wallMillis) {
+    isRootIntact = hasIntactRoot;
+    rebuildStartMillis = wallMillis;
     transactions.markDirty();
   }
 
@@ -153,7 +160,8 @@ public final class IndexMetadata {
             .setIsRebuilding(isRebuilding)
             .setIsHashing(isHashing)
             .setChangeCount(changeCount)
-            .setIsJoin(isJoin)
+            .setIsRootIntact(isRootIntact)
+            .setRebuildStartMillis(rebuildStartMillis)
             .setShownLogSize(shownLogSize);
     if (rootIdentity != null) {
       metadata.setRootIdentity(

@@ -1,5 +1,10 @@
 package no.flette.device.index;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import no.flette.core.CopyNames;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
@@ -40,6 +45,36 @@ public record LocalFile(
 
   /** A conflict copy or an incoming copy of {@code ownerPath}. */
   public record Copy(String ownerPath, boolean isIncoming) {
+    /** A copy whose name was taken has one of its alternative names. */
+    private static final int NAME_COUNT = 4;
+
+    /** Returns the copies that could show {@code version} of {@code ownerPath}, by their path. */
+    public static Map<String, Copy> listCopies(String ownerPath, Version version) {
+      Map<String, Copy> copies = new LinkedHashMap<>();
+      for (Copy copy : List.of(new Copy(ownerPath, false), new Copy(ownerPath, true))) {
+        for (int attempt = 0; attempt < NAME_COUNT; attempt++) {
+          copies.put(copy.getPath(version, attempt), copy);
+        }
+      }
+      return copies;
+    }
+
+    /**
+     * Returns the copy of {@code version} that has {@code path}, if any.
+     *
+     * @param likelyName the owner's name, in case the copy's name is a shortened one
+     */
+    public static @Nullable Copy findCopy(String path, Version version, String likelyName) {
+      String name = PathKeys.getName(path);
+      return Stream.of(CopyNames.removeMarker(name), likelyName)
+          .filter(_ -> CopyNames.hasMarker(name))
+          .map(owner ->
+              listCopies(PathKeys.joinPath(PathKeys.getParent(path), owner), version).get(path))
+          .filter(Objects::nonNull)
+          .findFirst()
+          .orElse(null);
+    }
+
     /** Returns where this copy shows {@code version}. Each {@code attempt} has another hash. */
     public String getPath(Version version, int attempt) {
       Version named =

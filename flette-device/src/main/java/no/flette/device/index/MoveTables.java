@@ -12,12 +12,14 @@ public record MoveTables(
     VacatedPaths vacatedPaths,
     DirectoryInodes inodes,
     MoveJournal rowMoves,
-    MoveJournal fileMoves) {
+    MoveJournal fileMoves,
+    MovedDots movedDots) {
   MoveTables(KeyValueStore store, Transactions transactions) {
     this(
         new VacatedPaths(store, transactions),
         new DirectoryInodes(store, transactions),
         new MoveJournal(store, transactions, Table.ROW_MOVES),
-        new MoveJournal(store, transactions, Table.FILE_MOVES));
+        new MoveJournal(store, transactions, Table.FILE_MOVES),
+        new MovedDots(store));
   }
 }

@@ -35,6 +35,22 @@ public record Snapshot(FileStat stat, Hash hash, boolean isRacy) {
         false);
   }
 
+  /** Returns what an install of {@code item} leaves, as far as the item determines that. */
+  public static Snapshot ofItem(Item item) {
+    Item.File file = item instanceof Item.File regular ? regular : null;
+    return new Snapshot(
+        new FileStat(
+            getType(item),
+            file == null ? 0 : file.content().size(),
+            file == null ? 0 : file.modifiedNanos(),
+            0,
+            0,
+            item.permissions(),
+            false),
+        getHash(item),
+        false);
+  }
+
   public static Hash getHash(Item item) {
     return switch (item) {
       case Item.File file -> file.content().hash();

@@ -33,6 +33,7 @@ enum Table {
   FILE_MOVES('F'),
   VACATED_PATHS('V'),
   UNMATCHED_COPIES('x'),
+  MOVED_DOTS('w'),
   INTENTS('i'),
   OUTBOX('o'),
   SIGNED_COMMITS('l'),

@@ -3,6 +3,7 @@ package no.flette.device.rebuild;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import no.flette.core.CopyNames;
 import no.flette.core.Dot;
@@ -14,13 +15,12 @@ import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.reconcile.Step;
+import no.flette.device.recovery.ShownVersion;
 import no.flette.device.recovery.ShownVersionTable;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the version that an unmatched file shows. Reads the index and changes nothing. */
 public final class FileMatcher {
-  /** A copy whose name was taken has one of its alternative names. */
-  private static final int COPY_NAME_COUNT = 4;
 
   private final FolderIndex index;
   private final LogReplay replay;
@@ -37,6 +37,8 @@ public final class FileMatcher {
 
   public void setShownVersions(ShownVersionTable table) {
     shownVersions = table;
+    replay.setHiddenDots(
+        index.getMetadata().isRootIntact() ? table.getChangedDots() : DotSet.EMPTY);
   }
 
   /** Compares the file of {@code entry} with the live versions, and with what it last showed. */
@@ -65,13 +67,25 @@ public final class FileMatcher {
     matchFile(path, null, version, onMatch);
     if (!(version.item() instanceof Item.Directory)
         && index.hasUnmatchedCopy(PathKeys.getParent(path))) {
-      for (LocalFile.Copy copy :
-          List.of(new LocalFile.Copy(path, false), new LocalFile.Copy(path, true))) {
-        for (int attempt = 0; attempt < COPY_NAME_COUNT; attempt++) {
-          matchFile(copy.getPath(version, attempt), copy, version, onMatch);
-        }
-      }
+      LocalFile.Copy.listCopies(path, version)
+          .forEach((copyPath, copy) -> matchFile(copyPath, copy, version, onMatch));
     }
+  }
+
+  /** Returns whether the file of {@code entry} has no match and may be a collected version. */
+  public boolean mustWithhold(Entry entry, long historyStartMillis) {
+    LocalFile file = entry.local();
+    if (file == null || !file.hasUnknownBase() || file.isDirectory()) {
+      return false;
+    }
+    long modifiedMillis = TimeUnit.NANOSECONDS.toMillis(file.snapshot().stat().modifiedNanos());
+    return (!shownVersions.isComplete()
+            && modifiedMillis
+                < Math.min(historyStartMillis, index.getMetadata().getRebuildStartMillis()))
+        || shownVersions.isWithheld(entry.path(), file.snapshot())
+        || (CopyNames.hasMarker(PathKeys.getName(entry.path()))
+            && shownVersions.findDot(entry.path(), file.snapshot(), ShownVersion.Kind.MOVED)
+                != null);
   }
 
   private void matchFile(
@@ -93,18 +107,35 @@ public final class FileMatcher {
   }
 
   /**
-   * A dot that is known and not live is dead, so the grid need not retain its version. During the
-   * replay, a move that is still missing can hide a live dot.
+   * A dot that is known, and is neither live here nor moved, is dead, so the grid need not retain
+   * its version. During the replay, a move that is still missing can hide a live dot.
    */
   private Step.@Nullable Match matchReplacedVersion(Entry entry, LocalFile file) {
     Dot dot = shownVersions.findDot(entry.path(), file.snapshot());
-    return dot != null
-            && !replay.isRunning()
-            && index.getKnowledge().containsDot(dot)
-            && entry.getLive().stream().noneMatch(version -> version.dot().equals(dot))
-        ? new Step.Match(
-            new LocalFile(null, DotSet.of(dot), null, file.snapshot(), file.diskName(), false),
-            !file.isDirectory())
-        : null;
+    if (dot == null
+        || replay.isRunning()
+        || !index.getKnowledge().containsDot(dot)
+        || findLiveVersion(entry, dot) != null) {
+      return null;
+    }
+    LocalFile.Copy copy = null;
+    String target = index.getMoves().movedDots().findPath(dot);
+    Version moved = target == null ? null : findLiveVersion(index.getEntry(target), dot);
+    if (target != null && moved != null) {
+      copy = LocalFile.Copy.findCopy(entry.path(), moved, PathKeys.getName(target));
+      moved = moved.changePath(target, copy == null ? entry.path() : copy.ownerPath());
+    }
+    return moved != null && replay.isHidingVersions()
+        ? null
+        : new Step.Match(
+            new LocalFile(copy, DotSet.of(dot), moved, file.snapshot(), file.diskName(), false),
+            !file.isDirectory());
+  }
+
+  private static @Nullable Version findLiveVersion(Entry entry, Dot dot) {
+    return entry.getLive().stream()
+        .filter(version -> version.dot().equals(dot))
+        .findAny()
+        .orElse(null);
   }
 }

@@ -20,6 +20,7 @@ import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.recovery.LostChanges;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.checkpoint.CheckpointReader;
@@ -37,6 +38,7 @@ public final class HistorySearch {
   private final LogSearch search;
   private final BooleanSupplier isNeeded;
   private final BiConsumer<String, Version> onVersion;
+  private final LostChanges lostChanges;
 
   /** The unmatched paths that files have moved to. A second pass visits their versions there. */
   private final Map<FileId, Set<String>> movedPathsById = new HashMap<>();
@@ -49,7 +51,9 @@ public final class HistorySearch {
       FolderContext context,
       LogSearch search,
       BooleanSupplier isNeeded,
-      BiConsumer<String, Version> onVersion) {
+      BiConsumer<String, Version> onVersion,
+      LostChanges lostChanges) {
+    this.lostChanges = lostChanges;
     this.context = context;
     this.index = context.index();
     this.search = search;
@@ -168,6 +172,7 @@ public final class HistorySearch {
           .forEach(
               moved -> movedPathsById.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(moved));
     } else if (!version.isAttribute()) {
+      lostChanges.addVersion(path, version);
       Stream.concat(Stream.of(writtenPath), movedPathsById.getOrDefault(id, Set.of()).stream())
           .distinct()
           .forEach(shownPath -> onVersion.accept(shownPath, version.changePath(path, shownPath)));

@@ -11,6 +11,7 @@ import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.MergedMoves;
 import no.flette.platform.Clock;
 
 /**
@@ -28,6 +29,7 @@ public final class LogReplay {
   private final FolderIndex index;
   private final long minTimeMillis;
   private DotSet newDots = DotSet.EMPTY;
+  private DotSet hiddenDots = DotSet.EMPTY;
   private long visibleAfterMillis = Long.MAX_VALUE;
   private boolean isFinished;
   private boolean isHashingResumed;
@@ -98,8 +100,23 @@ public final class LogReplay {
     isFinished = true;
   }
 
+  public boolean hasHiddenDots() {
+    return !hiddenDots.isEmpty();
+  }
+
+  /** Sets the versions that the user may have removed, which the rebuild does not download. */
+  public void setHiddenDots(DotSet dots) {
+    hiddenDots = dots;
+  }
+
   /** Returns {@code entry} with only the versions that are safe to install or already shown. */
   public Entry hideVersions(Entry entry) {
+    if (!hiddenDots.isEmpty()
+        && entry.local() == null
+        && entry.copyPaths().isEmpty()
+        && entry.getLive().stream().allMatch(version -> hiddenDots.containsDot(version.dot()))) {
+      return entry.withState(PathState.EMPTY);
+    }
     if (isFinished) {
       return entry;
     }
@@ -114,8 +131,11 @@ public final class LogReplay {
             .filter(version ->
                 visibleDots.containsDot(version.dot()) || version.timeMillis() > visibleAfterMillis)
             .toList();
-    if (visible.isEmpty() && !entry.getLive().isEmpty() && entry.childCount() == 0) {
-      // A file whose successor is hidden stays until then, instead of being removed.
+    if (visible.isEmpty()
+        && entry.childCount() == 0
+        && (!entry.getLive().isEmpty()
+            || new MergedMoves(index).findTarget(entry.path()) != null)) {
+      // A file whose successor or new name is hidden stays until then, instead of being removed.
       return Entry.ofEmpty(entry.path());
     }
     return entry.withState(new PathState(visible, entry.state().pending()));

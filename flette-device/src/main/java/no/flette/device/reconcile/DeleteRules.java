@@ -99,6 +99,9 @@ public final class DeleteRules {
     if (facts.isCatchingUp()) {
       return new Step.Wait(WaitCondition.CATCH_UP);
     }
+    if (facts.isHoldingNewFiles()) {
+      return new Step.Wait(WaitCondition.HISTORY_SEARCH, MAX_RENAME_SEARCH_TIME);
+    }
     Duration burstDelay = facts.getDeleteBurstDelay();
     if (burstDelay.isPositive()) {
       return new Step.Wait(WaitCondition.SETTLING, burstDelay);

@@ -79,6 +79,9 @@ public interface PublishFacts {
 
   boolean isCatchingUp();
 
+  /** Returns whether a rebuild holds back the new files, which may include a renamed one. */
+  boolean isHoldingNewFiles();
+
   /** Returns whether the move of this path's previous file is not published yet. */
   boolean isSourceOfUnpublishedMove();
 

@@ -6,51 +6,89 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.Dot;
 import no.flette.core.Hash;
+import no.flette.core.Permissions;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fact that the file at {@code path} shows the published version {@code dot}.
+ * What the index knew of the file at {@code path}.
  *
  * @param dot null if the path is empty or its file is not published; {@code snapshot} then too
  */
-record ShownVersion(String path, @Nullable Dot dot, @Nullable Snapshot snapshot) {
+public record ShownVersion(String path, Kind kind, @Nullable Dot dot, @Nullable Snapshot snapshot) {
   /** The path hash, the replica ID, the counter and the tag. */
   static final int RECORD_BYTES = 28;
 
-  static ShownVersion fromEntry(Entry entry) {
+  private static final int REPLICA_OFFSET = 8;
+  private static final int COUNTER_OFFSET = 16;
+  private static final int TAG_OFFSET = 20;
+
+  /** No replica has the ID 0. */
+  private static final Dot WITHHELD_DOT = new Dot(0, 1);
+
+  /** Starts a log that lacks the files which were in the working copy before it. */
+  static final ShownVersion WITHHELD_ROOT =
+      new ShownVersion("", Kind.WITHHELD, WITHHELD_DOT, Snapshot.ofDirectory(Permissions.DEFAULT));
+
+  /** The relation of a file to the dot of its record. */
+  public enum Kind {
+    SHOWN(0),
+    /** The user has moved the version to this path, and that is not published. */
+    MOVED(-1),
+    /** The user has removed the version from this path, and that is not published. */
+    REMOVED(-2),
+    /** The file shows no known version, and awaits its user's decision. */
+    WITHHELD(-3);
+
+    private final long tagInput;
+
+    Kind(long tagInput) {
+      this.tagInput = tagInput;
+    }
+  }
+
+  /** Returns the record of {@code entry}, whose file belongs to {@code owner} if it is a copy. */
+  static ShownVersion fromEntry(Entry entry, Entry owner) {
     LocalFile local = entry.local();
-    if (local == null || !local.isPublished()) {
-      return new ShownVersion(entry.path(), null, null);
+    if (local != null && local.isWithheld()) {
+      return new ShownVersion(entry.path(), Kind.WITHHELD, WITHHELD_DOT, local.snapshot());
+    } else if (local == null || !local.isPublished()) {
+      return new ShownVersion(entry.path(), Kind.SHOWN, null, null);
     }
     var interval = local.base().getInterval(0);
     Dot dot =
         local.version() != null
             ? local.version().dot()
             : new Dot(interval.replicaId(), interval.first());
-    return new ShownVersion(entry.path(), dot, local.snapshot());
+    Kind kind =
+        owner.hasUnpublishedMove() ? Kind.MOVED : local.isRemoved() ? Kind.REMOVED : Kind.SHOWN;
+    return new ShownVersion(entry.path(), kind, dot, local.snapshot());
   }
 
   static long hashPath(String path) {
     return Hash.computeHash(path.getBytes(UTF_8)).word0();
   }
 
-  /** Returns the dot of the record at {@code offset}, if the record describes this file. */
-  static @Nullable Dot readDot(ByteBuffer records, int offset, String path, Snapshot snapshot) {
-    int counter = records.getInt(offset + 16);
-    if (counter <= 0) {
-      return null;
-    }
-    Dot dot = new Dot(records.getLong(offset + 8), counter);
-    long tag = records.getLong(offset + 20);
+  /** Returns the dot of the record at {@code offset}, if it has {@code kind} and this content. */
+  static @Nullable Dot readDot(
+      ByteBuffer records, int offset, String path, Snapshot snapshot, Kind kind) {
+    Dot dot = readUncheckedDot(records, offset, kind == Kind.SHOWN);
+    long tag = records.getLong(offset + TAG_OFFSET);
     // Release 0.1.0 included the modification time, which a copy of the working copy can lose.
     long legacySeconds = TimeUnit.NANOSECONDS.toSeconds(snapshot.stat().modifiedNanos());
-    return tag == computeTag(path, dot, snapshot, 0)
-            || tag == computeTag(path, dot, snapshot, legacySeconds)
+    return dot != null
+            && (tag == computeTag(path, dot, snapshot, kind.tagInput)
+                || (kind == Kind.SHOWN && tag == computeTag(path, dot, snapshot, legacySeconds)))
         ? dot
         : null;
+  }
+
+  /** The counter's sign separates {@link Kind#SHOWN} from the other kinds without the path. */
+  static @Nullable Dot readUncheckedDot(ByteBuffer records, int offset, boolean isShown) {
+    long counter = (isShown ? 1L : -1L) * records.getInt(offset + COUNTER_OFFSET);
+    return counter > 0 ? new Dot(records.getLong(offset + REPLICA_OFFSET), counter) : null;
   }
 
   /** Returns whether both have the same record, without hashing. */
@@ -58,7 +96,7 @@ record ShownVersion(String path, @Nullable Dot dot, @Nullable Snapshot snapshot)
     if (dot == null || snapshot == null || other.snapshot == null) {
       return dot == null && other.dot == null;
     }
-    return dot.equals(other.dot) && snapshot.hasContentOf(other.snapshot);
+    return kind == other.kind && dot.equals(other.dot) && snapshot.hasContentOf(other.snapshot);
   }
 
   void writeRecord(ByteBuffer output) {
@@ -66,18 +104,18 @@ record ShownVersion(String path, @Nullable Dot dot, @Nullable Snapshot snapshot)
     if (dot == null || snapshot == null || dot.counter() > Integer.MAX_VALUE) {
       output.putLong(0).putInt(0).putLong(0);
     } else {
-      output.putLong(dot.replicaId()).putInt((int) dot.counter());
-      output.putLong(computeTag(path, dot, snapshot, 0));
+      output.putLong(dot.replicaId()).putInt((kind == Kind.SHOWN ? 1 : -1) * (int) dot.counter());
+      output.putLong(computeTag(path, dot, snapshot, kind.tagInput));
     }
   }
 
-  private static long computeTag(String path, Dot dot, Snapshot snapshot, long modifiedSeconds) {
+  private static long computeTag(String path, Dot dot, Snapshot snapshot, long kindInput) {
     byte[] text = (snapshot.stat().type() + "\0" + path).getBytes(UTF_8);
     return Hash.computeHash(
             ByteBuffer.allocate(3 * Long.BYTES + Hash.BYTES + text.length)
                 .putLong(dot.replicaId())
                 .putLong(dot.counter())
-                .putLong(modifiedSeconds)
+                .putLong(kindInput)
                 .put(snapshot.hash().toBytes())
                 .put(text)
                 .array())

@@ -44,6 +44,10 @@ public final class ShownVersionLog {
   private final ShownVersionFile file;
   private List<ShownVersion> unwritten = new ArrayList<>();
   private long size;
+
+  /** Includes the withheld files, which the index does not count. */
+  private long rewrittenSize;
+
   private boolean isBusy = true;
   private boolean needsRewrite;
   private int failureCount;
@@ -97,6 +101,9 @@ public final class ShownVersionLog {
     scheduler.observeFuture(
         scheduler.offloadWork(Lane.INTERACTIVE, file::recoverTable),
         loaded -> {
+          if (loaded.getByteCount() == 0) {
+            unwritten.addFirst(ShownVersion.WITHHELD_ROOT);
+          }
           table.complete(loaded);
           advanceLog();
         },
@@ -120,16 +127,10 @@ public final class ShownVersionLog {
     }
   }
 
-  /**
-   * A file with an unpublished move has no dot in the log. A rebuild would not find that dot at the
-   * new path, and would remove the file as replaced.
-   */
   private ShownVersion createRecord(Entry entry) {
     LocalFile.Copy copy = entry.local() == null ? null : entry.local().copy();
     Entry owner = copy == null ? entry : index.getEntry(copy.ownerPath());
-    return owner.hasUnpublishedMove()
-        ? new ShownVersion(entry.path(), null, null)
-        : ShownVersion.fromEntry(entry);
+    return ShownVersion.fromEntry(entry, owner);
   }
 
   private void addRecord(ShownVersion shown) {
@@ -149,7 +150,8 @@ public final class ShownVersionLog {
     isBusy = true;
     List<ShownVersion> records = unwritten;
     unwritten = new ArrayList<>();
-    long neededSize = index.getCount(Counter.PUBLISHED) * ShownVersion.RECORD_BYTES;
+    long neededSize =
+        Math.max(rewrittenSize, index.getCount(Counter.PUBLISHED) * ShownVersion.RECORD_BYTES);
     needsRewrite |= size > Math.max(MAX_SMALL_LOG_BYTES, neededSize * 3 / 2);
     if (needsRewrite && !index.getMetadata().isRebuilding()) {
       rewriteSlice(records);
@@ -169,7 +171,7 @@ public final class ShownVersionLog {
     boolean isLast = cursor.isExhausted();
     List<ShownVersion> block =
         Stream.concat(
-                records.stream(),
+                records.stream().filter(shown -> !shown.equals(ShownVersion.WITHHELD_ROOT)),
                 entries.stream().map(this::createRecord).filter(shown -> shown.dot() != null))
             .toList();
     rewriteCursor = isLast ? null : cursor;
@@ -185,7 +187,10 @@ public final class ShownVersionLog {
           file.appendToReplacement(block);
           return isLast ? file.finishReplacement() : oldSize;
         },
-        _ -> scheduleSync());
+        newSize -> {
+          rewrittenSize = newSize;
+          scheduleSync();
+        });
   }
 
   private void scheduleSync() {
@@ -243,6 +248,7 @@ public final class ShownVersionLog {
     needsRewrite = true;
     rewriteCursor = null;
     unwritten.clear();
+    unwritten.add(ShownVersion.WITHHELD_ROOT);
     index.getMetadata().setShownLogSize(IndexMetadata.UNKNOWN_SIZE);
     Duration delay = Backoff.getDelay(failureCount++);
     scheduler.observeFuture(

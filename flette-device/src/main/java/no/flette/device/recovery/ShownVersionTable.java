@@ -4,9 +4,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.Permissions;
 import no.flette.device.index.Snapshot;
 import no.flette.grid.format.FormatException;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,7 @@ public final class ShownVersionTable {
   private final int[] offsets;
 
   private final long modifiedMillis;
+  private DotSet changedDots = DotSet.EMPTY;
 
   private ShownVersionTable(byte[] bytes, long modifiedMillis) {
     this.modifiedMillis = modifiedMillis;
@@ -57,6 +61,13 @@ public final class ShownVersionTable {
       }
       start = end + Integer.BYTES;
     }
+    table.changedDots =
+        DotSet.ofDots(
+            Arrays.stream(table.offsets)
+                .filter(offset -> offset != 0)
+                .mapToObj(offset -> ShownVersion.readUncheckedDot(table.bytes, offset, false))
+                .filter(Objects::nonNull)
+                .toList());
     return table;
   }
 
@@ -116,14 +127,35 @@ public final class ShownVersionTable {
     return bytes.capacity();
   }
 
-  public boolean isEmpty() {
-    return bytes.capacity() == 0;
+  /** Returns whether a file without a record was unpublished when the index was lost. */
+  public boolean isComplete() {
+    return bytes.capacity() > 0 && !isWithheld("", Snapshot.ofDirectory(Permissions.DEFAULT));
+  }
+
+  public boolean isWithheld(String path, Snapshot snapshot) {
+    return findDot(path, snapshot, ShownVersion.Kind.WITHHELD) != null;
+  }
+
+  /** Returns a superset of the versions that have an unpublished move or delete. */
+  public DotSet getChangedDots() {
+    return changedDots;
   }
 
   /** Returns the version that the file showed, if it has not changed since. */
   public @Nullable Dot findDot(String path, Snapshot snapshot) {
-    int offset = isEmpty() ? 0 : offsets[findSlot(ShownVersion.hashPath(path))];
-    return offset == 0 ? null : ShownVersion.readDot(bytes, offset, path, snapshot);
+    Dot dot = findDot(path, snapshot, ShownVersion.Kind.SHOWN);
+    return dot != null || changedDots.isEmpty()
+        ? dot
+        : findDot(path, snapshot, ShownVersion.Kind.REMOVED);
+  }
+
+  public @Nullable Dot findDot(String path, Snapshot snapshot, ShownVersion.Kind kind) {
+    int offset = findOffset(path);
+    return offset == 0 ? null : ShownVersion.readDot(bytes, offset, path, snapshot, kind);
+  }
+
+  private int findOffset(String path) {
+    return bytes.capacity() == 0 ? 0 : offsets[findSlot(ShownVersion.hashPath(path))];
   }
 
   private int findSlot(long pathHash) {

@@ -36,6 +36,7 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   boolean mayBeRenamed;
   boolean isSuspended;
   boolean isCatchingUp;
+  boolean isHoldingNewFiles;
   boolean isSourceOfUnpublishedMove;
   Duration burstDelay = Duration.ZERO;
   @Nullable String blockedTarget;
@@ -83,6 +84,11 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   @Override
   public boolean isSourceOfUnpublishedMove() {
     return isSourceOfUnpublishedMove;
+  }
+
+  @Override
+  public boolean isHoldingNewFiles() {
+    return isHoldingNewFiles;
   }
 
   @Override

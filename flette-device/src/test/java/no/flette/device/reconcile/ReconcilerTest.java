@@ -79,6 +79,7 @@ class ReconcilerTest {
           removed absent | Upload
           removed absent offline | Wait WRITABLE_FOLDER
           removed absent catching-up | Wait CATCH_UP
+          removed absent holding-new-files | Wait HISTORY_SEARCH
           removed absent suspended | Wait SUSPENSION
           no-row suspected young full-scan | Observe
           no-row suspected young full-scan old-content | Wait SETTLING
@@ -260,6 +261,7 @@ class ReconcilerTest {
       case "no-access" -> facts.mayDelete = false;
       case "suspended" -> facts.isSuspended = true;
       case "vacated" -> facts.isSourceOfUnpublishedMove = true;
+      case "holding-new-files" -> facts.isHoldingNewFiles = true;
       case "catching-up" -> facts.isCatchingUp = true;
       case "full-scan" -> facts.isSearchingRenames = true;
       case "old-content" -> facts.mayBeRenamed = true;

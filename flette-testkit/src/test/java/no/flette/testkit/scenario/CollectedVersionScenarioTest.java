@@ -166,6 +166,7 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
 
     gamma.startProcess();
 
+    publishWithheldFiles("file");
     assertEverywhere(Map.of("file", "text"));
   }
 
@@ -205,6 +206,7 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
 
     gamma.startProcess();
 
+    publishWithheldFiles("file");
     assertEverywhere(Map.of("file", "only copy", "later", "later"));
   }
 
@@ -282,6 +284,56 @@ class CollectedVersionScenarioTest extends BaseScenarioTest {
     assertThat(alpha.listEntries().keySet()).isEmpty();
     assertThat(gamma.getProgram().listWithheldPaths(SimulatedCluster.FOLDER))
         .containsExactly("deleted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".flette", LOG_PATH})
+  void withheldFileSurvivesAnotherLostIndex(String lostPath) throws IOException {
+    writeFiles(alpha, Map.of("d/deleted", "1", "kept", "2"));
+    loseIndex();
+    gamma.getDisk().deleteRecursively(lostPath);
+    alpha.getDisk().deleteRecursively("d");
+    runFor(COLLECTION_SECONDS);
+    gamma.startProcess();
+    loseIndex();
+    gamma.startProcess();
+
+    cluster.awaitSynced();
+    assertThat(alpha.listEntries()).containsOnlyKeys("kept");
+    publishWithheldFiles("d/deleted");
+    assertEverywhere(Map.of("d/deleted", "1", "kept", "2"));
+  }
+
+  @Test
+  void joinThatLosesItsIndexWithholdsOnlyFilesThatPredateIt() throws IOException {
+    String deepPath = "d/".repeat(200) + "deep";
+    writeFiles(alpha, Map.of(deepPath, "1", "deleted", "2"));
+    loseIndex();
+    gamma.getDisk().deleteRecursively(".flette");
+    alpha.getDisk().deleteFile("deleted");
+    runFor(COLLECTION_SECONDS);
+    Duration workDelay = Duration.ofMillis(400);
+    gamma.getNode().setWorkDelay(DelayRange.of(workDelay, workDelay));
+    gamma.startProcess();
+    runFor(20);
+    gamma.getNode().wipeStores();
+    gamma.startProcess();
+    runFor(10);
+    gamma.writeText("new", "3");
+    alpha.writeText("later", "4");
+    runFor(COLLECTION_SECONDS);
+    assertThat(gamma.isAdopting()).isTrue();
+    gamma.getNode().setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY);
+
+    publishWithheldFiles("deleted");
+  }
+
+  private void publishWithheldFiles(String expectedPath) throws IOException {
+    cluster.awaitSynced();
+    assertThat(alpha.listEntries()).doesNotContainKey(expectedPath);
+    assertThat(gamma.getProgram().listWithheldPaths(SimulatedCluster.FOLDER))
+        .containsExactly(expectedPath);
+    gamma.awaitResult(() -> gamma.getProgram().releaseWithheldFiles(SimulatedCluster.FOLDER, true));
   }
 
   private void loseIndex() throws IOException {

@@ -1,0 +1,92 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Map;
+import no.flette.device.disk.RootMarker;
+import org.junit.jupiter.api.Test;
+
+/** {@code gamma} loses its index while its user's renames and deletes are not published. */
+class LostChangesScenarioTest extends BaseScenarioTest {
+  @Test
+  void renamedDirectoryKeepsItsConflict() throws IOException {
+    createConflict("old/plan.dwg");
+    setPaused(gamma, true);
+    gamma.getDisk().renamePath("old", "new");
+    loseIndex();
+    startGamma();
+
+    assertConflictEverywhere("new/plan.dwg", "from alpha", "from beta");
+    assertThat(alpha.listEntries()).doesNotContainKey("old");
+  }
+
+  @Test
+  void concurrentResolutionEditAndDeleteFollowTheRename() throws IOException {
+    createConflict("old/plan.dwg");
+    writeFiles(alpha, Map.of("old/d/edited", "1", "old/d/deleted", "2"));
+    setPaused(gamma, true);
+    gamma.getDisk().renamePath("old", "new");
+    loseIndex();
+    resolveConflict(alpha, "old/plan.dwg", "old/plan.dwg");
+    alpha.writeText("old/d/edited", "3");
+    alpha.getDisk().deleteFile("old/d/deleted");
+    alpha.awaitAcknowledged();
+    startGamma();
+
+    assertEverywhere(Map.of("new/plan.dwg", "from alpha", "new/d/edited", "3"));
+  }
+
+  @Test
+  void deletesArePublishedAndLoseToConcurrentEdits() throws IOException {
+    createConflict("d/plan.dwg");
+    writeFiles(alpha, Map.of("d/e/file", "1", "edited", "2", "put back", "3"));
+    setPaused(gamma, true);
+    gamma.getDisk().deleteRecursively("d");
+    gamma.getDisk().deleteFile("edited");
+    gamma.getDisk().deleteFile("put back");
+    loseIndex();
+    gamma.writeText("put back", "3");
+    alpha.writeText("edited", "4");
+    alpha.awaitAcknowledged();
+    startGamma();
+
+    assertEverywhere(Map.of("edited", "4", "put back", "3"));
+    assertThat(alpha.listEntries()).doesNotContainKey("d");
+  }
+
+  @Test
+  void absenceThatTheLostIndexHadNotRecordedIsNoDelete() throws IOException {
+    writeFiles(alpha, Map.of("deleted", "1", "missing", "2"));
+    setPaused(gamma, true);
+    gamma.getDisk().deleteFile("deleted");
+    loseIndex();
+    gamma.getDisk().deleteFile("missing");
+    startGamma();
+
+    assertEverywhere(Map.of("missing", "2"));
+  }
+
+  @Test
+  void joinWithoutTheRootMarkerAdoptsNoDelete() throws IOException {
+    writeAndSync(alpha, "file", "text");
+    setPaused(gamma, true);
+    gamma.getDisk().deleteFile("file");
+    loseIndex();
+    RootMarker.removeMarkers(gamma.getDisk(), getFolderId());
+    startGamma();
+
+    assertEverywhere(Map.of("file", "text"));
+  }
+
+  private void loseIndex() {
+    runFor(5);
+    gamma.getNode().wipeStores();
+  }
+
+  private void startGamma() throws IOException {
+    gamma.startProcess();
+    setPaused(gamma, false);
+    syncAfterDelay();
+  }
+}

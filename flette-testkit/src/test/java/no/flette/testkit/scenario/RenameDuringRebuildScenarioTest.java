@@ -1,0 +1,87 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import no.flette.core.PathKeys;
+import no.flette.simulation.DelayRange;
+import no.flette.simulation.SimulatedNode;
+import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.api.Test;
+
+/** A renamed file always has one of its names, also if its writer or reader rebuilds its index. */
+class RenameDuringRebuildScenarioTest extends BaseScenarioTest {
+  /** A scan lists one level per work delay, so the depth sets the duration of the rebuild. */
+  private static final String DEEP_PATH = "d/".repeat(200) + "deep";
+
+  private static final Duration WORK_DELAY = Duration.ofMillis(200);
+
+  @Test
+  void writerPublishesADirectoryRenameAsAMove() throws IOException {
+    createConflict("old/plan.dwg");
+    startSlowRebuild();
+
+    gamma.getDisk().renamePath("old", "new");
+    runWhileShowing(
+        alpha, () -> alpha.listConflicts().getFirst().path().equals("new/plan.dwg"), "from alpha");
+
+    assertThat(gamma.isAdopting()).isTrue();
+    gamma.getNode().setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY);
+    assertConflictEverywhere("new/plan.dwg", "from alpha", "from beta", "deep");
+  }
+
+  @Test
+  void writerPublishesNoDeleteBeforeTheNewNameOfItsFile() throws IOException {
+    writeAndSync(alpha, "plan.dwg", "text");
+    startSlowRebuild();
+
+    gamma.getDisk().renamePath("plan.dwg", "plan.dxf");
+    runWhileShowing(alpha, () -> !gamma.isAdopting(), "text");
+
+    gamma.getNode().setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY);
+    assertEverywhere(Map.of("plan.dxf", "text", DEEP_PATH, "deep"));
+  }
+
+  @Test
+  void readerKeepsTheOldNameUntilItHasTheNewOne() throws IOException {
+    String text = HexFormat.of().formatHex(createRandomBytes(100_000, 1));
+    writeAndSync(alpha, "plan.dwg", text);
+    runFor(5);
+    gamma.getNode().wipeStores();
+    String target = "e/".repeat(100) + "plan.dwg";
+    alpha.getDisk().createDirectories(PathKeys.getParent(target));
+    alpha.awaitAcknowledged();
+    alpha.getDisk().renamePath("plan.dwg", target);
+    runFor(200);
+
+    gamma.getNode().setWorkDelay(DelayRange.of(WORK_DELAY, WORK_DELAY));
+    gamma.startProcess();
+    waitUntil(gamma::isAdopting);
+    runFor(45);
+
+    assertThat(gamma.readAllTexts()).containsOnlyKeys("plan.dwg");
+    gamma.getNode().setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY);
+    assertEverywhere(Map.of(target, text));
+  }
+
+  private void startSlowRebuild() throws IOException {
+    writeAndSync(alpha, DEEP_PATH, "deep");
+    runFor(5);
+    gamma.getNode().wipeStores();
+    gamma.getNode().setWorkDelay(DelayRange.of(WORK_DELAY, WORK_DELAY));
+    gamma.startProcess();
+    runFor(15);
+  }
+
+  private void runWhileShowing(SimulatedDevice device, BooleanSupplier isDone, String text) {
+    for (int seconds = 0; !isDone.getAsBoolean(); seconds++) {
+      assertThat(seconds).isLessThan(300);
+      assertThat(containsText(device, text)).as("%s shows '%s'", device, text).isTrue();
+      runFor(1);
+    }
+  }
+}
