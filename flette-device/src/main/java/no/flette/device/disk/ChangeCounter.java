@@ -11,14 +11,25 @@ import no.flette.platform.fs.FileSystem.OpenMode;
 
 /**
  * A file that counts the changes of the working copy. Its name is constant, so even a backup of a
- * busy folder contains it. Blocking.
+ * busy folder contains it. The high bits repeat the marker's generation, whose renames are not
+ * durable. Blocking.
  */
 final class ChangeCounter {
   static final String PATH = PathKeys.METADATA_DIRECTORY + "/change-count";
 
   private static final int FILE_BYTES = 2 * Long.BYTES;
+  private static final int GENERATION_SHIFT = 24;
 
   private ChangeCounter() {}
+
+  /** Returns the lowest count of a change that is made while the marker has {@code markerName}. */
+  static long getFirstCount(String markerName) {
+    return MarkerNames.getGeneration(markerName) << GENERATION_SHIFT;
+  }
+
+  static boolean isAfterMarker(long count, String markerName) {
+    return count >> GENERATION_SHIFT > MarkerNames.getGeneration(markerName);
+  }
 
   /** Returns 0 if the file is missing or damaged. */
   static long readCount(FileSystem fileSystem) throws IOException {

@@ -40,7 +40,7 @@ public final class MarkerNames {
             && name.equals(replaceGeneration(bounds.getLast(), getGeneration(name))));
   }
 
-  private static long getGeneration(String name) {
+  static long getGeneration(String name) {
     Matcher matcher = NAME.matcher(name);
     return matcher.matches() ? HexFormat.fromHexDigitsToLong(matcher.group(2)) : 0;
   }

@@ -40,9 +40,9 @@ public record RootEvidence(
       return Optional.of(
           "the root markers are " + markerNames + "; expected one of " + expectedNames);
     }
-    if (!markerNames.isEmpty() && changeCount < minChangeCount) {
+    if (!markerNames.isEmpty() && (changeCount < minChangeCount || hasLaterChange(expectedNames))) {
       return Optional.of(
-          "the change count is " + changeCount + "; expected at least " + minChangeCount);
+          "the change count is " + changeCount + "; the index has " + minChangeCount);
     }
     boolean isCopy =
         expectedIdentity != null
@@ -61,10 +61,15 @@ public record RootEvidence(
   public boolean isNewerThan(IndexMetadata index) {
     RootIdentity expectedIdentity = index.getRootIdentity();
     return markerNames.size() == 1
-        && markerNames.getFirst().compareTo(index.getRootMarkers().getLast()) > 0
-        && changeCount > index.getChangeCount()
+        && (markerNames.getFirst().compareTo(index.getRootMarkers().getLast()) > 0
+            || hasLaterChange(index.getRootMarkers()))
+        && changeCount >= index.getChangeCount()
         && identity != null
         && expectedIdentity != null
         && !identity.isCopyOf(expectedIdentity);
+  }
+
+  private boolean hasLaterChange(List<String> expectedNames) {
+    return expectedNames.stream().allMatch(name -> ChangeCounter.isAfterMarker(changeCount, name));
   }
 }

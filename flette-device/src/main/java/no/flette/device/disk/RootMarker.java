@@ -67,7 +67,7 @@ public final class RootMarker {
     if (evidence.identity() == null) {
       fileSystem.openFile(identityPath, FileSystem.OpenMode.CREATE_NEW).close();
     }
-    changeCount = isKnown ? evidence.changeCount() : evidence.changeCount() + 1;
+    changeCount = isKnown ? evidence.changeCount() : ChangeCounter.getFirstCount(name);
     durableChangeCount = new AtomicLong(changeCount);
     if (!isKnown || changeCount == 0) {
       ChangeCounter.createFile(fileSystem, changeCount);
@@ -148,7 +148,8 @@ public final class RootMarker {
     if (ChangeCounter.readCount(fileSystem) != changeCount) {
       verifyExclusively();
     }
-    ChangeCounter.writeCount(fileSystem, ++changeCount);
+    changeCount = Math.max(changeCount + 1, ChangeCounter.getFirstCount(name));
+    ChangeCounter.writeCount(fileSystem, changeCount);
     return changeCount;
   }
 

@@ -115,6 +115,13 @@ class BackupScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void stateIsRecognizedAsOldAfterAPowerLossUndidTheRenames() throws IOException {
+    beta.getNode().restoreStores(nodeImage);
+    beta.getDisk().renamePath(findMarkerPath(readFiles()), findMarkerPath(backup));
+    restoredStateRevivesNothing(false);
+  }
+
+  @Test
   void touchOfThePrivateFilesIsNoRestore() throws IOException {
     beta.getNode().crashNode();
     for (String path : readFiles().keySet()) {
@@ -290,6 +297,13 @@ class BackupScenarioTest extends BaseScenarioTest {
       }
     }
     return files;
+  }
+
+  private static String findMarkerPath(Map<String, byte[]> files) {
+    return files.keySet().stream()
+        .filter(path -> path.startsWith(".flette/root-"))
+        .findAny()
+        .orElseThrow();
   }
 
   private static boolean isPrivate(String path) {
