@@ -51,7 +51,6 @@ public final class CheckpointMerger {
   private int stagedPageCount;
   private String lastStagedPath = "";
   private long remainingEntryCount;
-  private CompletableFuture<Void> idle = CompletableFuture.completedFuture(null);
 
   /**
    * Creates an idle merger.
@@ -98,11 +97,6 @@ public final class CheckpointMerger {
             }));
   }
 
-  /** Completes when the running download and application end, with or without success. */
-  public CompletableFuture<Void> awaitIdle() {
-    return idle;
-  }
-
   /** Returns whether the checkpoint that is being applied has {@code dots}. */
   public boolean isApplying(DotSet dots) {
     DotSet vector = staged.getVector();
@@ -114,12 +108,8 @@ public final class CheckpointMerger {
   }
 
   private CompletableFuture<Void> trackMerge(CompletableFuture<Void> merge) {
-    CompletableFuture<Void> ended = new CompletableFuture<>();
-    idle = ended;
-    return merge.whenComplete((_, _) -> {
-      remainingEntryCount = 0;
-      ended.complete(null);
-    });
+
+    return merge.whenComplete((_, _) -> remainingEntryCount = 0);
   }
 
   private void stagePage(CheckpointReader.Page page) {

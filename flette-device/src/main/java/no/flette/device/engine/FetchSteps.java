@@ -19,14 +19,11 @@ import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.transfer.FileStager;
 import no.flette.device.transfer.TransferQueue;
 import no.flette.device.transfer.TransferSlots;
-import no.flette.device.work.BatchQueue;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.grid.Priority;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
-import no.flette.platform.Permits;
-import no.flette.platform.Scheduler;
 import no.flette.platform.Workers;
 import org.jspecify.annotations.Nullable;
 
@@ -38,17 +35,16 @@ final class FetchSteps {
   private final FolderIndex index;
   private final PathTable table;
   private final TransferQueue<PathTask> downloads;
-  private final BatchQueue<Fetch> interactiveSyncs;
-  private final BatchQueue<Fetch> bulkSyncs;
+  private final LaneBatches<Fetch> syncs;
 
   FetchSteps(EngineState state, TransferSlots slots) {
     this.context = state.context();
     this.index = context.index();
     this.table = state.table();
     this.downloads = slots.createQueue(this::downloadBatch);
-    this.interactiveSyncs = createSyncQueue(Lane.INTERACTIVE, 4, 64);
+
     // A bulk sync covers the whole file system, so few large ones are the cheapest.
-    this.bulkSyncs = createSyncQueue(Lane.BULK, 2, 8192);
+    this.syncs = new LaneBatches<>(context.getScheduler(), 2, 8192, this::syncBatch);
   }
 
   void fetchContent(PathTask task, Operation operation, InstallView view) {
@@ -113,8 +109,7 @@ final class FetchSteps {
           for (int position = 0; position < tasks.size(); position++) {
             Fetch fetch = new Fetch(tasks.get(position), results.get(position));
             if (fetch.result() instanceof FileStager.Staged) {
-              (fetch.task().lane == Lane.INTERACTIVE ? interactiveSyncs : bulkSyncs)
-                  .addValue(fetch);
+              syncs.addValue(fetch.task().lane, fetch);
             } else {
               finishFetch(fetch.task(), fetch.result());
             }
@@ -148,15 +143,6 @@ final class FetchSteps {
       }
     }
     return source;
-  }
-
-  private BatchQueue<Fetch> createSyncQueue(Lane lane, int concurrentCount, int maxBatchSize) {
-    Scheduler scheduler = context.getScheduler();
-    return new BatchQueue<>(
-        scheduler,
-        new Permits(scheduler, concurrentCount),
-        maxBatchSize,
-        batch -> syncBatch(lane, batch));
   }
 
   /** A save syncs files and directories in parallel. A bulk batch can become one syncfs. */

@@ -2,10 +2,8 @@ package no.flette.device.engine;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,13 +14,10 @@ import no.flette.device.index.Snapshot;
 import no.flette.device.install.MoveExecutor;
 import no.flette.device.install.OpenDocuments;
 import no.flette.device.reconcile.Step;
-import no.flette.device.work.BatchQueue;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.device.work.Slices;
 import no.flette.platform.Lane;
-import no.flette.platform.Permits;
-import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,19 +38,22 @@ final class MoveSteps {
   private final FolderContext context;
   private final FolderIndex index;
   private final PathTable table;
-  private final Map<Lane, BatchQueue<Move>> queues = new EnumMap<>(Lane.class);
+  private final LaneBatches<Move> batches;
 
   MoveSteps(EngineState state) {
     this.state = state;
     this.context = state.context();
     this.index = context.index();
     this.table = state.table();
+    this.batches =
+        new LaneBatches<>(
+            context.getScheduler(), CONCURRENT_BATCH_COUNT, MAX_BATCH_SIZE, this::runBatch);
   }
 
   void startMove(PathTask target, String sourcePath) {
     Move move = reservePaths(table.requestPrerequisite(sourcePath, target), target);
     index.getMoves().fileMoves().addMove(move.toJournalRow());
-    queues.computeIfAbsent(target.lane, this::createQueue).addValue(move);
+    batches.addValue(target.lane, move);
   }
 
   /** Reserves the paths of the previous run's moves, and finds out what became of them. */
@@ -81,17 +79,11 @@ final class MoveSteps {
     return new Move(source, target);
   }
 
-  private BatchQueue<Move> createQueue(Lane lane) {
-    Scheduler scheduler = context.getScheduler();
-    return new BatchQueue<>(
-        scheduler,
-        new Permits(scheduler, CONCURRENT_BATCH_COUNT),
-        MAX_BATCH_SIZE,
-        moves ->
-            index
-                .getTransactions()
-                .syncStore(lane)
-                .thenCompose(_ -> executeMoves(lane, moves, false)));
+  private CompletableFuture<Void> runBatch(Lane lane, List<Move> moves) {
+    return index
+        .getTransactions()
+        .syncStore(lane)
+        .thenCompose(_ -> executeMoves(lane, moves, false));
   }
 
   private CompletableFuture<Void> executeMoves(Lane lane, List<Move> moves, boolean isRecovery) {

@@ -3,9 +3,7 @@ package no.flette.device.engine;
 import java.io.IOException;
 import java.text.Normalizer;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,12 +14,9 @@ import no.flette.device.install.OpenDocuments;
 import no.flette.device.reconcile.InstallFacts;
 import no.flette.device.reconcile.Outcome;
 import no.flette.device.reconcile.Step;
-import no.flette.device.work.BatchQueue;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Slices;
 import no.flette.platform.Lane;
-import no.flette.platform.Permits;
-import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
@@ -46,13 +41,19 @@ final class ProbeSteps {
   private final FolderContext context;
   private final FileSystem fileSystem;
   private final PathTable table;
-  private final Map<Lane, BatchQueue<Probe>> queues = new EnumMap<>(Lane.class);
+  private final LaneBatches<Probe> batches;
 
   ProbeSteps(EngineState state) {
     this.state = state;
     this.context = state.context();
     this.fileSystem = context.getFileSystem();
     this.table = state.table();
+    this.batches =
+        new LaneBatches<>(
+            context.getScheduler(),
+            CONCURRENT_BATCH_COUNT,
+            MAX_BATCH_SIZE,
+            (_, probes) -> runBatch(probes));
   }
 
   void verifyMatch(PathTask task, Step.Match match) {
@@ -140,18 +141,9 @@ final class ProbeSteps {
   }
 
   private void addProbe(PathTask task, Reader reader, Runnable onError) {
-    Scheduler scheduler = context.getScheduler();
+
     table.startStep(task, PathTask.Status.RUNNING);
-    queues
-        .computeIfAbsent(
-            task.lane,
-            _ ->
-                new BatchQueue<>(
-                    scheduler,
-                    new Permits(scheduler, CONCURRENT_BATCH_COUNT),
-                    MAX_BATCH_SIZE,
-                    this::runBatch))
-        .addValue(new Probe(task, reader, onError));
+    batches.addValue(task.lane, new Probe(task, reader, onError));
   }
 
   /** Avoids the bulk workers, which may be hashing large files. */

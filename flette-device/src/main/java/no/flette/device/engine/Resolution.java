@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
@@ -16,9 +15,7 @@ import no.flette.device.index.LocalFile;
  * @param kept the chosen file as it was at the time of the choice
  * @param shownDots all dots that the working copy showed then
  */
-record Resolution(
-    LocalFile kept, DotSet shownDots, CompletableFuture<Void> result, int remainingRetryCount) {
-  private static final int MAX_RETRY_COUNT = 3;
+record Resolution(LocalFile kept, DotSet shownDots) {
 
   /** Validates a choice against the index. */
   static Resolution createResolution(FolderIndex index, String path, String keepPath)
@@ -52,16 +49,6 @@ record Resolution(
     }
     return new Resolution(
         kept,
-        shown.values().stream().map(LocalFile::base).reduce(DotSet.EMPTY, DotSet::computeUnion),
-        new CompletableFuture<>(),
-        MAX_RETRY_COUNT);
-  }
-
-  Resolution createRetry() {
-    return new Resolution(kept, shownDots, result, remainingRetryCount - 1);
-  }
-
-  void failResolution(String reason) {
-    result.completeExceptionally(new IOException(reason));
+        shown.values().stream().map(LocalFile::base).reduce(DotSet.EMPTY, DotSet::computeUnion));
   }
 }

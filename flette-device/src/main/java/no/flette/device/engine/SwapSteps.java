@@ -23,13 +23,11 @@ import no.flette.device.reconcile.Operation;
 import no.flette.device.reconcile.Outcome;
 import no.flette.device.transfer.FileStager;
 import no.flette.device.work.Backoff;
-import no.flette.device.work.BatchQueue;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.Slices;
 import no.flette.platform.Lane;
-import no.flette.platform.Permits;
 import no.flette.platform.Scheduler;
 
 /**
@@ -45,6 +43,7 @@ import no.flette.platform.Scheduler;
  */
 final class SwapSteps {
   private static final int CONCURRENT_BATCH_COUNT = 4;
+  private static final int MAX_BATCH_SIZE = 1024;
 
   private record Swap(PathTask task, Intent intent) {}
 
@@ -53,8 +52,7 @@ final class SwapSteps {
   private final PathTable table;
   private final SwapRecorder recorder;
   private final LoadedDocuments documents;
-  private final BatchQueue<Swap> interactive;
-  private final BatchQueue<Swap> bulk;
+  private final LaneBatches<Swap> batches;
 
   SwapSteps(EngineState state) {
     this.context = state.context();
@@ -62,8 +60,9 @@ final class SwapSteps {
     this.table = state.table();
     this.recorder = new SwapRecorder(state);
     this.documents = state.loadedDocuments();
-    this.interactive = createQueue(Lane.INTERACTIVE, 64);
-    this.bulk = createQueue(Lane.BULK, 1024);
+    this.batches =
+        new LaneBatches<>(
+            context.getScheduler(), CONCURRENT_BATCH_COUNT, MAX_BATCH_SIZE, this::runBatch);
   }
 
   void startSwap(PathTask task, Operation operation) {
@@ -89,7 +88,7 @@ final class SwapSteps {
     }
     documents.beginSwap(intent);
     table.startStep(task, PathTask.Status.SWAPPING);
-    (task.lane == Lane.INTERACTIVE ? interactive : bulk).addValue(new Swap(task, intent));
+    batches.addValue(task.lane, new Swap(task, intent));
   }
 
   /** Reserves the paths of the previous run's intents, and finds out what became of them. */
@@ -108,14 +107,8 @@ final class SwapSteps {
     }
   }
 
-  private BatchQueue<Swap> createQueue(Lane lane, int maxBatchSize) {
-    Scheduler scheduler = context.getScheduler();
-    return new BatchQueue<>(
-        scheduler,
-        new Permits(scheduler, CONCURRENT_BATCH_COUNT),
-        maxBatchSize,
-        swaps ->
-            index.getTransactions().syncStore(lane).thenCompose(_ -> executeSwaps(lane, swaps, 0)));
+  private CompletableFuture<Void> runBatch(Lane lane, List<Swap> swaps) {
+    return index.getTransactions().syncStore(lane).thenCompose(_ -> executeSwaps(lane, swaps, 0));
   }
 
   /** Attempt 0 applies the intents; later attempts only find out what happened to them. */
