@@ -28,7 +28,7 @@ record EngineState(
     PathPlans plans,
     Spool spool,
     Outbox outbox,
-    RenamePairs renamePairs,
+    
     RenameCandidates renameCandidates,
     Suspensions suspensions,
     CatchUp catchUp,
@@ -39,6 +39,10 @@ record EngineState(
     RetainedFiles retainedFiles,
     LoadedDocuments loadedDocuments,
     Rebuild rebuild) {
+  RenamePairs getRenamePairs() {
+    return new RenamePairs(table, context.index(), renameCandidates);
+  }
+
   LocalState getLocalState(Entry entry) {
     LocalFile file = entry.local();
     String versionPath =
@@ -51,9 +55,9 @@ record EngineState(
 
   /** Ends the task's local change, once the index describes what was read. */
   void endChange(PathTask task) {
-    renamePairs.splitPair(task);
+    getRenamePairs().splitPair(task);
     long generation = task.getChange().generation;
-    renameCandidates.removePath(task.path);
+    renameCandidates.removeTask(task);
     task.change = null;
     if (spool.findOldest(task.path) != null) {
       table

@@ -144,7 +144,7 @@ public final class FolderEngine {
               : new DiskState.Suspected(),
           nowNanos);
     }
-    state.renamePairs().observeScan(task, entry.local(), stat);
+    
     renames.observeChange(task, entry, stat);
     // A file that keeps changing must not shorten its own backoff.
     if (stat == null || !task.isWaitingFor(WaitCondition.UPLOAD_RETRY)) {
@@ -195,7 +195,7 @@ public final class FolderEngine {
   public void addRenameSource(Entry entry, long generation) {
     PathTask task = table.findTask(entry.path());
     if (task != null && task.status != PathTask.Status.IDLE && entry.local() != null) {
-      renames.pairChange(entry, null, generation);
+      renames.observeDeferredAbsence(task, entry, generation);
     }
   }
 

@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import no.flette.platform.fs.FileStat;
 import java.util.List;
 import no.flette.core.Hash;
 import no.flette.device.index.LocalFile;
@@ -31,7 +32,10 @@ final class LocalChange {
   @Nullable Hash modifiedHash;
 
   /** What the file was under another name. */
-  RenameTracker.@Nullable RenameSource renamedFrom;
+  RenameCandidates.@Nullable Source renamedFrom;
+
+  /** What the last scan found, if that is another file than the indexed one. */
+  @Nullable FileStat newFileStat;
 
   /** The other half of a rename. */
   @Nullable PathTask partner;

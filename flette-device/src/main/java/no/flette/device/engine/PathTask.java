@@ -38,6 +38,9 @@ final class PathTask {
   /** Set while the disk may differ from the index. */
   @Nullable LocalChange change;
 
+  /** Whether the last scan found the path absent, even if a step has deferred that result. */
+  boolean isVanished;
+
   /** When the last local change ended. */
   @Nullable Long changeEndNanos;
 

@@ -110,10 +110,7 @@ final class PublishSteps {
           default -> null;
         };
     LocalFile file = index.getEntry(task.path).local();
-    Version predecessor =
-        change.renamedFrom != null
-            ? change.renamedFrom.version()
-            : file == null ? null : file.version();
+    LocalFile predecessor = change.renamedFrom == null ? file : change.renamedFrom.file();
     String diskPath =
         spooled != null ? spooled.spoolPath() : index.getDiskPath(task.path, change.diskName);
     FileStat stat =
@@ -127,18 +124,14 @@ final class PublishSteps {
             content,
             spooled,
             file,
-            change.isReuseDisabled ? null : predecessor,
-            stat == null ? Permissions.DEFAULT : derivePermissions(change, file, stat),
+            change.isReuseDisabled || predecessor == null ? null : predecessor.version(),
+            stat == null ? Permissions.DEFAULT : derivePermissions(predecessor, stat),
             !change.ignoresWriters,
             estimateSaveMillis(change, file, stat, spooled != null)));
   }
 
-  private static Permissions derivePermissions(
-      LocalChange change, @Nullable LocalFile file, FileStat stat) {
-    if (change.renamedFrom != null) {
-      return change.renamedFrom.snapshot().derivePermissions(change.renamedFrom.version(), stat);
-    }
-    return file == null
+  private static Permissions derivePermissions(@Nullable LocalFile file, FileStat stat) {
+ return file == null
         ? stat.permissions()
         : file.snapshot().derivePermissions(file.version(), stat);
   }
@@ -191,9 +184,9 @@ final class PublishSteps {
    * ancestor that has itself changed.
    */
   private void addPathsToSync(PathTask task, UploadBatch.Source source, Set<String> pathsToSync) {
-    RenameTracker.RenameSource renamedFrom = task.getChange().renamedFrom;
+    RenameCandidates.Source renamedFrom = task.getChange().renamedFrom;
     if (source.content() != null
-        && (renamedFrom == null || !renamedFrom.snapshot().isCurrent(source.content().stat()))) {
+        && (renamedFrom == null || !renamedFrom.file().snapshot().isCurrent(source.content().stat()))) {
       pathsToSync.add(source.diskPath());
     }
     for (PathTask changed = task; changed != null && changed.change != null; ) {

@@ -210,9 +210,8 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   @Override
   public @Nullable Partner findBlockedSuccessor() {
-    for (String path : state.renameCandidates().listFileTargets(task.path)) {
-      PathTask target = state.table().findTask(path);
-      if (target != null && target.change != null && target.blockage != null) {
+    for (PathTask target : state.renameCandidates().listTargets(entry)) {
+ if (target.blockage != null) {
         return toPartner(target);
       }
     }

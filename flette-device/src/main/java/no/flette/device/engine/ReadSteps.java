@@ -104,7 +104,7 @@ final class ReadSteps {
             entry.local(),
             change.renamedFrom == null || change.isReuseDisabled
                 ? null
-                : change.renamedFrom.snapshot(),
+                : change.renamedFrom.file().snapshot(),
             facts.getRebuildPhase() == RebuildPhase.HASHING
                 || facts.getLocalState() instanceof LocalState.Unmatched,
             change.ignoresWriters,
@@ -127,7 +127,7 @@ final class ReadSteps {
       state.loadedDocuments().observeCapture(task, present);
     }
     task.getChange().setResult(checked, context.getMonotonicNanos());
-    state.renamePairs().observeState(task, checked);
+    state.getRenamePairs().observeState(task, checked);
   }
 
   /** Returns {@code result}, or a state that repeats the read. */

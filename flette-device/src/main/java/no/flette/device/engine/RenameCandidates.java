@@ -1,15 +1,21 @@
 package no.flette.device.engine;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import no.flette.core.Hash;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
@@ -23,85 +29,127 @@ import no.flette.device.publish.RenameProbe;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
-/** Proposes the old path of a new entry, from the index and from what scans have found. */
+/**
+ * Relates the entries that have left their paths to those that scans have found elsewhere. A match
+ * is only a hint: a probe decides whether it is a move, and the hash whether its content is reused.
+ */
 final class RenameCandidates {
   private static final int MAX_CANDIDATE_COUNT = 16;
+  private static final int MAX_SOURCE_COUNT = 200_000;
   private static final Duration MAX_VANISHED_AGE = Duration.ofSeconds(5);
   private static final int SAMPLED_CHILD_COUNT = 32;
 
-  /** The inode number or, on a platform without one, the other metadata that a rename preserves. */
-  private record FileKey(long inode, long size, long modifiedNanos) {
-    static FileKey of(FileStat stat) {
+  /** A file that is no longer at {@code path}, where {@code file} was its row. */
+  record Source(String path, LocalFile file) {
+    /** Without inode numbers, only the hash distinguishes two files with the same size and time. */
+    boolean matchesFile(FileStat stat, @Nullable Hash hash) {
+      Snapshot snapshot = file.snapshot();
+      return snapshot.stat().inode() == stat.inode()
+          && snapshot.hasSizeAndTimeOf(stat)
+          && (stat.inode() != 0 || hash == null || hash.equals(snapshot.hash()));
+    }
+  }
+
+  /**
+   * Sorts paths by inode number or, on a platform without one, by the other metadata that a rename
+   * preserves.
+   */
+  private record Key(long inode, long size, long modifiedNanos, String path) {
+    static final Comparator<Key> FILE_ORDER =
+        Comparator.comparingLong(Key::inode).thenComparingLong(Key::size).thenComparingLong(Key::modifiedNanos);
+    static final Comparator<Key> ORDER = FILE_ORDER.thenComparing(Key::path);
+
+    static Key of(FileStat stat, String path) {
       return stat.inode() != 0
-          ? new FileKey(stat.inode(), 0, 0)
-          : new FileKey(0, stat.size(), stat.modifiedNanos());
+          ? new Key(stat.inode(), 0, 0, path)
+          : new Key(0, stat.size(), stat.modifiedNanos(), path);
     }
   }
 
   private final FolderIndex index;
-  private final SetMultimap<FileKey, String> vanishedFiles = new SetMultimap<>();
-  private final SetMultimap<FileKey, String> newFiles = new SetMultimap<>();
-  private Map<String, FileKey> keysByPath = new HashMap<>();
+  private final PathTable table;
+
+  /** A source outlives its task, because a scan may reach the new name after the delete. */
+  private final NavigableMap<Key, Source> sources = new TreeMap<>(Key.ORDER);
+
+  /** The tasks that have a {@link LocalChange#newFileStat}. */
+  private final NavigableMap<Key, PathTask> targets = new TreeMap<>(Key.ORDER);
+
   private final SequencedMap<String, Long> vanishedDirectories = new LinkedHashMap<>();
 
-  RenameCandidates(FolderIndex index) {
+  RenameCandidates(FolderIndex index, PathTable table) {
     this.index = index;
+    this.table = table;
   }
 
-  /**
-   * Records that a scan found {@code stat}, or nothing. Returns the new files that it may explain.
-   */
-  List<String> addChange(Entry entry, @Nullable FileStat stat, long nowNanos) {
-    String path = entry.path();
-    LocalFile main = entry.getMain();
-    removePath(path);
-    if (stat == null && main != null && main.isDirectory()) {
-      if (PathKeys.findAncestor(path, vanishedDirectories::containsKey) == null
-          && vanishedDirectories.put(path, nowNanos) == null
+  /** Records that a scan found {@code stat}, or nothing, where the index has {@code entry}. */
+  void addChange(PathTask task, Entry entry, @Nullable FileStat stat, long nowNanos) {
+    removeTask(task);
+    task.isVanished = stat == null;
+    LocalFile file = entry.local();
+    if (file != null && file.isDirectory()) {
+      if (stat == null
+          && PathKeys.findAncestor(task.path, vanishedDirectories::containsKey) == null
+          && vanishedDirectories.put(task.path, nowNanos) == null
           && vanishedDirectories.size() > MAX_CANDIDATE_COUNT) {
         vanishedDirectories.pollFirstEntry();
       }
-      return List.of();
+    } else if (file != null
+        && (stat == null || stat.inode() != file.snapshot().stat().inode())
+        && sources.size() < MAX_SOURCE_COUNT) {
+      sources.put(Key.of(file.snapshot().stat(), task.path), new Source(task.path, file));
     }
-    FileStat known =
-        stat == null && main != null ? main.snapshot().stat() : entry.local() == null ? stat : null;
-    if (known == null
-        || known.type() == FileStat.Type.DIRECTORY
-        || path.equals(PathFilter.IGNORE_FILE_PATH)) {
-      return List.of();
-    }
-    FileKey key = FileKey.of(known);
-    keysByPath.put(path, key);
-    (stat == null ? vanishedFiles : newFiles).addValue(key, path);
-    return stat != null ? List.of(path) : listFileTargets(path);
-  }
-
-  /** Returns the new files that the vanished file at {@code path} may have become. */
-  List<String> listFileTargets(String path) {
-    return newFiles.listValues(keysByPath.get(path), MAX_CANDIDATE_COUNT);
-  }
-
-  void removePath(String path) {
-    vanishedDirectories.remove(path);
-    FileKey key = keysByPath.remove(path);
-    if (key != null) {
-      vanishedFiles.removeValue(key, path);
-      newFiles.removeValue(key, path);
-      if (keysByPath.isEmpty()) {
-        keysByPath = new HashMap<>(); // A hash table never shrinks.
-      }
+    if (stat != null
+        && stat.type() != FileStat.Type.DIRECTORY
+        && (file == null || !Key.of(stat, "").equals(Key.of(file.snapshot().stat(), "")))) {
+      task.getChange().newFileStat = stat;
+      targets.put(Key.of(stat, task.path), task);
     }
   }
 
-  /** Returns the paths that the new file at {@code path} may have had, the likeliest first. */
-  List<String> listFileSources(String path) {
-    List<String> sources = vanishedFiles.listValues(keysByPath.get(path), MAX_CANDIDATE_COUNT);
-    return sources.isEmpty()
-        ? sources
-        : sources.stream()
-            .filter(source -> !MoveRules.isBackupName(source, path))
-            .sorted(orderByLikelihood(path))
+  /** Forgets the task's change, except as a source of content. */
+  void removeTask(PathTask task) {
+    task.isVanished = false;
+    vanishedDirectories.remove(task.path);
+    if (task.change != null && task.change.newFileStat != null) {
+      targets.remove(Key.of(task.change.newFileStat, task.path));
+      task.change.newFileStat = null;
+    }
+  }
+
+  void clearSources() {
+    sources.clear();
+  }
+
+  /** Returns the files that the one with {@code stat} at {@code path} may be, the likeliest first. */
+  Stream<Source> streamSources(String path, FileStat stat) {
+    return streamMatches(sources, stat)
+        .filter(source -> !source.path().equals(path))
+        .sorted(Comparator.comparing(Source::path, orderByLikelihood(path)));
+  }
+
+  /** Returns the new files that the indexed file of {@code entry} may have become, likewise. */
+  List<PathTask> listTargets(Entry entry) {
+    LocalFile file = entry.local();
+    return file == null || file.isDirectory()
+        ? List.of()
+        : streamMatches(targets, file.snapshot().stat())
+            .sorted(Comparator.comparing(task -> task.path, orderByLikelihood(entry.path())))
             .toList();
+  }
+
+  /** Returns the unused paths from which the new file of {@code target} may have been moved. */
+  List<String> listMoveSources(PathTask target) {
+    FileStat stat = target.getChange().newFileStat;
+    if (stat == null || sources.isEmpty() || index.getEntry(target.path).local() != null || target.path.equals(PathFilter.IGNORE_FILE_PATH)) {
+      return List.of();
+    }
+    return streamSources(target.path, stat)
+        .map(Source::path)
+        .filter(path -> table.findTask(path) instanceof PathTask source && source.isVanished)
+        .filter(path -> !path.equals(PathFilter.IGNORE_FILE_PATH))
+        .filter(source -> !MoveRules.isBackupName(source, target.path))
+        .toList();
   }
 
   /** Returns the directories that the new directory with {@code stat} may be. */
@@ -150,6 +198,20 @@ final class RenameCandidates {
                 stat == null ? main.snapshot().stat() : stat,
                 main.snapshot().hash(),
                 children));
+  }
+
+  private static <T> Stream<T> streamMatches(NavigableMap<Key, T> candidates, FileStat stat) {
+    Key first = Key.of(stat, "");
+    Stream.Builder<T> matches = Stream.builder();
+    int matchCount = 0;
+    // A stream of the tail would first count its entries.
+    for (Map.Entry<Key, T> entry : candidates.tailMap(first).entrySet()) {
+      if (Key.FILE_ORDER.compare(first, entry.getKey()) != 0 || matchCount++ == MAX_CANDIDATE_COUNT) {
+        break;
+      }
+      matches.add(entry.getValue());
+    }
+    return matches.build();
   }
 
   /** Decides between identical copies. A rename keeps the directory, and a move keeps the name. */

@@ -125,23 +125,29 @@ final class RenameDetector {
 
     task.getChange().mayBeRenamed =
         stat != null && !context.workingCopy().isRecent(stat.modifiedNanos(), MIN_RENAMED_FILE_AGE);
-    pairChange(entry, stat, task.getChange().generation);
+    state.renameCandidates().addChange(task, entry, stat, context.getMonotonicNanos());
+    state.getRenamePairs().observeScan(task, entry, stat);
+    proposeFileRenames(task, entry, task.getChange().generation);
   }
 
-  void pairChange(Entry entry, @Nullable FileStat stat, long generation) {
+  /** Reports that a scan found the path of a busy task absent. */
+  void observeDeferredAbsence(PathTask task, Entry entry, long generation) {
+    state.renameCandidates().addChange(task, entry, null, context.getMonotonicNanos());
+    proposeFileRenames(task, entry, generation);
+  }
+
+  private void proposeFileRenames(PathTask task, Entry entry, long generation) {
     RenameCandidates candidates = state.renameCandidates();
-    for (String path : candidates.addChange(entry, stat, context.getMonotonicNanos())) {
-      List<String> sourcePaths = candidates.listFileSources(path);
-      PathTask target = table.findTask(path);
-      if (target != null
-          && target.change != null
-          && !target.change.probedSourcePaths.containsAll(sourcePaths)) {
+    for (PathTask target : task.isVanished ? candidates.listTargets(entry) : List.of(task)) {
+      LocalChange change = target.getChange();
+      List<String> sourcePaths = candidates.listMoveSources(target);
+      if (!change.probedSourcePaths.containsAll(sourcePaths)) {
         List<RenameProbe.Source> sources =
             sourcePaths.stream()
                 .flatMap(source -> candidates.findSource(source, null).stream())
                 .toList();
-        if (startRename(path, target.change.diskName, sources, generation)) {
-          target.change.probedSourcePaths = sourcePaths;
+        if (startRename(target.path, change.diskName, sources, generation)) {
+          change.probedSourcePaths = sourcePaths;
         }
       }
     }
@@ -293,8 +299,8 @@ final class RenameDetector {
             rename.suspension.generation),
         () -> {
           for (PathTask task : streamTasks(rename).filter(task -> task.change != null).toList()) {
-            state.renamePairs().splitPair(task);
-            state.renameCandidates().removePath(task.path);
+            state.getRenamePairs().splitPair(task);
+            state.renameCandidates().removeTask(task);
             task.getChange().renamedFrom = null;
             task.getChange().setHint(new DiskState.Suspected(), context.getMonotonicNanos());
             table.wakeTask(task);

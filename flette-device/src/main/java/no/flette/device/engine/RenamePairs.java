@@ -1,5 +1,8 @@
 package no.flette.device.engine;
 
+import java.util.Objects;
+import no.flette.core.Hash;
+import no.flette.device.index.Entry;
 import java.util.List;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
@@ -8,66 +11,34 @@ import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pairs the two local changes of a rename. They are sealed into one segment, and the delete is not
- * published while the new name cannot be.
+ * Pairs the two local changes of a rename that is no move. They are sealed into one segment, and the
+ * delete is not published while the new name cannot be.
  */
-final class RenamePairs {
-  private final PathTable table;
-  private final FolderIndex index;
-  private final RenameTracker tracker = new RenameTracker();
-
-  RenamePairs(PathTable table, FolderIndex index) {
-    this.table = table;
-    this.index = index;
-  }
-
-  /** Notes that a scan found {@code stat}, or nothing, where the index has {@code file}. */
-  void observeScan(PathTask task, @Nullable LocalFile file, @Nullable FileStat stat) {
+record RenamePairs(PathTable table, FolderIndex index, RenameCandidates candidates) {
+  /** Pairs or splits after a scan, whose result the candidates have. */
+  void observeScan(PathTask task, Entry entry, @Nullable FileStat stat) {
     if (stat == null) {
       observeState(task, new DiskState.Absent());
+    } else {
+      claimSource(task, stat, null);
     }
-    if (task.getChange().partner == null
-        && file != null
-        && file.version() != null
-        && file.snapshot().isFile()
-        && (stat == null || stat.inode() != file.snapshot().stat().inode())) {
-      offerSource(new RenameTracker.RenameSource(task.path, file.version(), file.snapshot()));
-    }
-    if (stat != null) {
-      claimSource(task, stat);
-    }
+    offerSource(entry);
   }
 
   /** Pairs or splits after a read. */
   void observeState(PathTask task, DiskState state) {
     LocalChange change = task.getChange();
-    boolean isTarget = change.renamedFrom != null;
-    if (state instanceof DiskState.Spooled || isTarget == (state instanceof DiskState.Absent)) {
+    RenameCandidates.Source source = change.renamedFrom;
+    if (state instanceof DiskState.Spooled || (source != null) == (state instanceof DiskState.Absent)) {
       splitPair(task);
     }
-    RenameTracker.RenameSource renamedFrom = change.renamedFrom;
-    if (state instanceof DiskState.Absent && renamedFrom != null) {
+    if (state instanceof DiskState.Present present) {
+      claimSource(task, present.stat(), present.hash());
+    } else if (state instanceof DiskState.Absent && source != null) {
       // The file may have been renamed once more.
       change.renamedFrom = null;
-      offerSource(renamedFrom);
-    } else if (state instanceof DiskState.Present present) {
-      claimSource(task, present.stat());
-      RenameTracker.RenameSource claimed = change.renamedFrom;
-      if (claimed != null && isUnrelatedFile(claimed, present)) {
-        splitPair(task);
-        change.renamedFrom = null;
-        offerSource(claimed);
-      }
+      offerSource(index.getEntry(source.path()));
     }
-  }
-
-  /** Without inode numbers, only the hash distinguishes two files with the same size and time. */
-  private static boolean isUnrelatedFile(
-      RenameTracker.RenameSource source, DiskState.Present present) {
-    return present.stat().inode() == 0
-        && present.hash() != null
-        && source.matchesStat(present.stat())
-        && !present.hash().equals(source.snapshot().hash());
   }
 
   /** Returns the task and its partner, if it has one. They stay paired until their commit. */
@@ -86,46 +57,48 @@ final class RenamePairs {
     }
   }
 
-  void clearCandidates() {
-    tracker.clearCandidates();
-  }
-
-  private void offerSource(RenameTracker.RenameSource source) {
-    String targetPath = tracker.addSource(source);
-    PathTask target = targetPath == null ? null : table.findTask(targetPath);
-    if (target != null
-        && target.change != null
-        && !(target.change.getState() instanceof DiskState.Absent)) {
-      claimSource(target, source.snapshot().stat());
+  private void offerSource(Entry source) {
+    for (PathTask target : candidates.listTargets(source)) {
+      LocalChange change = target.getChange();
+      if (!(change.getState() instanceof DiskState.Absent)) {
+        claimSource(target, Objects.requireNonNull(change.newFileStat), change.modifiedHash);
+      }
     }
   }
 
-  private void claimSource(PathTask target, FileStat stat) {
-    RenameTracker.RenameSource claimed = target.getChange().renamedFrom;
-    if (claimed != null && claimed.matchesStat(stat)) {
+  private void claimSource(PathTask target, FileStat stat, @Nullable Hash hash) {
+    LocalChange change = target.getChange();
+    RenameCandidates.Source claimed = change.renamedFrom;
+    if (change.draft != null
+        || change.newFileStat == null
+        || stat.type() != FileStat.Type.FILE
+        || (claimed != null && change.partner != null && claimed.matchesFile(stat, hash))) {
       return;
     }
-    RenameTracker.RenameSource renamedFrom =
-        stat.type() == FileStat.Type.FILE ? tracker.claimSource(target.path, stat) : null;
-    if (renamedFrom == null || renamedFrom.path().equals(target.path)) {
-      return;
-    }
-    if (target.getChange().draft != null) {
+    List<RenameCandidates.Source> matches =
+        candidates
+            .streamSources(target.path, stat)
+            .filter(source -> source.file().version() != null && source.matchesFile(stat, hash))
+            .toList();
+    // A file that was edited after its rename keeps its source.
+    if (matches.isEmpty() && (claimed == null || !claimed.matchesFile(stat, null))) {
       return;
     }
     splitPair(target);
-    target.getChange().renamedFrom = renamedFrom;
-    PathTask source = table.findTask(renamedFrom.path());
-    // A file that replaces a directory waits for the deletes below it, so no delete may wait for
-    // it.
-    if (source != null
-        && !index.isLocalDirectory(target.path)
-        && source.change != null
-        && source.change.partner == null
-        && source.change.getState() instanceof DiskState.Absent) {
-      source.change.renamedFrom = null;
-      source.change.partner = target;
-      target.getChange().partner = source;
+    change.renamedFrom = matches.isEmpty() ? null : matches.getFirst();
+    // A file that replaces a directory waits for the deletes below it, so none may wait for it.
+    for (RenameCandidates.Source match : index.isLocalDirectory(target.path) ? List.<RenameCandidates.Source>of() : matches) {
+      PathTask source = table.findTask(match.path());
+      if (source != null
+          && source.change != null
+          && source.change.partner == null
+          && source.change.getState() instanceof DiskState.Absent) {
+        source.change.renamedFrom = null;
+        source.change.partner = target;
+        change.renamedFrom = match;
+        change.partner = source;
+        return;
+      }
     }
   }
 }

@@ -45,7 +45,7 @@ final class SealSteps {
 
   void addChange(PathTask task) {
     List<Draft> unit = new ArrayList<>(2);
-    for (PathTask member : state.renamePairs().takePair(task)) {
+    for (PathTask member : state.getRenamePairs().takePair(task)) {
       table.endWait(member);
       table.startStep(member, PathTask.Status.RUNNING);
       unit.add(Objects.requireNonNull(member.getChange().draft));

@@ -63,8 +63,8 @@ final class StepRunner {
             new PathPlans(context, table, spool, rebuild),
             spool,
             new Outbox(context, table, spool, this::getMovePublisher),
-            new RenamePairs(table, context.index()),
-            new RenameCandidates(context.index()),
+            
+            new RenameCandidates(context.index(), table),
             new Suspensions(scans),
             new CatchUp(context),
             new DeleteBurst(),
@@ -253,7 +253,7 @@ final class StepRunner {
       state.suspensions().addWaitingTask(task);
     } else if (wait.condition() == WaitCondition.CHILD_CHANGES) {
       // The other half of the rename may be one of the children.
-      state.renamePairs().splitPair(task);
+      state.getRenamePairs().splitPair(task);
     }
 
     if (task.change != null && wait.condition() != WaitCondition.SETTLING) {
@@ -279,7 +279,7 @@ final class StepRunner {
   private boolean canPostpone(PathTask task) {
     return task.change != null
         ? task.change.partner == null
-            && state.renameCandidates().listFileSources(task.path).isEmpty()
+            && state.renameCandidates().listMoveSources(task).isEmpty()
         : !table.hasDependents(task.path)
             && !task.install.hasSkippedChildren
             && !task.install.hasLargeDownload;
@@ -289,10 +289,10 @@ final class StepRunner {
     task.install.recordOutcome(Outcome.of(Outcome.Kind.OBSOLETE), context.getScheduler());
     fetches.discardContent(task);
     table.removeTask(task);
-    state.renameCandidates().removePath(task.path);
+    state.renameCandidates().removeTask(task);
     if (table.getCounts().getCount(TaskCounts.Group.ROW_CHANGES) == 0
         && !state.scans().hasPendingListings()) {
-      state.renamePairs().clearCandidates();
+      state.renameCandidates().clearSources();
     }
   }
 }
