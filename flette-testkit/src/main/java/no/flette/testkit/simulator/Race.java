@@ -85,6 +85,10 @@ record Race(String setupSteps, String steps, List<String> acceptedTrees) {
     return steps.startsWith("0 mv D/a.dwg c.dwg; 0 write c.dwg");
   }
 
+  boolean movesFileOverAnother() {
+    return steps.contains("D/a.dwg D/b.dwg");
+  }
+
   /** Checks the final tree of one device, and the paths that it flags there. */
   void checkOutcome(String machine, ShownTree tree, List<String> flaggedPaths) {
     if (!acceptedTrees.contains(tree.toString())

@@ -81,7 +81,26 @@ final class RaceRunner {
     context.world.traceMessage(actor.name + " runs '" + step + "' in " + directory);
     String path = directory + "/" + words.get(2);
     String otherPath = directory + "/" + words.get(Math.min(3, words.size() - 1));
-    actor.runStep(() -> runCommand(actor, words.get(1), path, otherPath, words.getLast()));
+    String text = padText(directory, words.getLast());
+    actor.runStep(() -> runCommand(actor, words.get(1), path, otherPath, text));
+  }
+
+  /**
+   * Without inode numbers, only the size tells a file from its twin in another race, or reveals a
+   * swap that no watcher saw. Otherwise all files have the same size and often the same time.
+   */
+  private String padText(String directory, String text) throws IOException {
+    if (hasInodeNumbers(0) && hasInodeNumbers(1) && hasInodeNumbers(2)) {
+      return text;
+    }
+    int raceIndex = List.copyOf(racesByDirectory.keySet()).indexOf(directory);
+    boolean isOverwritten =
+        text.equals("b") && Objects.requireNonNull(racesByDirectory.get(directory)).movesFileOverAnother();
+    return text + " ".repeat(2 * raceIndex + (isOverwritten ? 1 : 0));
+  }
+
+  private boolean hasInodeNumbers(int actorIndex) throws IOException {
+    return Objects.requireNonNull(phase.actors.get(actorIndex).disk.statPath("")).inode() != 0;
   }
 
   private void runCommand(
@@ -129,7 +148,7 @@ final class RaceRunner {
   private boolean canRun(Race race) throws IOException {
     SimulatedDevice first = phase.actors.get(0).device;
     if (race.needsInodeNumbers()) {
-      return Objects.requireNonNull(first.getDisk().statPath("")).inode() != 0;
+      return hasInodeNumbers(0);
     }
     return !race.steps().contains("rm-copies")
         || !first.getDeviceName().equals(phase.actors.get(1).device.getDeviceName());

@@ -28,7 +28,7 @@ record ShownTree(SortedMap<String, List<String>> textsByPath) {
                 : diskPath;
         textsByPath
             .computeIfAbsent(path.substring(directory.length() + 1), _ -> new ArrayList<>())
-            .add(device.readText(diskPath));
+            .add(device.readText(diskPath).stripTrailing());
       }
     }
     return new ShownTree(textsByPath);
