@@ -28,7 +28,6 @@ record EngineState(
     PathPlans plans,
     Spool spool,
     Outbox outbox,
-    
     RenameCandidates renameCandidates,
     Suspensions suspensions,
     CatchUp catchUp,

@@ -144,7 +144,7 @@ public final class FolderEngine {
               : new DiskState.Suspected(),
           nowNanos);
     }
-    
+
     renames.observeChange(task, entry, stat);
     // A file that keeps changing must not shorten its own backoff.
     if (stat == null || !task.isWaitingFor(WaitCondition.UPLOAD_RETRY)) {

@@ -66,9 +66,11 @@ final class InstallView implements InstallFacts {
 
   @Override
   public Move getMove() {
-    return isCopyOperation() || task.install.command != null
-        ? new Move.None()
-        : new MoveView(state, index, task, entry).getMove(getOperation());
+    if (task.install.command != null) {
+      return new Move.None();
+    }
+    MoveView view = new MoveView(state, index, task, entry);
+    return isCopyOperation() ? view.getCopyMove() : view.getMove(getOperation());
   }
 
   @Override

@@ -1,11 +1,11 @@
 package no.flette.device.engine;
 
-import no.flette.platform.fs.FileStat;
 import java.util.List;
 import no.flette.core.Hash;
 import no.flette.device.index.LocalFile;
 import no.flette.device.publish.Draft;
 import no.flette.device.reconcile.DiskState;
+import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import java.util.List;
 import no.flette.core.FileState;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
@@ -45,10 +46,38 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
     return getOutgoing(main, file.isOrphan() ? null : file.getPath());
   }
 
+  /** A copy of a moved file stays until its version is shown at the new path (P3). */
+  Move getCopyMove() {
+    LocalFile copy = entry.local();
+    if (copy == null || copy.copy() == null || copy.version() == null) {
+      return new Move.None();
+    }
+    String ownerPath = copy.copy().ownerPath();
+    FileState file = index.findFile(copy.version().getFileId(ownerPath));
+    return file == null || file.getPath().equals(ownerPath)
+        ? new Move.None()
+        : getOutgoingVersion(copy, file.getPath());
+  }
+
   private Move getOutgoing(LocalFile main, @Nullable String targetPath) {
-    return targetPath != null && !main.isDirectory() && canTakeFile(targetPath)
-        ? new Move.Outgoing(targetPath)
-        : new Move.None();
+    if (targetPath == null || targetPath.equals(task.path) || main.isDirectory()) {
+      return new Move.None();
+    }
+    return canTakeFile(targetPath)
+        ? new Move.Outgoing(List.of(targetPath))
+        : getOutgoingVersion(main, targetPath);
+  }
+
+  /** Finds the new file, at or beside {@code targetPath}, that is to show the same version. */
+  private Move getOutgoingVersion(LocalFile file, String targetPath) {
+    for (Operation operation : state.plans().planPath(index.getEntry(targetPath)).operations()) {
+      if (operation.target() != null
+          && !operation.target().base().intersect(file.base()).isEmpty()
+          && canTakeFile(operation.path())) {
+        return new Move.Outgoing(List.of(targetPath, operation.path()));
+      }
+    }
+    return new Move.None();
   }
 
   private Move getIncoming() {

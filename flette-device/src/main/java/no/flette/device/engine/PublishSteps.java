@@ -15,7 +15,6 @@ import java.util.stream.Collectors;
 import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
-import no.flette.core.Version;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
@@ -131,7 +130,7 @@ final class PublishSteps {
   }
 
   private static Permissions derivePermissions(@Nullable LocalFile file, FileStat stat) {
- return file == null
+    return file == null
         ? stat.permissions()
         : file.snapshot().derivePermissions(file.version(), stat);
   }
@@ -186,7 +185,8 @@ final class PublishSteps {
   private void addPathsToSync(PathTask task, UploadBatch.Source source, Set<String> pathsToSync) {
     RenameCandidates.Source renamedFrom = task.getChange().renamedFrom;
     if (source.content() != null
-        && (renamedFrom == null || !renamedFrom.file().snapshot().isCurrent(source.content().stat()))) {
+        && (renamedFrom == null
+            || !renamedFrom.file().snapshot().isCurrent(source.content().stat()))) {
       pathsToSync.add(source.diskPath());
     }
     for (PathTask changed = task; changed != null && changed.change != null; ) {

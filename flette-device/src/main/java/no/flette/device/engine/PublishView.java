@@ -211,7 +211,7 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   @Override
   public @Nullable Partner findBlockedSuccessor() {
     for (PathTask target : state.renameCandidates().listTargets(entry)) {
- if (target.blockage != null) {
+      if (target.blockage != null) {
         return toPartner(target);
       }
     }

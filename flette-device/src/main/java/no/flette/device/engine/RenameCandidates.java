@@ -1,21 +1,18 @@
 package no.flette.device.engine;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.stream.Stream;
-import no.flette.core.Hash;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import no.flette.core.Hash;
 import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
@@ -56,7 +53,9 @@ final class RenameCandidates {
    */
   private record Key(long inode, long size, long modifiedNanos, String path) {
     static final Comparator<Key> FILE_ORDER =
-        Comparator.comparingLong(Key::inode).thenComparingLong(Key::size).thenComparingLong(Key::modifiedNanos);
+        Comparator.comparingLong(Key::inode)
+            .thenComparingLong(Key::size)
+            .thenComparingLong(Key::modifiedNanos);
     static final Comparator<Key> ORDER = FILE_ORDER.thenComparing(Key::path);
 
     static Key of(FileStat stat, String path) {
@@ -121,7 +120,9 @@ final class RenameCandidates {
     sources.clear();
   }
 
-  /** Returns the files that the one with {@code stat} at {@code path} may be, the likeliest first. */
+  /**
+   * Returns the files that the one with {@code stat} at {@code path} may be, the likeliest first.
+   */
   Stream<Source> streamSources(String path, FileStat stat) {
     return streamMatches(sources, stat)
         .filter(source -> !source.path().equals(path))
@@ -141,12 +142,17 @@ final class RenameCandidates {
   /** Returns the unused paths from which the new file of {@code target} may have been moved. */
   List<String> listMoveSources(PathTask target) {
     FileStat stat = target.getChange().newFileStat;
-    if (stat == null || sources.isEmpty() || index.getEntry(target.path).local() != null || target.path.equals(PathFilter.IGNORE_FILE_PATH)) {
+    if (stat == null
+        || sources.isEmpty()
+        || index.getEntry(target.path).local() != null
+        || target.path.equals(PathFilter.IGNORE_FILE_PATH)) {
       return List.of();
     }
     return streamSources(target.path, stat)
-        .map(Source::path)
-        .filter(path -> table.findTask(path) instanceof PathTask source && source.isVanished)
+        .map(source -> table.findTask(source.path()))
+        .filter(Objects::nonNull)
+        .filter(source -> source.isVanished)
+        .map(source -> source.path)
         .filter(path -> !path.equals(PathFilter.IGNORE_FILE_PATH))
         .filter(source -> !MoveRules.isBackupName(source, target.path))
         .toList();
@@ -206,7 +212,8 @@ final class RenameCandidates {
     int matchCount = 0;
     // A stream of the tail would first count its entries.
     for (Map.Entry<Key, T> entry : candidates.tailMap(first).entrySet()) {
-      if (Key.FILE_ORDER.compare(first, entry.getKey()) != 0 || matchCount++ == MAX_CANDIDATE_COUNT) {
+      if (Key.FILE_ORDER.compare(first, entry.getKey()) != 0
+          || matchCount++ == MAX_CANDIDATE_COUNT) {
         break;
       }
       matches.add(entry.getValue());

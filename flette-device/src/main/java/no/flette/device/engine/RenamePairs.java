@@ -1,18 +1,17 @@
 package no.flette.device.engine;
 
+import java.util.List;
 import java.util.Objects;
 import no.flette.core.Hash;
 import no.flette.device.index.Entry;
-import java.util.List;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.LocalFile;
 import no.flette.device.reconcile.DiskState;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pairs the two local changes of a rename that is no move. They are sealed into one segment, and the
- * delete is not published while the new name cannot be.
+ * Pairs the two local changes of a rename that is no move. They are sealed into one segment, and
+ * the delete is not published while the new name cannot be.
  */
 record RenamePairs(PathTable table, FolderIndex index, RenameCandidates candidates) {
   /** Pairs or splits after a scan, whose result the candidates have. */
@@ -29,7 +28,8 @@ record RenamePairs(PathTable table, FolderIndex index, RenameCandidates candidat
   void observeState(PathTask task, DiskState state) {
     LocalChange change = task.getChange();
     RenameCandidates.Source source = change.renamedFrom;
-    if (state instanceof DiskState.Spooled || (source != null) == (state instanceof DiskState.Absent)) {
+    if (state instanceof DiskState.Spooled
+        || (source != null) == (state instanceof DiskState.Absent)) {
       splitPair(task);
     }
     if (state instanceof DiskState.Present present) {
@@ -87,7 +87,8 @@ record RenamePairs(PathTable table, FolderIndex index, RenameCandidates candidat
     splitPair(target);
     change.renamedFrom = matches.isEmpty() ? null : matches.getFirst();
     // A file that replaces a directory waits for the deletes below it, so none may wait for it.
-    for (RenameCandidates.Source match : index.isLocalDirectory(target.path) ? List.<RenameCandidates.Source>of() : matches) {
+    for (RenameCandidates.Source match :
+        index.isLocalDirectory(target.path) ? List.<RenameCandidates.Source>of() : matches) {
       PathTask source = table.findTask(match.path());
       if (source != null
           && source.change != null

@@ -186,6 +186,10 @@ final class RowMover {
       index.setLocal(targetPath, file.changePath(entry.path(), targetPath));
     }
     ids.forEach(id -> publisher.addMove(id, move, generation));
+    if (ids.isEmpty()) {
+      // A directory without a version may have existed only for entries that have not moved.
+      publisher.requestInstall(targetPath, generation);
+    }
   }
 
   /** Includes the copies, whose rows may already belong to {@code targetPath}. */

@@ -63,7 +63,6 @@ final class StepRunner {
             new PathPlans(context, table, spool, rebuild),
             spool,
             new Outbox(context, table, spool, this::getMovePublisher),
-            
             new RenameCandidates(context.index(), table),
             new Suspensions(scans),
             new CatchUp(context),
@@ -200,7 +199,13 @@ final class StepRunner {
                 WaitCondition.CHILD_CHANGES, Backoff.getDelay(task.getChange().failureCount++)));
       }
       case Step.UpdateRow(LocalFile file) -> publications.updateRow(task, file);
-      case Step.MarkRemoved _ -> publications.markRemoved(task);
+      case Step.MarkRemoved _ -> {
+        publications.markRemoved(task);
+        // The deletes below a directory rely on its mark, which a stale scan may have caused.
+        if (context.index().isLocalDirectory(task.path)) {
+          queueRead(task);
+        }
+      }
       case Step.Resolve _ -> publications.resolveForCopy(task);
       case Step.Spool(DiskState.Present content) -> publications.spoolSave(task, content);
       case Step.DiscardSpooled(SpooledFile file) -> {
@@ -278,8 +283,7 @@ final class StepRunner {
   /** A change of the ignore rules scans everything, and a sweep finds every missing install. */
   private boolean canPostpone(PathTask task) {
     return task.change != null
-        ? task.change.partner == null
-            && state.renameCandidates().listMoveSources(task).isEmpty()
+        ? task.change.partner == null && state.renameCandidates().listMoveSources(task).isEmpty()
         : !table.hasDependents(task.path)
             && !task.install.hasSkippedChildren
             && !task.install.hasLargeDownload;

@@ -95,7 +95,8 @@ final class RaceRunner {
     }
     int raceIndex = List.copyOf(racesByDirectory.keySet()).indexOf(directory);
     boolean isOverwritten =
-        text.equals("b") && Objects.requireNonNull(racesByDirectory.get(directory)).movesFileOverAnother();
+        text.equals("b")
+            && Objects.requireNonNull(racesByDirectory.get(directory)).movesFileOverAnother();
     return text + " ".repeat(2 * raceIndex + (isOverwritten ? 1 : 0));
   }
 

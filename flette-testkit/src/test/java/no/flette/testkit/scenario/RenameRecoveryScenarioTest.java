@@ -6,6 +6,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import no.flette.simulation.OperationHook;
+import no.flette.simulation.OperationHook.Operation;
+import no.flette.simulation.SimulatedDisk;
+import no.flette.simulation.WatcherFaults;
+import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 
 /** A rename that cannot be published as a move still reaches every device. */
@@ -65,5 +71,38 @@ class RenameRecoveryScenarioTest extends BaseScenarioTest {
     restartWithSelection(alpha, List.of(), List.of("new"));
     syncAfterDelay();
     assertThat(beta.readAllTexts()).containsOnlyKeys("new/kept");
+  }
+
+  @Test
+  void staleScanOfADirectoryDoesNotUndoTheDeleteOfItsChild() throws IOException {
+    writeFiles(alpha, Map.of("old/deleted", "deleted", "old/kept", "kept"));
+    runFor(5);
+    setPaused(beta, true);
+    alpha.getDisk().renamePath("old", "new");
+    runFor(5);
+    hideFromOneScan(beta, "old");
+    beta.getDisk().deleteFile("old/deleted");
+    setPaused(beta, false);
+    runFor(10);
+    assertEverywhere(Map.of("new/kept", "kept"));
+  }
+
+  /** Has the effect of a listing that was read before the installation of {@code directory}. */
+  private void hideFromOneScan(SimulatedDevice device, String directory) throws IOException {
+    SimulatedDisk disk = device.getDisk();
+    AtomicBoolean isScanned = new AtomicBoolean();
+    disk.renamePath(directory, ".flette/hidden");
+    device
+        .getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (isScanned.getAndSet(operation == Operation.STAT && path.equals(directory))) {
+            device.getNode().setOperationHook(OperationHook.NONE);
+            disk.setWatcherFaults(
+                new WatcherFaults(WatcherFaults.NONE.delay(), 0, 1, Integer.MAX_VALUE));
+            disk.renamePath(".flette/hidden", directory);
+          }
+        });
+    cluster.getWorld().runFor(Duration.ofMillis(100));
+    disk.setWatcherFaults(WatcherFaults.NONE);
   }
 }

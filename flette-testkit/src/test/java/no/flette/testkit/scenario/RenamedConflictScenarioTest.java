@@ -1,9 +1,13 @@
 package no.flette.testkit.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Renames and deletes of paths that have conflict copies. */
 class RenamedConflictScenarioTest extends BaseScenarioTest {
@@ -48,6 +52,22 @@ class RenamedConflictScenarioTest extends BaseScenarioTest {
     runFor(5);
     cluster.startAll();
     assertEverywhere(Map.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"D, F, F/plan", "D/plan, renamed, renamed"})
+  void readerShowsBothVersionsThroughoutARename(String source, String target, String conflictPath)
+      throws IOException {
+    createConflict("D/plan");
+    alpha.getDisk().renamePath(source, target);
+    boolean hasLackedAVersion =
+        cluster
+            .getWorld()
+            .runUntil(
+                () -> !containsText(gamma, "from alpha") || !containsText(gamma, "from beta"),
+                Duration.ofSeconds(5));
+    assertThat(hasLackedAVersion).isFalse();
+    assertConflictEverywhere(conflictPath, "from alpha", "from beta");
   }
 
   private void createDirectoryConflict() throws IOException {
