@@ -153,7 +153,7 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
     if (switch (item) {
       case Item.Location move -> move.shownDots().isEmpty();
       case Item.Directory _ -> record.lineage().writtenPath() != null;
-      case null, default -> oracle.mayBeRepublished(contentIds);
+      case null, default -> record.lineage().originalDot() != null;
     }) {
       recordReaction(author);
     }
@@ -166,7 +166,11 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
         && !directoryIds.contains(fileId)) {
       oracle.checkMove(path, !publishedMoves.add(new PublishedMove(author, fileId, path)));
     } else if (item instanceof Item.File || item instanceof Item.Symlink) {
-      oracle.checkEdit(path, contentIds);
+      if (record.lineage().originalDot() == null) {
+        oracle.checkEdit(path, contentIds);
+      } else {
+        oracle.checkRepublication(path, contentIds);
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package no.flette.testkit.simulator;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,14 +37,12 @@ record PublicationOracle(
     List<Write> saves = versions.stream().filter(this::isQueued).toList();
     saves.forEach(this::markPublished);
     if (versions.stream()
-        .anyMatch(write ->
-            write.isRepeatable
-                || isRenameAgainstDelete(write)
-                || followsForgottenRename(write, path))) {
+        .anyMatch(write -> write.isRepeatable || followsForgottenRename(write, path))) {
       return;
     }
     Write save = takeUnusedWrite(saves, "the content " + contentIds, path);
     if (RenameRules.requiresMove(history, save)
+        && !isRenameAgainstDelete(save)
         && history.renames.listConnectedPaths(path).stream().noneMatch(mayBeIgnored)) {
       throw new Violation(
           Invariant.RENAME, "%s publishes the renamed %s as a new file".formatted(machine, save));
@@ -55,8 +54,7 @@ record PublicationOracle(
     List<Write> targets =
         listWrites(write ->
             write.rename != null && isQueued(write) && history.renames.canAppearAt(write, path));
-    if (HAS_FAILING_CHECKS
-        && isRepeated
+    if (isRepeated
         && WorkingCopyReader.isRecorded(path)
         && targets.stream().noneMatch(write -> write.isRepeatable || !write.isPublished())) {
       throw createViolation("another move", path);
@@ -92,16 +90,20 @@ record PublicationOracle(
     }
   }
 
-  boolean mayBeRepublished(List<Integer> contentIds) {
-    return history.getWrites().stream()
-        .anyMatch(write -> contentIds.contains(write.contentId) && isRenameAgainstDelete(write));
+  /** Checks a record that publishes a deleted version again. */
+  void checkRepublication(String path, List<Integer> contentIds) {
+    if (WorkingCopyReader.isRecorded(path)
+        && listWrites(write -> contentIds.contains(write.contentId) && isRenameAgainstDelete(write))
+            .isEmpty()) {
+      throw createViolation("the deleted content " + contentIds, path);
+    }
   }
 
   private Write takeUnusedWrite(List<Write> writes, String change, String path) {
     Write unused =
         writes.stream()
             .filter(write -> !write.hasExplainedRecord)
-            .findFirst()
+            .min(Comparator.comparing(write -> !write.path.equals(path)))
             .orElseThrow(() -> createViolation(change, path));
     unused.hasExplainedRecord = true;
     return unused;
@@ -139,7 +141,7 @@ record PublicationOracle(
                 target.rename != null && target.isRepeatable && target.machine.equals(machine));
   }
 
-  /** A renamed file survives a concurrent delete, because its device publishes it again. */
+  /** A renamed file survives a concurrent delete, because a device publishes it again. */
   private boolean isRenameAgainstDelete(Write write) {
     return write.rename != null
         && RenameGraph.listAliases(write).stream()

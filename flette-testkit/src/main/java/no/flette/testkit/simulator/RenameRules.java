@@ -1,9 +1,13 @@
 package no.flette.testkit.simulator;
 
+import java.time.Duration;
 import java.util.function.Predicate;
 
 /** Decides, from a {@link History} alone, what a device must publish for a rename. */
 final class RenameRules {
+  /** A file that is renamed sooner after its save looks like a new save at the target. */
+  private static final Duration MIN_SOURCE_AGE = Duration.ofMillis(250);
+
   private RenameRules() {}
 
   /** Returns whether publishing {@code write} now would leave a renamed file under neither name. */
@@ -25,6 +29,7 @@ final class RenameRules {
         || rename.isAmbiguous
         || target.isOptional
         || target.renameSources.size() != 1
+        || target.timeNanos - target.renameSources.getFirst().timeNanos < MIN_SOURCE_AGE.toNanos()
         || !RenameGraph.hasSameExtension(rename.source, rename.target)
         || !WorkingCopyReader.removeCopyMarkers(rename.source).equals(rename.source)) {
       return false;

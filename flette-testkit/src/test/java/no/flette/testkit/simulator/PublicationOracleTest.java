@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import no.flette.testkit.simulator.Violation.Invariant;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class PublicationOracleTest {
   private static final VersionKey KEY = new VersionKey("a.dwg", 1);
 
-  private final History history = new History(() -> 0);
+  private final AtomicLong nanos = new AtomicLong();
+  private final History history = new History(() -> nanos.addAndGet(1_000_000_000));
 
   @Test
   void onlyItsAuthorPublishesASaveAndOnlyUntilItIsAcknowledged() {
@@ -70,6 +72,24 @@ class PublicationOracleTest {
     assertViolation(Invariant.RENAME, () -> createOracle("y").checkEdit("b.dwg", List.of(1)));
     history.addWrite("y", new VersionKey("a.dwg", 2), List.of());
     assertThat(RenameRules.requiresMove(history, target)).isFalse();
+  }
+
+  @Test
+  void renameExplainsOneMove() {
+    history.addWrite("x", KEY, List.of());
+    renameFile();
+    createOracle("y").checkMove("b.dwg", false);
+    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", true));
+  }
+
+  @Test
+  void onlyARenameAgainstADeleteIsRepublished() {
+    history.addWrite("x", KEY, List.of());
+    renameFile();
+    assertUnexplained(() -> createOracle("z").checkRepublication("b.dwg", List.of(1)));
+    history.addWrite("x", new VersionKey("a.dwg", Write.NO_CONTENT), List.of(KEY));
+    createOracle("z").checkRepublication("b.dwg", List.of(1));
+    assertUnexplained(() -> createOracle("z").checkEdit("b.dwg", List.of(1)));
   }
 
   @Test
