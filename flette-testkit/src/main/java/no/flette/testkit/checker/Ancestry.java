@@ -170,7 +170,7 @@ final class Ancestry {
             version.displacers.contains(displacer)
                 || (isOneVersion
                     && !displacer.getKind().isRename()
-                    && !isDeletedElsewhere(displacer, version.key.file())))
+                    && !isDeletedElsewhere(displacer, version)))
         .toList();
   }
 
@@ -247,20 +247,21 @@ final class Ancestry {
   }
 
   /**
-   * Returns whether what {@code edit} or a successor wrote was deleted at another path than {@code
-   * path}. The renamed version then survives that delete.
+   * Returns whether what {@code edit} or a successor wrote was deleted under another name, together
+   * with the entry whose rename led to {@code renamed}. That version then survives.
    */
-  private boolean isDeletedElsewhere(Operation edit, String path) {
-    for (Version alias : versionsByContentId.getOrDefault(edit.start().id(), List.of())) {
-      for (Operation displacer : alias.displacers) {
-        if (!alias.key.file().equals(path)
-            && !displacer.isMove()
-            && (!displacer.getKind().isSave() || isDeletedElsewhere(displacer, path))) {
-          return true;
-        }
-      }
-    }
-    return false;
+  private boolean isDeletedElsewhere(Operation edit, Version renamed) {
+    boolean isFileRenamed =
+        listAliases(renamed).stream()
+            .anyMatch(alias -> alias.writers.getFirst().getKind() == OperationKind.RENAME);
+    return versionsByContentId.getOrDefault(edit.start().id(), List.of()).stream()
+        .filter(alias -> !alias.key.file().equals(renamed.key.file()))
+        .flatMap(alias -> alias.displacers.stream())
+        .filter(displacer -> !displacer.isMove())
+        .anyMatch(displacer ->
+            displacer.getKind().isSave()
+                ? isDeletedElsewhere(displacer, renamed)
+                : isFileRenamed || displacer.getKind() == OperationKind.DELETE_DIRECTORY);
   }
 
   private Version addVersion(FileContent key, Operation writer) {

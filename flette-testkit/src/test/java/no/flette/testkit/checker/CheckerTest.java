@@ -440,6 +440,14 @@ class CheckerTest {
   }
 
   @Test
+  void rejectsAnEditedAndDeletedFileInARenamedDirectory() {
+    saveFile(SECOND, "v2", "v1");
+    runOperation(SECOND, OperationKind.DELETE, "delete", "v2");
+    renamePath(FIRST, OperationKind.RENAME_DIRECTORY, "shared", "final");
+    assertThat(finishWith(Map.of("final/plan.dwg", "v1"))).containsExactly(Promise.P2);
+  }
+
+  @Test
   void rejectsAnIgnoredFileOnAnotherDevice() {
     scanFiles(FIRST, Map.of(PATH, "v1", "secret-d000-0", ""));
     assertThat(finishWith(Map.of(PATH, "v1"))).isEmpty();
