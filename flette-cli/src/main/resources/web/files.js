@@ -121,33 +121,43 @@ export function createFilesView(folder, path, after, signal) {
 export function createSearchView(folder, path, query, signal) {
   const results = createElement("div");
 
-  /** @param {string} title @param {string} route @param {string} authorHeading @param {string[]} folders */
-  function createResultCard(title, route, authorHeading, folders) {
+  /** @param {string} route @param {string} name */
+  async function searchFolder(route, name) {
+    /** @type {{items: PathInfo[], has_more: boolean, problems: string[]}} */
+    const matches = await sendRequest("GET", route, { folder: name, path, query }, signal).catch(
+      (error) => ({ items: [], problems: [formatError(error)] }),
+    );
+    return {
+      ...matches,
+      rows: matches.items.map((item) => createNameCells(name, item, formatPath(name, item.path))),
+    };
+  }
+
+  /**
+   * The matches of each route replace those of the previous one.
+   * @param {string} title @param {string[]} routes @param {string} authorHeading @param {string[]} folders
+   */
+  function createResultCard(title, routes, authorHeading, folders) {
     const content = createElement("div", {}, createHint("Searching…"));
-    const searches = folders.map(async (name) => {
-      /** @type {{items: PathInfo[], has_more: boolean, problems: string[]}} */
-      const matches = await sendRequest("GET", route, { folder: name, path, query }, signal).catch(
-        (error) => ({ items: [], problems: [formatError(error)] }),
-      );
-      return {
-        ...matches,
-        rows: matches.items.map((item) => createNameCells(name, item, formatPath(name, item.path))),
-      };
-    });
-    void Promise.all(searches).then((matches) => {
-      const rows = matches.flatMap((match) => match.rows);
-      setChildren(
-        content,
-        ...matches
-          .flatMap(({ problems }) => problems)
-          .map((problem) => createNotice("warning", `The list may be incomplete: ${problem}`)),
-        rows.length === 0
-          ? createHint("No matches.")
-          : createTable(["Name", authorHeading, "When"], rows),
-        matches.some(({ has_more }) => has_more) &&
-          createHint("There are more matches. Add a word, or search in a directory."),
-      );
-    });
+    async function showMatches() {
+      for (const route of routes) {
+        const matches = await Promise.all(folders.map((name) => searchFolder(route, name)));
+        const rows = matches.flatMap((match) => match.rows);
+        setChildren(
+          content,
+          ...matches
+            .flatMap(({ problems }) => problems)
+            .map((problem) => createNotice("warning", `The list may be incomplete: ${problem}`)),
+          rows.length > 0 && createTable(["Name", authorHeading, "When"], rows),
+          route === routes.at(-1)
+            ? rows.length === 0 && createHint("No matches.")
+            : createHint("Searching the older history on the servers…"),
+          matches.some(({ has_more }) => has_more) &&
+            createHint("There are more matches. Add a word, or search in a directory."),
+        );
+      }
+    }
+    void showMatches();
     return createElement(
       "section",
       { className: "card matches", ariaLabel: title },
@@ -161,8 +171,13 @@ export function createSearchView(folder, path, query, signal) {
     async update(status) {
       const folders = folder === "" ? Object.keys(status.folders) : [folder];
       renderChanges(results, folders, () => [
-        createResultCard("Existing files", "folder/search", "Changed by", folders),
-        createResultCard("Deleted files", "folder/search-deleted", "Deleted by", folders),
+        createResultCard("Existing files", ["folder/search"], "Changed by", folders),
+        createResultCard(
+          "Deleted files",
+          ["folder/search-indexed-deletes", "folder/search-deleted"],
+          "Deleted by",
+          folders,
+        ),
       ]);
     },
   };

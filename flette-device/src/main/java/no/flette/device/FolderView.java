@@ -156,30 +156,35 @@ public final class FolderView {
 
   /** Like {@link #searchLivePaths}, for the deletes in the retention period, newest first. */
   public CompletableFuture<Matches<DeletedInfo>> searchDeletedPaths(String directory, String text) {
-    NameQuery query = NameQuery.parseQuery(text);
-    Map<String, DeletedInfo> matches = new LinkedHashMap<>();
     return deleteLog
         .readSkippedSegments()
         .thenCompose(problems ->
-            index
-                .getDeleteTable()
-                .visitDeletes(
-                    deleteLog.getOldestMillis(),
-                    delete -> {
-                      String path = delete.path();
-                      if (PathKeys.isWithin(path, directory)
-                          && query.matchesText(PathKeys.getName(path))
-                          && !index.getEntry(path).isLive()) {
-                        matches.putIfAbsent(
-                            path, new DeletedInfo(path, delete.device(), delete.timeMillis()));
-                      }
-                      return matches.size() <= PAGE_ROW_COUNT;
-                    })
-                .thenApply(_ ->
-                    new Matches<>(
-                        matches.values().stream().limit(PAGE_ROW_COUNT).toList(),
-                        matches.size() > PAGE_ROW_COUNT,
-                        problems)));
+            searchIndexedDeletes(directory, text)
+                .thenApply(matches -> new Matches<>(matches.items(), matches.hasMore(), problems)));
+  }
+
+  /** Like {@link #searchDeletedPaths}, without the deletes that only the servers have. */
+  public CompletableFuture<Matches<DeletedInfo>> searchIndexedDeletes(String directory, String text) {
+    NameQuery query = NameQuery.parseQuery(text);
+    Map<String, DeletedInfo> matches = new LinkedHashMap<>();
+    return index
+        .getDeleteTable()
+        .visitDeletes(
+            deleteLog.getOldestMillis(),
+            delete -> {
+              String path = delete.path();
+              if (PathKeys.isWithin(path, directory)
+                  && query.matchesText(PathKeys.getName(path))
+                  && !index.getEntry(path).isLive()) {
+                matches.putIfAbsent(path, new DeletedInfo(path, delete.device(), delete.timeMillis()));
+              }
+              return matches.size() <= PAGE_ROW_COUNT;
+            })
+        .thenApply(_ ->
+            new Matches<>(
+                matches.values().stream().limit(PAGE_ROW_COUNT).toList(),
+                matches.size() > PAGE_ROW_COUNT,
+                List.of()));
   }
 
   public FileVersions getVersions(String path) {

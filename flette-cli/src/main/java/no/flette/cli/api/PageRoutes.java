@@ -54,6 +54,8 @@ public final class PageRoutes {
             request -> routes.queryDirectory(request, "query", FolderView::searchLivePaths),
             "GET folder/search-deleted",
             request -> routes.queryDirectory(request, "query", FolderView::searchDeletedPaths),
+            "GET folder/search-indexed-deletes",
+            request -> routes.queryDirectory(request, "query", FolderView::searchIndexedDeletes),
             "GET folder/versions",
             request -> routes.queryPath(request, FolderView::getVersions),
             "GET folder/conflict",

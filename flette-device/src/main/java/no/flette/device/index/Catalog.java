@@ -1,5 +1,8 @@
 package no.flette.device.index;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.time.Duration;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,8 +19,8 @@ import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A persistent cache of each directory's live names and size. Queries fill it, and a change only
- * deletes rows, so a save reads nothing. See journal/web-page.md.
+ * A persistent cache of each directory's live names and size. A change only deletes rows, so a save
+ * reads nothing. Queries fill it, and in a large folder a timer does. See journal/web-page.md.
  *
  * <p>A directory's name rows are current if its summary row exists. Its total row exists only if
  * the summary rows of its whole subtree do.
@@ -29,7 +32,13 @@ public final class Catalog {
   private static final String SUMMARY = "s";
   private static final String TOTAL = "t";
   private static final int ROW_NAME_COUNT = 256;
-  private static final int SLICE_ROW_COUNT = 1024;
+  private static final int SLICE_ROW_COUNT = 256;
+
+  /** A query fills the catalog of a smaller folder in about 100 ms. */
+  private static final int MIN_REFRESHED_FILE_COUNT = 5_000;
+
+  /** Lets an import of ordinary size end first, and bounds the rereads of a busy directory. */
+  static final Duration REFRESH_DELAY = Duration.ofSeconds(30);
 
   /** The lookups of one step cost about as much as reading this many rows. */
   private static final int STEP_ROW_COUNT = 16;
@@ -41,21 +50,26 @@ public final class Catalog {
   private final KeyValueStore store;
   private final EntryTable entries;
   private final Transactions transactions;
+  private final IndexMetadata metadata;
   private final Map<String, SummaryBuilder> buildersByDirectory = new HashMap<>();
+  private final Set<Subtree> runningSubtrees = new HashSet<>();
   private boolean isUsed;
-  private long changeCount;
+  private boolean isRefreshScheduled;
+  private boolean hasUnrefreshedChange;
   private long readRowCount;
 
   /** The directory whose rows were deleted last, unless a row was written since. */
   private @Nullable String invalidDirectory;
 
-  Catalog(Scheduler scheduler, KeyValueStore store, EntryTable entries, Transactions transactions) {
+  Catalog(Scheduler scheduler, KeyValueStore store, EntryTable entries, Transactions transactions, IndexMetadata metadata) {
     this.scheduler = scheduler;
     this.store = store;
     this.entries = entries;
     this.transactions = transactions;
+    this.metadata = metadata;
     this.isUsed =
         !store.scanRows(Table.CATALOG.getStartKey(), Table.CATALOG.getEndKey(), 1).isEmpty();
+    requestRefresh();
   }
 
   /** Returns the total size of the live files below {@code directory}. */
@@ -110,6 +124,7 @@ public final class Catalog {
   }
 
   void invalidateEntry(Entry before, Entry after) {
+    requestRefresh();
     if (!isUsed
         || (before.isLive() == after.isLive()
             && before.hasLiveFile() == after.hasLiveFile()
@@ -117,11 +132,11 @@ public final class Catalog {
             && getFileBytes(before) == getFileBytes(after))) {
       return;
     }
-    changeCount++;
     if (before.childCount() > 0 && after.childCount() == 0) {
       deleteNameRows(after.path(), "", null);
     }
     String directory = PathKeys.getParent(after.path());
+    markSubtreesOutdated(directory);
     SummaryBuilder builder = buildersByDirectory.get(directory);
     if (builder != null) {
       builder.isOutdated = true;
@@ -137,8 +152,34 @@ public final class Catalog {
 
   /** Keeps running queries from storing what they read before a reset of the index. */
   void invalidateQueries() {
-    changeCount++;
+    runningSubtrees.forEach(subtree -> subtree.isOutdated = true);
     buildersByDirectory.clear();
+  }
+
+  private void markSubtreesOutdated(String changedDirectory) {
+    for (Subtree subtree : runningSubtrees) {
+      subtree.isOutdated |= PathKeys.isWithin(changedDirectory, subtree.directory);
+    }
+  }
+
+  private void requestRefresh() {
+    hasUnrefreshedChange = true;
+    if (!isRefreshScheduled && metadata.getCount(Counter.FILES) >= MIN_REFRESHED_FILE_COUNT) {
+      isRefreshScheduled = true;
+      scheduler.scheduleTask(REFRESH_DELAY, this::refreshRows);
+    }
+  }
+
+  private void refreshRows() {
+    hasUnrefreshedChange = false;
+    scheduler.observeFuture(
+        computeSize(""),
+        _ -> {
+          isRefreshScheduled = false;
+          if (hasUnrefreshedChange) {
+            requestRefresh();
+          }
+        });
   }
 
   /** Returns the stored summary, or does one step of building it. Null means more steps remain. */
@@ -244,7 +285,7 @@ public final class Catalog {
       buildersByDirectory.remove(directory);
       if (isOutdated) {
         // A query that began after the change must not store its total either.
-        changeCount++;
+        markSubtreesOutdated(directory);
       } else {
         RowWriter row = new RowWriter();
         row.writeNumber(fileBytes);
@@ -258,17 +299,18 @@ public final class Catalog {
   /** One directory in the depth-first computation of a total. */
   private final class Subtree {
     private final String directory;
-    private final long startChangeCount = changeCount;
     private final boolean isStored;
     private @Nullable Summary summary;
     private int nextIndex;
     private long totalBytes;
+    private boolean isOutdated;
 
     Subtree(String directory) {
       byte[] value = store.getValue(getKey(TOTAL, directory));
       this.directory = directory;
       this.isStored = value != null;
       this.totalBytes = value == null ? 0 : ByteBuffer.wrap(value).getLong();
+      runningSubtrees.add(this);
     }
 
     void runStep(Deque<Subtree> stack) {
@@ -283,14 +325,14 @@ public final class Catalog {
           return;
         }
         totalBytes += summary.fileBytes();
-        if (changeCount == startChangeCount && !summary.subdirectories().isEmpty()) {
+        if (!isOutdated && !summary.subdirectories().isEmpty()) {
           putRow(
               directory,
               getKey(TOTAL, directory),
               ByteBuffer.allocate(Long.BYTES).putLong(totalBytes).array());
         }
       }
-      stack.pop();
+      runningSubtrees.remove(stack.pop());
       if (!stack.isEmpty()) {
         stack.element().totalBytes += totalBytes;
       }

@@ -72,7 +72,7 @@ public final class FolderIndex implements FolderState, Closeable {
     this.knowledgeTable = new KnowledgeTable(store, transactions);
     this.stagedCheckpoint = new StagedCheckpoint(store, transactions);
     this.digests = new DirectoryDigests(store);
-    this.catalog = new Catalog(scheduler, store, entries, transactions);
+    this.catalog = new Catalog(scheduler, store, entries, transactions, metadata);
     this.deleteTable = new DeleteTable(scheduler, store, transactions);
   }
 

@@ -1,5 +1,7 @@
 package no.flette.device.index;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static no.flette.grid.format.FormatException.checkRange;
 
@@ -11,6 +13,7 @@ import no.flette.grid.format.FormatException;
 final class RowReader {
   private final ByteBuffer buffer;
   private final String rowPath;
+  private byte @Nullable [] rowPathBytes;
 
   RowReader(byte[] bytes) {
     this(bytes, "");
@@ -69,17 +72,18 @@ final class RowReader {
   }
 
   String readPath() throws FormatException {
-    byte[] reference = rowPath.getBytes(UTF_8);
+    if (rowPathBytes == null) {
+      rowPathBytes = rowPath.getBytes(UTF_8);
+    }
+    byte[] reference = rowPathBytes;
     int prefixLength = (int) checkRange("path prefix length", readNumber(), 0, reference.length);
     int suffixLength =
         (int) checkRange("path suffix length", readNumber(), 0, reference.length - prefixLength);
-    byte[] middle = readBytes();
-    return new String(
-        ByteBuffer.allocate(prefixLength + middle.length + suffixLength)
-            .put(reference, 0, prefixLength)
-            .put(middle)
-            .put(reference, reference.length - suffixLength, suffixLength)
-            .array(),
-        UTF_8);
+    int middleLength = readCount();
+    byte[] path = Arrays.copyOf(reference, prefixLength + middleLength + suffixLength);
+    buffer.get(path, prefixLength, middleLength);
+    System.arraycopy(
+        reference, reference.length - suffixLength, path, path.length - suffixLength, suffixLength);
+    return new String(path, UTF_8);
   }
 }

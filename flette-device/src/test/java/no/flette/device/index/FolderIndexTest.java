@@ -1,5 +1,6 @@
 package no.flette.device.index;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -34,7 +35,8 @@ import org.junit.jupiter.api.Test;
 class FolderIndexTest {
   private static final int PATH_COUNT = 1500;
 
-  private final SimulatedNode node = new SimulatedWorld(1).addNode("device");
+  private final SimulatedWorld world = new SimulatedWorld(1);
+  private final SimulatedNode node = world.addNode("device");
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<String, PathState> model = new TreeMap<>(PathKeys::compareInIndexOrder);
   private DotSet modelKnowledge = DotSet.EMPTY;
@@ -116,6 +118,32 @@ class FolderIndexTest {
     }
 
     assertThatIOException().isThrownBy(view::readSlice).withMessageContaining("paths changed");
+  }
+
+  @Test
+  void catalogOfALargeFolderIsFilledWithoutAQuery() throws IOException {
+    Duration timeout = Catalog.REFRESH_DELAY.plusSeconds(1);
+    byte[] rootTotalKey = Table.CATALOG.getKey("t");
+    mergeSegment(createSegment(new Dot(0, 1), DotSet.EMPTY, IntStream.range(0, 4096)));
+    world.runFor(timeout);
+    assertThat(Table.CATALOG.scanAll(store)).isEmpty();
+
+    mergeSegment(createSegment(new Dot(1, 1), DotSet.EMPTY, IntStream.range(4096, 8192)));
+    world.runFor(timeout);
+    assertThat(store.getValue(rootTotalKey)).isNotNull();
+
+    mergeSegment(createSegment(new Dot(2, 1), DotSet.EMPTY, IntStream.range(8192, 8200)));
+    assertThat(store.getValue(rootTotalKey)).isNull();
+    world.runFor(timeout);
+    assertThat(store.getValue(rootTotalKey)).isNotNull();
+
+    mergeSegment(createSegment(new Dot(3, 1), DotSet.EMPTY, IntStream.range(8200, 8208)));
+    index.close();
+    node.crashNode();
+    openIndex();
+    assertThat(store.getValue(rootTotalKey)).isNull();
+    world.runFor(timeout);
+    assertThat(store.getValue(rootTotalKey)).isNotNull();
   }
 
   /** Each segment has seen all but possibly the last of the earlier ones. */

@@ -52,7 +52,7 @@ public final class SearchBenchmark {
       printFootprint(device, fileCount);
       Thread.sleep(Duration.ofSeconds(Long.parseLong(arguments[3])));
       PageBenchmark.timeRequest(device, "folder/search", ROOT_QUERY);
-      PageBenchmark.timeRequest(device, "folder/search-deleted", ROOT_QUERY);
+      PageBenchmark.timeRequest(device, "folder/search-indexed-deletes", ROOT_QUERY);
       printFootprint(device, fileCount);
 
       device.stopDaemon();

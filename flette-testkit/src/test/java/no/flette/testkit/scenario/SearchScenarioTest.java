@@ -83,6 +83,8 @@ class SearchScenarioTest extends BaseScenarioTest {
     assertThat(searchDeletedPlans(gamma).problems()).isNotEmpty();
     setPaused(gamma, false);
     cluster.awaitSynced();
+    assertThat(gamma.awaitResult(() -> getView(gamma).searchIndexedDeletes("", "plan")).items())
+        .isEmpty();
     for (SimulatedDevice device : List.of(beta, gamma)) {
       assertThat(searchDeletedPlans(device).items())
           .extracting(DeletedInfo::path)
