@@ -104,6 +104,12 @@ public final class SharedFileSystem implements FileSystem {
   }
 
   @Override
+  public void stageSymlink(String path, String target, String finalPath, boolean isKnownDirectory)
+      throws IOException {
+    delegate.stageSymlink(path, target, finalPath, isKnownDirectory);
+  }
+
+  @Override
   public void createDirectory(String path) throws IOException {
     delegate.createDirectory(path);
   }

@@ -19,7 +19,6 @@ public record WarningFinder(FileSystem fileSystem, PathFilter filter) {
   /** macOS pads an AppleDouble file to this size. A folder can have one for every document. */
   private static final int USUAL_APPLE_DOUBLE_BYTES = 4096;
 
-  private static final Pattern ABSOLUTE_PATH = Pattern.compile("[/\\\\]|[A-Za-z]:");
 
   /**
    * Returns true only for a file that no default rule and no warning concerns in any directory. A
@@ -86,25 +85,9 @@ public record WarningFinder(FileSystem fileSystem, PathFilter filter) {
 
   private @Nullable String describeLink(String path) throws IOException {
     String target = fileSystem.readSymlink(path);
-    return isExternalTarget(path, target)
+    return LinkTargets.resolveTarget(path, target).isEmpty()
         ? "only the symbolic link is synced, not the files at its target '" + target + "'"
         : null;
-  }
-
-  private static boolean isExternalTarget(String linkPath, String target) {
-    long depth = linkPath.chars().filter(character -> character == '/').count();
-    for (String name : target.split("[/\\\\]", -1)) {
-      depth +=
-          switch (name) {
-            case ".." -> -1;
-            case ".", "" -> 0;
-            default -> 1;
-          };
-      if (depth < 0) {
-        return true;
-      }
-    }
-    return ABSOLUTE_PATH.matcher(target).lookingAt();
   }
 
   /**

@@ -1,5 +1,8 @@
 package no.flette.device.transfer;
 
+import no.flette.core.PathKeys;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.filter.LinkTargets;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
@@ -37,7 +40,19 @@ public final class FileStager {
   public record LocalSource(String diskPath, Version version) {}
 
   /** A file, directory or symbolic link to build for the index path {@code path}. */
-  public record Request(String path, Version version, @Nullable LocalSource source) {
+  public record Request(String path, Version version, @Nullable LocalSource source, boolean isDirectoryLink) {
+    /** Looks up a link's target in {@code index}, because it may not be installed yet. */
+    public static Request ofVersion(FolderIndex index, String path, Version version, @Nullable LocalSource source) {
+      boolean isDirectoryLink =
+          version.item() instanceof Item.Symlink link
+              && LinkTargets.resolveTarget(path, link.target())
+                  .filter(target -> PathKeys.findProblem(target).isEmpty())
+                  .map(index::getEntry)
+                  .filter(entry -> entry.childCount() > 0 || entry.hasLiveDirectory())
+                  .isPresent();
+      return new Request(path, version, source, isDirectoryLink);
+    }
+
     long getSize() {
       return version.item().getFileSize();
     }
@@ -229,7 +244,7 @@ public final class FileStager {
 
   private void stageLocally(Slot slot) throws IOException {
     if (slot.getItem() instanceof Item.Symlink symlink) {
-      fileSystem.createSymlink(slot.path, symlink.target());
+      fileSystem.stageSymlink(slot.path, symlink.target(), slot.request.path(), slot.request.isDirectoryLink());
       FileStat stat = fileSystem.statPath(slot.path);
       if (stat == null) {
         throw new NoSuchFileException(slot.path);

@@ -63,6 +63,15 @@ public interface FileSystem {
 
   void createSymlink(String path, String target) throws IOException;
 
+  /**
+   * Creates a link that will be moved to {@code finalPath}. On Windows it is a directory link if
+   * {@code isKnownDirectory}, or if {@code target} names a directory from {@code finalPath}.
+   */
+  default void stageSymlink(String path, String target, String finalPath, boolean isKnownDirectory)
+      throws IOException {
+    createSymlink(path, target);
+  }
+
   void createDirectory(String path) throws IOException;
 
   /** Moves an entry. Never replaces {@code target}. */

@@ -84,9 +84,19 @@ final class NioFileSystem implements FileSystem {
 
   @Override
   public void createSymlink(String path, String target) throws IOException {
+    stageSymlink(path, target, path, false);
+  }
+
+  @Override
+  public void stageSymlink(String path, String target, String finalPath, boolean isKnownDirectory)
+      throws IOException {
     PathRules.checkSymlinkTarget(path, target);
     try {
-      Files.createSymbolicLink(resolveEntry(path), root.getFileSystem().getPath(target));
+      Path targetPath = root.getFileSystem().getPath(target);
+      host.createSymlink(
+          resolveEntry(path),
+          targetPath,
+          () -> isKnownDirectory || Files.isDirectory(root.resolve(finalPath).resolveSibling(targetPath).normalize()));
     } catch (InvalidPathException e) {
       throw new FileSystemException(path, target, "invalid link target: " + e.getReason());
     }

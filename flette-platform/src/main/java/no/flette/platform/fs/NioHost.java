@@ -1,5 +1,6 @@
 package no.flette.platform.fs;
 
+import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,11 @@ interface NioHost {
    * Implements {@link FileSystem#replaceFile} for existing entries and a vacant {@code displaced}.
    */
   void replaceEntry(Path source, Path target, Path displaced) throws IOException;
+
+  /** Only Windows distinguishes a link to a directory from one to a file. */
+  default void createSymlink(Path link, Path target, BooleanSupplier isDirectory) throws IOException {
+    Files.createSymbolicLink(link, target);
+  }
 
   /** Deletes a file, a link or an empty directory, even a read-only one. */
   default void deleteEntry(Path entry) throws IOException {

@@ -25,6 +25,7 @@ final class Win32 {
   private static final int ERROR_FILE_EXISTS = 80;
   private static final int ERROR_DISK_FULL = 112;
   private static final int ERROR_ALREADY_EXISTS = 183;
+  private static final int ERROR_PRIVILEGE_NOT_HELD = 1314;
   private static final int DRIVE_REMOTE = 4;
   private static final NativeLibrary KERNEL32 = NativeLibrary.loadLibrary("kernel32");
 
@@ -82,6 +83,7 @@ final class Win32 {
       case ERROR_SHARING_VIOLATION, ERROR_LOCK_VIOLATION ->
           new SharingViolationException(file, other);
       case ERROR_DISK_FULL, ERROR_HANDLE_DISK_FULL -> new NoSpaceException(file);
+      case ERROR_PRIVILEGE_NOT_HELD -> new AccessDeniedException(file, other, "A privilege is missing; links need Developer Mode");
       default -> new FileSystemException(file, other, "Windows error " + errorCode);
     };
   }

@@ -1,5 +1,6 @@
 package no.flette.platform.fs;
 
+import java.util.function.BooleanSupplier;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
@@ -24,6 +25,9 @@ final class WindowsHost implements NioHost {
 
   /** Exceeds the number of files that are staged at one time. */
   private static final int MAX_FLUSHED_FILE_COUNT = 1 << 16;
+
+  private static final int SYMBOLIC_LINK_FLAG_DIRECTORY = 0x1;
+  private static final int SYMBOLIC_LINK_FLAG_ALLOW_UNPRIVILEGED_CREATE = 0x2;
 
   /** The metadata that a rename preserves. */
   private record FileState(long inode, long size, long modifiedNanos) {
@@ -91,6 +95,17 @@ final class WindowsHost implements NioHost {
     } else {
       renameEntry(target, displaced);
       renameEntry(source, target);
+    }
+  }
+
+  /** The JDK would choose the type by resolving {@code target} beside {@code link}. */
+  @Override
+  public void createSymlink(Path link, Path target, BooleanSupplier isDirectory) throws IOException {
+    int flags = SYMBOLIC_LINK_FLAG_ALLOW_UNPRIVILEGED_CREATE | (isDirectory.getAsBoolean() ? SYMBOLIC_LINK_FLAG_DIRECTORY : 0);
+    Result result = Win32.callFunction("CreateSymbolicLinkW", Win32.toLongPath(link), target, flags);
+    // The result is a BOOLEAN, which has one byte.
+    if ((byte) result.value() == 0) {
+      throw Win32.createException(result.errorCode(), link, target);
     }
   }
 
