@@ -218,6 +218,12 @@ public final class SimulatedNode {
     wallOffsetMillis += offset.toMillis();
   }
 
+  /** Advances the uptime and the wall clock but no timer, as a suspension of the machine does. */
+  public void addSuspendedTime(Duration duration) {
+    shiftWallClock(duration);
+    bootNanos -= duration.toNanos();
+  }
+
   /** Copies the disks as they are and the stores as of their last commits. */
   public Snapshot takeSnapshot() {
     Snapshot snapshot = new Snapshot();

@@ -52,6 +52,7 @@ public final class ChangeMonitor implements Closeable {
   private final Map<String, CompletableFuture<Void>> cookies = new HashMap<>();
   private final boolean hasChangeTime;
   private boolean isWriteTimerRunning;
+  private long fullScanUptimeMillis;
   private @Nullable Long overflowLogNanos;
 
   /** Starts watching. The first scan is up to the caller. */
@@ -71,8 +72,8 @@ public final class ChangeMonitor implements Closeable {
     this.mappings = new MappingPoller(context, scans);
     this.scanner = new Scanner(context, engine, scans, watcher, hardLinks);
     context.getScheduler().observeFuture(scanner.awaitFirstScan(), _ -> hardLinks.markSearched());
+    this.fullScanUptimeMillis = context.environment().clock().getUptimeMillis();
     schedulePoll();
-    scheduleFullScan();
   }
 
   public Scanner getScanner() {
@@ -205,17 +206,18 @@ public final class ChangeMonitor implements Closeable {
     Scheduler scheduler = context.getScheduler();
     scheduler.scheduleTask(
         POLL_INTERVAL,
-        () -> scheduler.observeFuture(pollFiles(POLL_INTERVAL.dividedBy(2)), _ -> schedulePoll()));
+        () -> {
+          startFullScanIfDue();
+          scheduler.observeFuture(pollFiles(POLL_INTERVAL.dividedBy(2)), _ -> schedulePoll());
+        });
   }
 
-  private void scheduleFullScan() {
-    context
-        .getScheduler()
-        .scheduleTask(
-            FULL_SCAN_INTERVAL,
-            () -> {
-              scans.scanAll();
-              scheduleFullScan();
-            });
+  /** Uses the uptime, because a timer does not count the time that the machine is suspended. */
+  private void startFullScanIfDue() {
+    long uptimeMillis = context.environment().clock().getUptimeMillis();
+    if (uptimeMillis - fullScanUptimeMillis >= FULL_SCAN_INTERVAL.toMillis()) {
+      fullScanUptimeMillis = uptimeMillis;
+      scans.scanAll();
+    }
   }
 }

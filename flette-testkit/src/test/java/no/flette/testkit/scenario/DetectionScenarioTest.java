@@ -63,6 +63,17 @@ class DetectionScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
+  void suspendedTimeCountsTowardsTheFullScan() throws IOException {
+    alpha.getDisk().setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 1, Integer.MAX_VALUE));
+    alpha.writeText("f", "no event");
+    runFor(60);
+    assertThat(containsText(beta, "no event")).isFalse();
+    alpha.getNode().addSuspendedTime(Duration.ofHours(4));
+    runFor(20);
+    assertThat(containsText(beta, "no event")).isTrue();
+  }
+
+  @Test
   void secondWriteWithinOneTimestampTickIsPublished() throws IOException {
     alpha.getDisk().setTimestampTick(Duration.ofSeconds(2));
     runFor(2);
