@@ -1,5 +1,7 @@
 package no.flette.cli.setup;
 
+import no.flette.device.recovery.ShownVersionTable;
+import no.flette.device.recovery.ShownVersionFile;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -53,12 +55,16 @@ public final class JoinComparison {
   }
 
   private final FileSystem directory;
+  private final boolean wasWorkingCopy;
+  private final ShownVersionTable shownVersions;
   private final Map<String, Candidate> candidatesByPath = new TreeMap<>();
   private final Set<String> directoryPaths = new HashSet<>();
   private final Map<String, Verdict> decidedPaths = new TreeMap<>();
 
-  JoinComparison(FileSystem directory) {
+  JoinComparison(FileSystem directory, boolean wasWorkingCopy) throws IOException {
     this.directory = directory;
+    this.wasWorkingCopy = wasWorkingCopy;
+    this.shownVersions = ShownVersionFile.readTable(directory);
   }
 
   /** Lists the tree at {@code parentDiskPath}. Blocks. */
@@ -103,11 +109,11 @@ public final class JoinComparison {
     addVersion(path, version, Verdict.OUTDATED);
   }
 
-  /** Reports every path. Blocks, but reads only the files that have the size of some version. */
+  /** Reports every path. Blocks, but reads only the files that can match some version. */
   void reportVerdicts(long historyStartMillis, BiConsumer<String, Verdict> consumer) {
     decidedPaths.forEach(consumer);
     candidatesByPath.forEach(
-        (path, candidate) -> consumer.accept(path, decideVerdict(candidate, historyStartMillis)));
+        (path, candidate) -> consumer.accept(path, decideVerdict(path, candidate, historyStartMillis)));
   }
 
   private void addVersion(String path, Version version, Verdict verdict) {
@@ -128,19 +134,22 @@ public final class JoinComparison {
     }
   }
 
-  private Verdict decideVerdict(Candidate candidate, long historyStartMillis) {
+  private Verdict decideVerdict(String path, Candidate candidate, long historyStartMillis) {
     try {
-      Verdict match =
-          candidate.verdictsByHash.isEmpty()
-              ? null
-              : candidate.verdictsByHash.get(hashContent(candidate));
-      if (match != null) {
-        return match;
+      if (!candidate.verdictsByHash.isEmpty() || wasWorkingCopy) {
+        Hash hash = hashContent(candidate);
+        Verdict match = candidate.verdictsByHash.get(hash);
+        if (match != null) {
+          return match;
+        }
+        if (shownVersions.findDot(path, new Snapshot(candidate.stat, hash, false)) != null) {
+          return Verdict.OUTDATED;
+        }
       }
     } catch (IOException _) {
       return Verdict.SKIPPED;
     }
-    if (TimeUnit.NANOSECONDS.toMillis(candidate.stat.modifiedNanos()) < historyStartMillis) {
+    if (!wasWorkingCopy && TimeUnit.NANOSECONDS.toMillis(candidate.stat.modifiedNanos()) < historyStartMillis) {
       return Verdict.WITHHELD;
     }
     return candidate.isPathLive ? Verdict.CONFLICT : Verdict.UPLOAD;

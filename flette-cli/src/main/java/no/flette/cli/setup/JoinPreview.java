@@ -1,5 +1,7 @@
 package no.flette.cli.setup;
 
+import no.flette.device.disk.RootMarker;
+import no.flette.device.disk.RootEvidence;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,12 +33,14 @@ final class JoinPreview {
   private static final int PAGE_PATH_COUNT = 150_000;
 
   private final GridConnection connection;
+  private final FolderId folderId;
   private final LogSearch search;
   private final FolderContent content;
 
   JoinPreview(GridConnection connection, FolderId folderId) throws IOException {
     GridClient client = connection.openClient();
     this.connection = connection;
+    this.folderId = folderId;
     this.search =
         connection.runOperation(
             () -> CompletableFuture.completedFuture(client.openSearch(folderId)));
@@ -47,7 +51,8 @@ final class JoinPreview {
 
   void compareDirectory(FileSystem directory, BiConsumer<String, JoinComparison.Verdict> consumer)
       throws IOException {
-    JoinComparison comparison = new JoinComparison(directory);
+    RootEvidence evidence = RootMarker.readEvidence(directory, folderId);
+    JoinComparison comparison = new JoinComparison(directory, !evidence.markerNames().isEmpty());
     comparison.addTree("", readFilter(directory));
     readLiveVersions("", comparison::addLiveVersion);
     readLog(comparison);

@@ -13,7 +13,7 @@ import no.flette.platform.fs.FileSystem;
 import no.flette.platform.fs.FileSystem.OpenMode;
 
 /** The blocking operations of a {@link ShownVersionLog}, on its file and on the replacement. */
-record ShownVersionFile(WorkingCopy workingCopy) {
+public record ShownVersionFile(WorkingCopy workingCopy) {
   private static final String PATH = PathKeys.METADATA_DIRECTORY + "/shown-v1";
   private static final String REPLACEMENT_PATH = PATH + ".new";
 
@@ -25,18 +25,26 @@ record ShownVersionFile(WorkingCopy workingCopy) {
     return stat == null ? 0 : stat.size();
   }
 
-  /** Also removes a torn append, and syncs the records that a crashed process left unsynced. */
-  ShownVersionTable recoverTable() throws IOException {
-    FileStat stat = getFileSystem().statPath(PATH);
+  /** Reads the log of the working copy at {@code root}, and changes nothing. */
+  public static ShownVersionTable readTable(FileSystem root) throws IOException {
+    FileStat stat = root.statPath(PATH);
     if (stat == null || stat.size() == 0) {
       return ShownVersionTable.EMPTY;
     }
     FormatException.checkRange("size of " + PATH, stat.size(), 1, MAX_READ_BYTES);
-    ShownVersionTable table =
-        ShownVersionTable.parseLog(
-            FileOperations.readAll(getFileSystem(), PATH),
+    return ShownVersionTable.parseLog(
+            FileOperations.readAll(root, PATH),
             TimeUnit.NANOSECONDS.toMillis(stat.modifiedNanos()));
-    if (table.getByteCount() < stat.size()) {
+  }
+
+  /** Also removes a torn append, and syncs the records that a crashed process left unsynced. */
+  ShownVersionTable recoverTable() throws IOException {
+    long size = getSize();
+    if (size == 0) {
+      return ShownVersionTable.EMPTY;
+    }
+    ShownVersionTable table = readTable(getFileSystem());
+    if (table.getByteCount() < size) {
       workingCopy.verifyRoot();
       try (FileHandle file = getFileSystem().openFile(PATH, OpenMode.READ_WRITE)) {
         file.truncateFile(table.getByteCount());
