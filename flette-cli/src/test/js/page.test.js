@@ -72,6 +72,15 @@ function syncDevices() {
   }
 }
 
+/** @param {() => boolean} condition */
+async function waitUntil(condition) {
+  const deadlineMillis = Date.now() + TIMEOUT_SECONDS * 1000;
+  while (!condition()) {
+    assert.ok(Date.now() < deadlineMillis, `timeout waiting until ${condition}`);
+    await setTimeout(200);
+  }
+}
+
 /** Each device writes its own name to each file. @param {string[]} names */
 function createConflicts(...names) {
   DEVICES.forEach((device) => runOnDevice(device, "pause"));
@@ -310,6 +319,19 @@ test("a choice among outdated versions is refused", async () => {
   assert.equal(readFile("d000", "fasade.dwg"), "edited after the page was shown");
 });
 
+test("Keep after saving a merged file shows the updated card, and keeps the merge", async () => {
+  createConflicts("snitt.dwg");
+  await page.getByRole("link", { name: "snitt.dwg" }).waitFor();
+  writeFile("d000", "snitt.dwg", "d000 and d001");
+  runOnDevice("d000", "wait", "--until", "acknowledged");
+  await page.getByRole("button", { name: "from d000" }).click();
+  await page.getByText("13 bytes").waitFor();
+  await page.getByRole("button", { name: "from d000" }).click();
+  await page.getByText("Kept", { exact: true }).waitFor();
+  syncDevices();
+  assert.equal(readFile("d001", "snitt.dwg"), "d000 and d001");
+});
+
 test("an earlier version is restored from a file's history", async () => {
   for (const content of ["first", "second version"]) {
     writeFile("d001", "Skole/Romprogram.xlsx", content);
@@ -319,6 +341,9 @@ test("an earlier version is restored from a file's history", async () => {
   await clickLink(FOLDER);
   await page.getByRole("link", { name: "Skole" }).waitFor();
   await saveScreenshot("files");
+  await clickLink("Skole");
+  await clickLink("Plan 1. etasje.dwg");
+  await page.getByRole("row", { name: /d001 kept or restored by d000 .* Current/ }).waitFor();
   await clickLink("Skole");
   await clickLink("Romprogram.xlsx");
   await page.getByRole("row", { name: "5 bytes" }).getByRole("button").click();
@@ -397,6 +422,7 @@ test("a mass delete is undone, and a large directory is listed in pages", async 
   await undoButton.waitFor({ state: "detached" });
   syncDevices();
   names.forEach((name) => assert.equal(readFile("d001", name), name));
+  await waitUntil(() => !runOnDevice("d001", "status").includes("deleted"));
 
   await clickLink(FOLDER);
   await clickLink("Foto");
@@ -444,9 +470,12 @@ test("a search finds existing and deleted files, and leads to a restore", async 
 test("a directory shows its size, and its syncing is turned off and on", async () => {
   writeFile("d001", "Arkiv/2019/plan.dwg", "x".repeat(3000));
   writeFile("d001", "Arkiv/liste.txt", "x".repeat(500));
+  ["Bygg 10", "bygg 9", "Bygg 11/plan.dwg"].forEach((name) => writeFile("d001", name, name));
   syncDevices();
   await clickLink(FOLDER);
   await page.getByRole("row", { name: "Arkiv 3.5 kB" }).waitFor();
+  const names = await page.getByRole("link", { name: "Bygg" }).allTextContents();
+  assert.deepEqual(names, ["Bygg 11", "bygg 9", "Bygg 10"]);
   await page.getByLabel("Sync Arkiv").uncheck();
   await page.getByRole("row", { name: "Arkiv Not on this computer" }).waitFor();
   await saveScreenshot("selection");
@@ -458,7 +487,7 @@ test("a directory shows its size, and its syncing is turned off and on", async (
 });
 
 test("a conflict in an excluded directory is resolved by the page and by a command", async () => {
-  await page.getByLabel("Sync Arkiv").uncheck();
+  runOnDevice("d000", "folder", "selection", "add", FOLDER, "--exclude", "Arkiv");
   await page.getByRole("row", { name: "Arkiv Not on this computer" }).waitFor();
   createConflicts("Arkiv/a.dwg", "Arkiv/b.dwg");
   await page.getByRole("row", { name: "Arkiv Not on this computer" }).waitFor();

@@ -137,6 +137,7 @@ public final class PageBenchmark {
         }
       }
       loop.runOperation(() -> {
+        eventLoop.close();
         index.close();
         return index;
       });

@@ -49,8 +49,8 @@ public final class SearchBenchmark {
           .requireSuccess();
       device.startDaemon();
       waitForSweep(cluster, directoryFileCount);
-      printFootprint(device, fileCount);
       Thread.sleep(Duration.ofSeconds(Long.parseLong(arguments[3])));
+      printFootprint(device, fileCount);
       PageBenchmark.timeRequest(device, "folder/search", ROOT_QUERY);
       PageBenchmark.timeRequest(device, "folder/search-indexed-deletes", ROOT_QUERY);
       printFootprint(device, fileCount);
