@@ -1,5 +1,8 @@
 package no.flette.device;
 
+import no.flette.platform.os.OperatingSystem;
+import no.flette.platform.os.MacPrivacy;
+import no.flette.device.disk.DiscardedFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -171,7 +174,7 @@ final class Folder implements Closeable {
   }
 
   private void retryLater(IOException error, Runnable step) {
-    problem = Errors.describeError(error);
+    problem = Errors.describeError(error) + MacPrivacy.formatHint(OperatingSystem.CURRENT, error);
     shared.environment().scheduler().scheduleTask(OPEN_RETRY_DELAY, step);
   }
 
@@ -222,6 +225,7 @@ final class Folder implements Closeable {
       context.transfers().getStager().forgetIdleDownloads();
     }
     sync.startSync();
+    DiscardedFiles.startExpiry(environment, workingCopy.fileSystem());
     started.complete(sync.getWaits());
   }
 }

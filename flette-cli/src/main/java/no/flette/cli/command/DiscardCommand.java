@@ -1,5 +1,6 @@
 package no.flette.cli.command;
 
+import no.flette.device.disk.DiscardedFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -39,8 +40,8 @@ final class DiscardCommand extends HomeCommand {
     printLine(
         result.discardedPaths().isEmpty()
             ? "nothing was discarded at " + target
-            : "the discarded files are in %s/%s until you delete them"
-                .formatted(target.folder(), result.backupDirectory()));
+            : "the discarded files are in %s/%s for %d days"
+                .formatted(target.folder(), result.backupDirectory(), DiscardedFiles.RETENTION.toDays()));
     if (!result.failuresByPath().isEmpty()) {
       throw new IOException(result.failuresByPath().size() + " change(s) were not discarded");
     }

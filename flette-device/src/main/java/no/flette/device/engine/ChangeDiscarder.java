@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import no.flette.device.disk.DiscardedFiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -48,9 +49,7 @@ public final class ChangeDiscarder {
         new Result(
             new ArrayList<>(),
             new TreeMap<>(),
-            PathKeys.METADATA_DIRECTORY
-                + "/discarded/"
-                + context.environment().clock().getWallMillis());
+            DiscardedFiles.formatDirectory(context.environment().clock().getWallMillis()));
   }
 
   /** Discards the queued changes at and below {@code root}, children first. */

@@ -1,5 +1,7 @@
 package no.flette.grid.pool;
 
+import no.flette.platform.os.OperatingSystem;
+import no.flette.platform.os.MacPrivacy;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Optional;
@@ -74,6 +76,11 @@ public final class GridServer implements TransferScheduler.Destination {
     return !isReachable() && RemoteException.hasCode(failure, Failure.Code.FORBIDDEN)
         ? Optional.of(this + " refuses this device: " + failure.getMessage())
         : Optional.empty();
+  }
+
+  /** See {@link MacPrivacy#formatHint}. */
+  String formatPrivacyHint() {
+    return isReachable() ? "" : MacPrivacy.formatHint(OperatingSystem.CURRENT, interactiveLink.getLastFailure());
   }
 
   /** Returns the server's refusal of this device's protocol version, if there is one. */

@@ -1,5 +1,6 @@
 package no.flette.grid.pool;
 
+import java.util.stream.Collectors;
 import static no.flette.grid.placement.Placement.HOLDER_COUNT;
 
 import java.io.IOException;
@@ -196,9 +197,10 @@ public final class ServerPool {
         reachableCount > writableCount
             ? ", " + (reachableCount - writableCount) + " of them draining"
             : "";
+    String hint = servers.values().stream().map(GridServer::formatPrivacyHint).distinct().collect(Collectors.joining());
     return Optional.of(
-        "%d of %d servers are reachable%s; writing requires %d"
-            .formatted(reachableCount, servers.size(), draining, HOLDER_COUNT));
+        "%d of %d servers are reachable%s; writing requires %d%s"
+            .formatted(reachableCount, servers.size(), draining, HOLDER_COUNT, hint));
   }
 
   /** Returns the reachable servers by health, then by load on {@code lane}, then randomly. */

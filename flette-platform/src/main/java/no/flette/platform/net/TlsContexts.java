@@ -28,12 +28,9 @@ final class TlsContexts {
 
   TlsContexts(TlsCredentials credentials) throws IOException {
     if (!OpenSsl.isAvailable()) {
-      boolean isWindowsOnArm =
-          OperatingSystem.CURRENT == OperatingSystem.WINDOWS
-              && System.getProperty("os.arch").equals("aarch64");
       throw new IOException(
-          isWindowsOnArm
-              ? "cannot load BoringSSL into an Arm JDK on Windows; set JAVA_HOME to an x64 JDK"
+          OperatingSystem.CURRENT == OperatingSystem.WINDOWS
+              ? "cannot load BoringSSL; application control must allow the libraries in " + System.getProperty("java.library.path")
               : "cannot load BoringSSL; if the temporary directory forbids execution, set -Dio.netty.native.workdir to another directory",
           OpenSsl.unavailabilityCause());
     }

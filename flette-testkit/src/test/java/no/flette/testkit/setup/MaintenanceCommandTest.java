@@ -1,5 +1,9 @@
 package no.flette.testkit.setup;
 
+import org.junit.jupiter.api.Tag;
+import java.nio.file.attribute.FileTime;
+import no.flette.testkit.process.TestFiles;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -122,8 +126,17 @@ class MaintenanceCommandTest extends SharedGridTest {
       assertThat(root.resolve("plan.txt")).hasContent("first");
     }
     assertThat(grid.runCommand(OWNER, "history", folder + "/plan.txt")).doesNotContain(GUEST);
-    assertThat(guestRoot.resolve(".flette/discarded"))
-        .isDirectoryRecursivelyContaining("glob:**/plan.txt");
+
+    Path backups = guestRoot.resolve(".flette/discarded");
+    Path expired = backups.resolve(Long.toString(Instant.now().minus(Duration.ofDays(31)).toEpochMilli()));
+    writeFile(expired, "site/old.txt", "old");
+    Files.createSymbolicLink(expired.resolve("link"), guestRoot);
+    grid.killDaemon(GUEST);
+    grid.startDaemon(GUEST, "device");
+    grid.waitForLog(GUEST, "device syncing");
+    assertThat(new Deadline(ManualGrid.TIMEOUT).pollUntil(() -> Files.notExists(expired))).isTrue();
+    assertThat(backups).isDirectoryRecursivelyContaining("glob:**/plan.txt");
+    assertThat(guestRoot.resolve("plan.txt")).hasContent("first");
   }
 
   @Test
@@ -210,6 +223,46 @@ class MaintenanceCommandTest extends SharedGridTest {
         .contains("cannot be undone");
     grid.runCommand("admin", "grid", "verify");
     assertThat(ownerRoot.resolve("model.bin")).hasBinaryContent(content);
+  }
+
+  @Test
+  @Tag("long")
+  void folderWithABaseCheckpointWithholdsOldFilesAndIsPurged() throws IOException {
+    long initialBytes = readShareBytes();
+    TestFiles.writeRandomFile(ownerRoot.resolve("model.bin"), 3 << 20, 1);
+    grid.syncDevices(OWNER);
+    grid.runAdmin("set-retention", folder, "2s", "--force");
+    grid.runAdmin("share", folder, GUEST);
+    Path guestRoot = grid.getRoot(GUEST, folder);
+
+    for (String action : List.of("discard", "publish")) {
+      Directories.deleteRecursively(guestRoot.resolve(".flette"));
+      Files.setLastModifiedTime(writeFile(guestRoot, action, "old"), FileTime.from(Instant.parse("2019-01-01T00:00:00Z")));
+      grid.waitForOutput("withheld " + action, GUEST, "folder", "join", folder, guestRoot.toString(), "--dry-run");
+      joinAsGuest();
+      assertThat(grid.runCommand(GUEST, "folder", "withheld", folder).lines()).containsExactly(action);
+      assertThat(ownerRoot.resolve(action)).doesNotExist();
+      assertThat(grid.tryRun(GUEST, "folder", "leave", folder).errorOutput()).contains("withheld");
+      assertThat(grid.runCommand(GUEST, "folder", "withheld", folder, "--" + action)).contains("1 file(s)");
+      grid.syncDevices(GUEST, OWNER);
+      grid.runCommand(GUEST, "folder", "leave", folder);
+    }
+    for (Path root : List.of(ownerRoot, guestRoot)) {
+      assertThat(listNames(root)).containsExactlyInAnyOrder("plan.txt", "model.bin", "publish");
+    }
+
+    // A former working copy knows its versions, even collected ones, and so withholds nothing.
+    Files.delete(ownerRoot.resolve("plan.txt"));
+    Files.move(guestRoot.resolve("publish"), guestRoot.resolve("renamed"));
+    grid.syncDevices(OWNER);
+    assertThat(new Deadline(ManualGrid.TIMEOUT).pollUntil(() -> !grid.tryRun(OWNER, "history", folder + "/plan.txt").output().contains(OWNER))).isTrue();
+    assertThat(grid.runCommand(GUEST, "folder", "join", folder, guestRoot.toString(), "--dry-run"))
+        .contains("outdated plan.txt", "upload renamed");
+
+    leaveFolder();
+    grid.runAdmin("retire-folder", folder);
+    grid.runAdmin("purge-folder", folder, "--force");
+    assertThat(new Deadline(ManualGrid.TIMEOUT).pollUntil(() -> readShareBytes() < initialBytes)).isTrue();
   }
 
   @Test

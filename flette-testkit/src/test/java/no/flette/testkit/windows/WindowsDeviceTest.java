@@ -151,6 +151,25 @@ class WindowsDeviceTest {
     }
   }
 
+  @Test
+  void armJdkIsRefusedWithItsCause() throws IOException {
+    ProcessBuilder command = createFletteCommand("status");
+    command.environment().put("FLETTE_JAVA_OPTS", "-Dos.arch=aarch64");
+    assertThat(CommandResult.runCommand(command).errorOutput()).contains("an x64 JDK");
+  }
+
+  /** Wine's CreateSymbolicLinkW succeeds and creates nothing. */
+  @Test
+  void linkThatCannotBeCreatedBlocksOnlyItself() throws IOException {
+    Path link = Files.createSymbolicLink(linuxRoot.resolve("library"), Path.of("."));
+    shareFile("after-link.txt", "text");
+    cluster.waitUntil(
+        "the status names the link",
+        TIMEOUT,
+        () -> CommandResult.runCommand(createFletteCommand("status")).requireSuccess().contains("library"));
+    Files.delete(link);
+  }
+
   private void installApplication() throws IOException {
     String classFile = WindowsApplication.class.getName().replace('.', '/') + ".class";
     byte[] bytes = Files.readAllBytes(Path.of("target/test-classes", classFile));
