@@ -1,7 +1,7 @@
 # The cost of the new engine and its safety checks
 
 After release 0.1.0 (`95dcd2c`) came the reconciler, the transfer scheduler, store digests, permissions, a disk reserve, new filters
-and renames. No row may get more than 10% worse without a recorded reason. Several still are: [performance.md](../docs/performance.md#figures)
+and renames. No row may get more than 10% worse without a recorded reason. Several still are: [benchmark-runs.md](benchmark-runs.md#figures)
 has the three final runs, of `116e143b`. The host withheld 35 and 24 CPU seconds in its second S1 and S2 runs, and 14 and 19 in
 the first and third S2 runs of 0.1.0.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 S8 asks whether a save during an import takes at most twice as long with 130 devices as with 10.
-[performance.md](../docs/performance.md#130-devices-s8) has the method and the result.
+[benchmark-runs.md](benchmark-runs.md#130-devices-s8) has the method and the result.
 
 ## The harness
 

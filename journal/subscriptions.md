@@ -63,7 +63,7 @@ The first three were measured in one run, and are separated by message type.
 
 ## On 160 machines
 
-One round each, in the setup of [performance.md](../docs/performance.md#130-devices-s8). Gossip was not run there. The round with
+One round each, in the setup of [benchmark-runs.md](benchmark-runs.md#130-devices-s8). Gossip was not run there. The round with
 *all* followed a restart of 120 devices, so their code was colder, which overstates the difference on the devices.
 
 | At 70 saves per second | All | 4 holders, 2 rounds |

@@ -42,7 +42,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     sortOptions = false,
-    description = "Times and verifies workloads on real processes. See docs/performance.md.")
+    description = "Times and verifies workloads on real processes. See docs/benchmarks.md.")
 public final class BenchCommand implements Callable<Integer> {
   private static final String FLETTE = "flette";
 

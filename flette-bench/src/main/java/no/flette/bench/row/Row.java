@@ -6,7 +6,7 @@ import java.util.List;
 import no.flette.bench.workload.Trial;
 import no.flette.cli.cluster.ClusterSpec;
 
-/** The benchmarks. docs/performance.md defines each one. */
+/** The benchmarks. docs/benchmarks.md defines each one. */
 public enum Row {
   S1,
   S1F,

@@ -27,7 +27,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     description = {
       "Compares 10 devices with all devices on this machine. The subcommands do the same on several"
-          + " machines. See docs/performance.md."
+          + " machines. See docs/benchmarks.md."
     })
 public final class ScaleCommand implements Callable<Integer> {
   private static final int REFERENCE_DEVICE_COUNT = 10;
