@@ -20,7 +20,8 @@ public final class Main {
     String architecture = System.getProperty("os.arch");
     if (!architecture.equals("amd64")) {
       // Netty has no BoringSSL for Windows on Arm, which emulates an x64 JDK.
-      System.err.println("flette: the JDK is for " + architecture + "; set JAVA_HOME to an x64 JDK");
+      System.err.println(
+          "flette: the JDK is for " + architecture + "; set JAVA_HOME to an x64 JDK");
       System.exit(1);
     }
     int codePage = WindowsConsole.replaceCodePage(WindowsConsole.UTF8_CODE_PAGE);

@@ -1,8 +1,5 @@
 package no.flette.device;
 
-import no.flette.platform.os.OperatingSystem;
-import no.flette.platform.os.MacPrivacy;
-import no.flette.device.disk.DiscardedFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -11,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import no.flette.core.PathKeys;
+import no.flette.device.disk.DiscardedFiles;
 import no.flette.device.disk.LockNames;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
@@ -36,6 +34,8 @@ import no.flette.platform.Environment;
 import no.flette.platform.Errors;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.FileSystem;
+import no.flette.platform.os.MacPrivacy;
+import no.flette.platform.os.OperatingSystem;
 import org.jspecify.annotations.Nullable;
 
 /** One folder of a device. It starts syncing once its root is available. */

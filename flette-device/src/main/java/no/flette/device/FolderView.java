@@ -164,7 +164,8 @@ public final class FolderView {
   }
 
   /** Like {@link #searchDeletedPaths}, without the deletes that only the servers have. */
-  public CompletableFuture<Matches<DeletedInfo>> searchIndexedDeletes(String directory, String text) {
+  public CompletableFuture<Matches<DeletedInfo>> searchIndexedDeletes(
+      String directory, String text) {
     NameQuery query = NameQuery.parseQuery(text);
     Map<String, DeletedInfo> matches = new LinkedHashMap<>();
     return index
@@ -176,7 +177,8 @@ public final class FolderView {
               if (PathKeys.isWithin(path, directory)
                   && query.matchesText(PathKeys.getName(path))
                   && !index.getEntry(path).isLive()) {
-                matches.putIfAbsent(path, new DeletedInfo(path, delete.device(), delete.timeMillis()));
+                matches.putIfAbsent(
+                    path, new DeletedInfo(path, delete.device(), delete.timeMillis()));
               }
               return matches.size() <= PAGE_ROW_COUNT;
             })

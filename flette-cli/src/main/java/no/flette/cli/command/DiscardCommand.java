@@ -1,10 +1,10 @@
 package no.flette.cli.command;
 
-import no.flette.device.disk.DiscardedFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import no.flette.cli.home.FolderPath;
+import no.flette.device.disk.DiscardedFiles;
 import no.flette.device.engine.ChangeDiscarder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -41,7 +41,8 @@ final class DiscardCommand extends HomeCommand {
         result.discardedPaths().isEmpty()
             ? "nothing was discarded at " + target
             : "the discarded files are in %s/%s for %d days"
-                .formatted(target.folder(), result.backupDirectory(), DiscardedFiles.RETENTION.toDays()));
+                .formatted(
+                    target.folder(), result.backupDirectory(), DiscardedFiles.RETENTION.toDays()));
     if (!result.failuresByPath().isEmpty()) {
       throw new IOException(result.failuresByPath().size() + " change(s) were not discarded");
     }

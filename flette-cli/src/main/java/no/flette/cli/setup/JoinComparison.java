@@ -1,7 +1,5 @@
 package no.flette.cli.setup;
 
-import no.flette.device.recovery.ShownVersionTable;
-import no.flette.device.recovery.ShownVersionFile;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +17,8 @@ import no.flette.core.Version;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Snapshot;
+import no.flette.device.recovery.ShownVersionFile;
+import no.flette.device.recovery.ShownVersionTable;
 import no.flette.grid.coding.ContentHasher;
 import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileHandle;
@@ -112,8 +112,8 @@ public final class JoinComparison {
   /** Reports every path. Blocks, but reads only the files that can match some version. */
   void reportVerdicts(long historyStartMillis, BiConsumer<String, Verdict> consumer) {
     decidedPaths.forEach(consumer);
-    candidatesByPath.forEach(
-        (path, candidate) -> consumer.accept(path, decideVerdict(path, candidate, historyStartMillis)));
+    candidatesByPath.forEach((path, candidate) ->
+        consumer.accept(path, decideVerdict(path, candidate, historyStartMillis)));
   }
 
   private void addVersion(String path, Version version, Verdict verdict) {
@@ -149,7 +149,8 @@ public final class JoinComparison {
     } catch (IOException _) {
       return Verdict.SKIPPED;
     }
-    if (!wasWorkingCopy && TimeUnit.NANOSECONDS.toMillis(candidate.stat.modifiedNanos()) < historyStartMillis) {
+    if (!wasWorkingCopy
+        && TimeUnit.NANOSECONDS.toMillis(candidate.stat.modifiedNanos()) < historyStartMillis) {
       return Verdict.WITHHELD;
     }
     return candidate.isPathLive ? Verdict.CONFLICT : Verdict.UPLOAD;

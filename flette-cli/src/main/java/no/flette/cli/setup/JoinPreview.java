@@ -1,7 +1,5 @@
 package no.flette.cli.setup;
 
-import no.flette.device.disk.RootMarker;
-import no.flette.device.disk.RootEvidence;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +14,8 @@ import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
+import no.flette.device.disk.RootEvidence;
+import no.flette.device.disk.RootMarker;
 import no.flette.device.filter.PathFilter;
 import no.flette.grid.FolderId;
 import no.flette.grid.Priority;

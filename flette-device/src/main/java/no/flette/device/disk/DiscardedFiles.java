@@ -1,8 +1,8 @@
 package no.flette.device.disk;
 
-import java.util.List;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import no.flette.core.PathKeys;
 import no.flette.platform.Environment;
 import no.flette.platform.Errors;
@@ -31,7 +31,8 @@ public final class DiscardedFiles {
     Scheduler scheduler = environment.scheduler();
     long oldestMillis = environment.clock().getWallMillis() - RETENTION.toMillis();
     scheduler.observeFuture(
-        Workers.runAction(scheduler, Lane.BULK, () -> deleteBackupsBefore(fileSystem, oldestMillis)),
+        Workers.runAction(
+            scheduler, Lane.BULK, () -> deleteBackupsBefore(fileSystem, oldestMillis)),
         _ -> {},
         error ->
             LoggerFactory.getLogger(DiscardedFiles.class)

@@ -1,6 +1,5 @@
 package no.flette.device.engine;
 
-import no.flette.device.disk.DiscardedFiles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
+import no.flette.device.disk.DiscardedFiles;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.SpooledFile;

@@ -99,7 +99,9 @@ final class FetchSteps {
     for (PathTask task : tasks) {
       task.install.isDownloading = true;
       Version version = Objects.requireNonNull(task.install.fetched).getVersion();
-      requests.add(FileStager.Request.ofVersion(context.index(), task.path, version, findSource(task, version.item())));
+      requests.add(
+          FileStager.Request.ofVersion(
+              context.index(), task.path, version, findSource(task, version.item())));
     }
     return context
         .transfers()

@@ -3,7 +3,6 @@ package no.flette.device.filter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import no.flette.core.IgnoreRules;
 import no.flette.core.PathKeys;
 import no.flette.platform.fs.DirectoryEntry;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 public record WarningFinder(FileSystem fileSystem, PathFilter filter) {
   /** macOS pads an AppleDouble file to this size. A folder can have one for every document. */
   private static final int USUAL_APPLE_DOUBLE_BYTES = 4096;
-
 
   /**
    * Returns true only for a file that no default rule and no warning concerns in any directory. A

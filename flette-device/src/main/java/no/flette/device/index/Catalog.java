@@ -1,18 +1,19 @@
 package no.flette.device.index;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.time.Duration;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import no.flette.core.PathKeys;
+import no.flette.core.Version;
 import no.flette.grid.format.FormatException;
 import no.flette.platform.Scheduler;
 import no.flette.platform.store.KeyValueStore;
@@ -32,13 +33,15 @@ public final class Catalog {
   private static final String SUMMARY = "s";
   private static final String TOTAL = "t";
   private static final int ROW_NAME_COUNT = 256;
-  private static final int SLICE_ROW_COUNT = 256;
+  private static final int SLICE_ROW_COUNT = 128;
 
   /** A query fills the catalog of a smaller folder in about 100 ms. */
   private static final int MIN_REFRESHED_FILE_COUNT = 5_000;
 
-  /** Lets an import of ordinary size end first, and bounds the rereads of a busy directory. */
+  /** A refresh waits for an interval without changes, so that it seldom competes with saves. */
   static final Duration REFRESH_DELAY = Duration.ofSeconds(30);
+
+  static final int MAX_REFRESH_DELAY_COUNT = 10;
 
   /** The lookups of one step cost about as much as reading this many rows. */
   private static final int STEP_ROW_COUNT = 16;
@@ -55,13 +58,18 @@ public final class Catalog {
   private final Set<Subtree> runningSubtrees = new HashSet<>();
   private boolean isUsed;
   private boolean isRefreshScheduled;
-  private boolean hasUnrefreshedChange;
+  private boolean hasRecentChange;
   private long readRowCount;
 
   /** The directory whose rows were deleted last, unless a row was written since. */
   private @Nullable String invalidDirectory;
 
-  Catalog(Scheduler scheduler, KeyValueStore store, EntryTable entries, Transactions transactions, IndexMetadata metadata) {
+  Catalog(
+      Scheduler scheduler,
+      KeyValueStore store,
+      EntryTable entries,
+      Transactions transactions,
+      IndexMetadata metadata) {
     this.scheduler = scheduler;
     this.store = store;
     this.entries = entries;
@@ -124,12 +132,14 @@ public final class Catalog {
   }
 
   void invalidateEntry(Entry before, Entry after) {
+    if (before.isLive() == after.isLive()
+        && before.hasLiveFile() == after.hasLiveFile()
+        && (before.childCount() == 0) == (after.childCount() == 0)
+        && getFileBytes(before) == getFileBytes(after)) {
+      return;
+    }
     requestRefresh();
-    if (!isUsed
-        || (before.isLive() == after.isLive()
-            && before.hasLiveFile() == after.hasLiveFile()
-            && (before.childCount() == 0) == (after.childCount() == 0)
-            && getFileBytes(before) == getFileBytes(after))) {
+    if (!isUsed) {
       return;
     }
     if (before.childCount() > 0 && after.childCount() == 0) {
@@ -163,20 +173,33 @@ public final class Catalog {
   }
 
   private void requestRefresh() {
-    hasUnrefreshedChange = true;
+    hasRecentChange = true;
     if (!isRefreshScheduled && metadata.getCount(Counter.FILES) >= MIN_REFRESHED_FILE_COUNT) {
       isRefreshScheduled = true;
-      scheduler.scheduleTask(REFRESH_DELAY, this::refreshRows);
+      scheduleRefresh(1);
     }
   }
 
+  private void scheduleRefresh(int delayCount) {
+    hasRecentChange = false;
+    scheduler.scheduleTask(
+        REFRESH_DELAY,
+        () -> {
+          if (hasRecentChange && delayCount < MAX_REFRESH_DELAY_COUNT) {
+            scheduleRefresh(delayCount + 1);
+          } else {
+            refreshRows();
+          }
+        });
+  }
+
   private void refreshRows() {
-    hasUnrefreshedChange = false;
+    hasRecentChange = false;
     scheduler.observeFuture(
         computeSize(""),
         _ -> {
           isRefreshScheduled = false;
-          if (hasUnrefreshedChange) {
+          if (hasRecentChange) {
             requestRefresh();
           }
         });
@@ -239,10 +262,11 @@ public final class Catalog {
   }
 
   private static long getFileBytes(Entry entry) {
-    return entry.getLive().stream()
-        .mapToLong(version -> version.item().getFileSize())
-        .max()
-        .orElse(0);
+    long maxBytes = 0;
+    for (Version version : entry.getLive()) {
+      maxBytes = Math.max(maxBytes, version.item().getFileSize());
+    }
+    return maxBytes;
   }
 
   /** Rewrites the name rows of one directory. Concurrent queries share it. */

@@ -1,13 +1,13 @@
 package no.flette.device.index;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static no.flette.grid.format.FormatException.checkRange;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import no.flette.core.Hash;
 import no.flette.grid.format.FormatException;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the fields that a {@link RowWriter} wrote. */
 final class RowReader {

@@ -33,8 +33,7 @@ public record ShownVersionFile(WorkingCopy workingCopy) {
     }
     FormatException.checkRange("size of " + PATH, stat.size(), 1, MAX_READ_BYTES);
     return ShownVersionTable.parseLog(
-            FileOperations.readAll(root, PATH),
-            TimeUnit.NANOSECONDS.toMillis(stat.modifiedNanos()));
+        FileOperations.readAll(root, PATH), TimeUnit.NANOSECONDS.toMillis(stat.modifiedNanos()));
   }
 
   /** Also removes a torn append, and syncs the records that a crashed process left unsynced. */

@@ -1,8 +1,5 @@
 package no.flette.device.transfer;
 
-import no.flette.core.PathKeys;
-import no.flette.device.index.FolderIndex;
-import no.flette.device.filter.LinkTargets;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
@@ -14,9 +11,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import no.flette.core.Content;
 import no.flette.core.Item;
+import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
+import no.flette.device.filter.LinkTargets;
+import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Snapshot;
 import no.flette.grid.Priority;
 import no.flette.grid.content.FolderContent;
@@ -40,9 +40,11 @@ public final class FileStager {
   public record LocalSource(String diskPath, Version version) {}
 
   /** A file, directory or symbolic link to build for the index path {@code path}. */
-  public record Request(String path, Version version, @Nullable LocalSource source, boolean isDirectoryLink) {
+  public record Request(
+      String path, Version version, @Nullable LocalSource source, boolean isDirectoryLink) {
     /** Looks up a link's target in {@code index}, because it may not be installed yet. */
-    public static Request ofVersion(FolderIndex index, String path, Version version, @Nullable LocalSource source) {
+    public static Request ofVersion(
+        FolderIndex index, String path, Version version, @Nullable LocalSource source) {
       boolean isDirectoryLink =
           version.item() instanceof Item.Symlink link
               && LinkTargets.resolveTarget(path, link.target())
@@ -244,7 +246,8 @@ public final class FileStager {
 
   private void stageLocally(Slot slot) throws IOException {
     if (slot.getItem() instanceof Item.Symlink symlink) {
-      fileSystem.stageSymlink(slot.path, symlink.target(), slot.request.path(), slot.request.isDirectoryLink());
+      fileSystem.stageSymlink(
+          slot.path, symlink.target(), slot.request.path(), slot.request.isDirectoryLink());
       FileStat stat = fileSystem.statPath(slot.path);
       if (stat == null) {
         throw new NoSuchFileException(slot.path);

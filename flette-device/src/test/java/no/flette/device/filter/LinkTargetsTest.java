@@ -10,6 +10,7 @@ class LinkTargetsTest {
   @ParameterizedTest
   @CsvSource({"b/, a/b", "./../c//d, c/d", "..\\c, c", ".., ''", "../../a,", "/a,", "C:\\a,"})
   void resolvesOnlyTargetsInsideTheFolder(String target, String expected) {
-    assertThat(LinkTargets.resolveTarget("a/link", target)).isEqualTo(Optional.ofNullable(expected));
+    assertThat(LinkTargets.resolveTarget("a/link", target))
+        .isEqualTo(Optional.ofNullable(expected));
   }
 }

@@ -1,10 +1,10 @@
 package no.flette.device.index;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -122,7 +122,7 @@ class FolderIndexTest {
 
   @Test
   void catalogOfALargeFolderIsFilledWithoutAQuery() throws IOException {
-    Duration timeout = Catalog.REFRESH_DELAY.plusSeconds(1);
+    Duration timeout = Catalog.REFRESH_DELAY.multipliedBy(3);
     byte[] rootTotalKey = Table.CATALOG.getKey("t");
     mergeSegment(createSegment(new Dot(0, 1), DotSet.EMPTY, IntStream.range(0, 4096)));
     world.runFor(timeout);
@@ -132,9 +132,13 @@ class FolderIndexTest {
     world.runFor(timeout);
     assertThat(store.getValue(rootTotalKey)).isNotNull();
 
-    mergeSegment(createSegment(new Dot(2, 1), DotSet.EMPTY, IntStream.range(8192, 8200)));
-    assertThat(store.getValue(rootTotalKey)).isNull();
-    world.runFor(timeout);
+    for (int round = 0; round < Catalog.MAX_REFRESH_DELAY_COUNT; round++) {
+      int first = 9000 + 10 * round;
+      mergeSegment(
+          createSegment(new Dot(first, 1), DotSet.EMPTY, IntStream.range(first, first + 10)));
+      assertThat(store.getValue(rootTotalKey)).isNull();
+      world.runFor(Catalog.REFRESH_DELAY.plusSeconds(1));
+    }
     assertThat(store.getValue(rootTotalKey)).isNotNull();
 
     mergeSegment(createSegment(new Dot(3, 1), DotSet.EMPTY, IntStream.range(8200, 8208)));

@@ -1,7 +1,5 @@
 package no.flette.grid.pool;
 
-import no.flette.platform.os.OperatingSystem;
-import no.flette.platform.os.MacPrivacy;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Optional;
@@ -20,6 +18,8 @@ import no.flette.grid.trust.ServerInfo;
 import no.flette.platform.Environment;
 import no.flette.platform.Lane;
 import no.flette.platform.net.Fingerprint;
+import no.flette.platform.os.MacPrivacy;
+import no.flette.platform.os.OperatingSystem;
 
 /** A device's two connections to one server, and that server's health. */
 public final class GridServer implements TransferScheduler.Destination {
@@ -80,7 +80,9 @@ public final class GridServer implements TransferScheduler.Destination {
 
   /** See {@link MacPrivacy#formatHint}. */
   String formatPrivacyHint() {
-    return isReachable() ? "" : MacPrivacy.formatHint(OperatingSystem.CURRENT, interactiveLink.getLastFailure());
+    return isReachable()
+        ? ""
+        : MacPrivacy.formatHint(OperatingSystem.CURRENT, interactiveLink.getLastFailure());
   }
 
   /** Returns the server's refusal of this device's protocol version, if there is one. */

@@ -1,6 +1,5 @@
 package no.flette.grid.pool;
 
-import java.util.stream.Collectors;
 import static no.flette.grid.placement.Placement.HOLDER_COUNT;
 
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.grid.placement.Sites;
 import no.flette.grid.proto.Notification;
@@ -197,7 +197,11 @@ public final class ServerPool {
         reachableCount > writableCount
             ? ", " + (reachableCount - writableCount) + " of them draining"
             : "";
-    String hint = servers.values().stream().map(GridServer::formatPrivacyHint).distinct().collect(Collectors.joining());
+    String hint =
+        servers.values().stream()
+            .map(GridServer::formatPrivacyHint)
+            .distinct()
+            .collect(Collectors.joining());
     return Optional.of(
         "%d of %d servers are reachable%s; writing requires %d%s"
             .formatted(reachableCount, servers.size(), draining, HOLDER_COUNT, hint));

@@ -96,7 +96,10 @@ final class NioFileSystem implements FileSystem {
       host.createSymlink(
           resolveEntry(path),
           targetPath,
-          () -> isKnownDirectory || Files.isDirectory(root.resolve(finalPath).resolveSibling(targetPath).normalize()));
+          () ->
+              isKnownDirectory
+                  || Files.isDirectory(
+                      root.resolve(finalPath).resolveSibling(targetPath).normalize()));
     } catch (InvalidPathException e) {
       throw new FileSystemException(path, target, "invalid link target: " + e.getReason());
     }

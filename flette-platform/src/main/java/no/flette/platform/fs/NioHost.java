@@ -1,11 +1,11 @@
 package no.flette.platform.fs;
 
-import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import no.flette.core.Permissions;
 
@@ -32,7 +32,8 @@ interface NioHost {
   void replaceEntry(Path source, Path target, Path displaced) throws IOException;
 
   /** Only Windows distinguishes a link to a directory from one to a file. */
-  default void createSymlink(Path link, Path target, BooleanSupplier isDirectory) throws IOException {
+  default void createSymlink(Path link, Path target, BooleanSupplier isDirectory)
+      throws IOException {
     Files.createSymbolicLink(link, target);
   }
 

@@ -83,7 +83,9 @@ final class Win32 {
       case ERROR_SHARING_VIOLATION, ERROR_LOCK_VIOLATION ->
           new SharingViolationException(file, other);
       case ERROR_DISK_FULL, ERROR_HANDLE_DISK_FULL -> new NoSpaceException(file);
-      case ERROR_PRIVILEGE_NOT_HELD -> new AccessDeniedException(file, other, "A privilege is missing; links need Developer Mode");
+      case ERROR_PRIVILEGE_NOT_HELD ->
+          new AccessDeniedException(
+              file, other, "A privilege is missing; links need Developer Mode");
       default -> new FileSystemException(file, other, "Windows error " + errorCode);
     };
   }

@@ -1,6 +1,5 @@
 package no.flette.platform.fs;
 
-import java.util.function.BooleanSupplier;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import no.flette.core.Permissions;
 import no.flette.platform.os.NativeLibrary.Result;
@@ -100,9 +100,13 @@ final class WindowsHost implements NioHost {
 
   /** The JDK would choose the type by resolving {@code target} beside {@code link}. */
   @Override
-  public void createSymlink(Path link, Path target, BooleanSupplier isDirectory) throws IOException {
-    int flags = SYMBOLIC_LINK_FLAG_ALLOW_UNPRIVILEGED_CREATE | (isDirectory.getAsBoolean() ? SYMBOLIC_LINK_FLAG_DIRECTORY : 0);
-    Result result = Win32.callFunction("CreateSymbolicLinkW", Win32.toLongPath(link), target, flags);
+  public void createSymlink(Path link, Path target, BooleanSupplier isDirectory)
+      throws IOException {
+    int flags =
+        SYMBOLIC_LINK_FLAG_ALLOW_UNPRIVILEGED_CREATE
+            | (isDirectory.getAsBoolean() ? SYMBOLIC_LINK_FLAG_DIRECTORY : 0);
+    Result result =
+        Win32.callFunction("CreateSymbolicLinkW", Win32.toLongPath(link), target, flags);
     // The result is a BOOLEAN, which has one byte.
     if ((byte) result.value() == 0) {
       throw Win32.createException(result.errorCode(), link, target);

@@ -30,7 +30,8 @@ final class TlsContexts {
     if (!OpenSsl.isAvailable()) {
       throw new IOException(
           OperatingSystem.CURRENT == OperatingSystem.WINDOWS
-              ? "cannot load BoringSSL; application control must allow the libraries in " + System.getProperty("java.library.path")
+              ? "cannot load BoringSSL; application control must allow the libraries in "
+                  + System.getProperty("java.library.path")
               : "cannot load BoringSSL; if the temporary directory forbids execution, set -Dio.netty.native.workdir to another directory",
           OpenSsl.unavailabilityCause());
     }

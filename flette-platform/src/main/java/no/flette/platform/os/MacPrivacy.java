@@ -9,7 +9,9 @@ import java.nio.file.FileSystemException;
 public final class MacPrivacy {
   private MacPrivacy() {}
 
-  /** Returns a suffix for the message of {@code error}; empty if no privacy setting can cause it. */
+  /**
+   * Returns a suffix for the message of {@code error}; empty if no privacy setting can cause it.
+   */
   public static String formatHint(OperatingSystem system, IOException error) {
     if (system != OperatingSystem.MACOS) {
       return "";

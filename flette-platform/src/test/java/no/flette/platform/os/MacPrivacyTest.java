@@ -16,7 +16,8 @@ class MacPrivacyTest {
 
     assertThat(MacPrivacy.formatHint(OperatingSystem.MACOS, denied)).contains("Documents");
     assertThat(MacPrivacy.formatHint(OperatingSystem.MACOS, unreachable)).contains("local network");
-    assertThat(MacPrivacy.formatHint(OperatingSystem.MACOS, new NoSuchFileException("a"))).isEmpty();
+    assertThat(MacPrivacy.formatHint(OperatingSystem.MACOS, new NoSuchFileException("a")))
+        .isEmpty();
     assertThat(MacPrivacy.formatHint(OperatingSystem.LINUX, denied)).isEmpty();
   }
 }

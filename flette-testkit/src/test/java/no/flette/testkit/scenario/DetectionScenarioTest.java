@@ -64,7 +64,9 @@ class DetectionScenarioTest extends BaseHistoryScenarioTest {
 
   @Test
   void suspendedTimeCountsTowardsTheFullScan() throws IOException {
-    alpha.getDisk().setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 1, Integer.MAX_VALUE));
+    alpha
+        .getDisk()
+        .setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 1, Integer.MAX_VALUE));
     alpha.writeText("f", "no event");
     runFor(60);
     assertThat(containsText(beta, "no event")).isFalse();

@@ -1,15 +1,13 @@
 package no.flette.testkit.setup;
 
-import org.junit.jupiter.api.Tag;
-import java.nio.file.attribute.FileTime;
-import no.flette.testkit.process.TestFiles;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +17,9 @@ import no.flette.cli.home.Directories;
 import no.flette.cli.setup.GridConnection;
 import no.flette.grid.inspect.GridInspector;
 import no.flette.grid.inspect.GridStatus;
+import no.flette.testkit.process.TestFiles;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The commands with which users and administrators clean up, and the reports that prompt them. */
@@ -128,7 +128,8 @@ class MaintenanceCommandTest extends SharedGridTest {
     assertThat(grid.runCommand(OWNER, "history", folder + "/plan.txt")).doesNotContain(GUEST);
 
     Path backups = guestRoot.resolve(".flette/discarded");
-    Path expired = backups.resolve(Long.toString(Instant.now().minus(Duration.ofDays(31)).toEpochMilli()));
+    Path expired =
+        backups.resolve(Long.toString(Instant.now().minus(Duration.ofDays(31)).toEpochMilli()));
     writeFile(expired, "site/old.txt", "old");
     Files.createSymbolicLink(expired.resolve("link"), guestRoot);
     grid.killDaemon(GUEST);
@@ -237,13 +238,18 @@ class MaintenanceCommandTest extends SharedGridTest {
 
     for (String action : List.of("discard", "publish")) {
       Directories.deleteRecursively(guestRoot.resolve(".flette"));
-      Files.setLastModifiedTime(writeFile(guestRoot, action, "old"), FileTime.from(Instant.parse("2019-01-01T00:00:00Z")));
-      grid.waitForOutput("withheld " + action, GUEST, "folder", "join", folder, guestRoot.toString(), "--dry-run");
+      Files.setLastModifiedTime(
+          writeFile(guestRoot, action, "old"),
+          FileTime.from(Instant.parse("2019-01-01T00:00:00Z")));
+      grid.waitForOutput(
+          "withheld " + action, GUEST, "folder", "join", folder, guestRoot.toString(), "--dry-run");
       joinAsGuest();
-      assertThat(grid.runCommand(GUEST, "folder", "withheld", folder).lines()).containsExactly(action);
+      assertThat(grid.runCommand(GUEST, "folder", "withheld", folder).lines())
+          .containsExactly(action);
       assertThat(ownerRoot.resolve(action)).doesNotExist();
       assertThat(grid.tryRun(GUEST, "folder", "leave", folder).errorOutput()).contains("withheld");
-      assertThat(grid.runCommand(GUEST, "folder", "withheld", folder, "--" + action)).contains("1 file(s)");
+      assertThat(grid.runCommand(GUEST, "folder", "withheld", folder, "--" + action))
+          .contains("1 file(s)");
       grid.syncDevices(GUEST, OWNER);
       grid.runCommand(GUEST, "folder", "leave", folder);
     }
@@ -255,14 +261,19 @@ class MaintenanceCommandTest extends SharedGridTest {
     Files.delete(ownerRoot.resolve("plan.txt"));
     Files.move(guestRoot.resolve("publish"), guestRoot.resolve("renamed"));
     grid.syncDevices(OWNER);
-    assertThat(new Deadline(ManualGrid.TIMEOUT).pollUntil(() -> !grid.tryRun(OWNER, "history", folder + "/plan.txt").output().contains(OWNER))).isTrue();
+    assertThat(
+            new Deadline(ManualGrid.TIMEOUT)
+                .pollUntil(() ->
+                    !grid.tryRun(OWNER, "history", folder + "/plan.txt").output().contains(OWNER)))
+        .isTrue();
     assertThat(grid.runCommand(GUEST, "folder", "join", folder, guestRoot.toString(), "--dry-run"))
         .contains("outdated plan.txt", "upload renamed");
 
     leaveFolder();
     grid.runAdmin("retire-folder", folder);
     grid.runAdmin("purge-folder", folder, "--force");
-    assertThat(new Deadline(ManualGrid.TIMEOUT).pollUntil(() -> readShareBytes() < initialBytes)).isTrue();
+    assertThat(new Deadline(ManualGrid.TIMEOUT).pollUntil(() -> readShareBytes() < initialBytes))
+        .isTrue();
   }
 
   @Test

@@ -166,7 +166,10 @@ class WindowsDeviceTest {
     cluster.waitUntil(
         "the status names the link",
         TIMEOUT,
-        () -> CommandResult.runCommand(createFletteCommand("status")).requireSuccess().contains("library"));
+        () ->
+            CommandResult.runCommand(createFletteCommand("status"))
+                .requireSuccess()
+                .contains("library"));
     Files.delete(link);
   }
 
