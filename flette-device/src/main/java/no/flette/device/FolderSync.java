@@ -166,6 +166,9 @@ final class FolderSync implements Closeable {
   private final class IndexSource implements CheckpointSource {
     @Override
     public CheckpointSource.View openView() throws IOException {
+      if (context.index().getMetadata().isHashing()) {
+        throw new IOException("the index is being rebuilt, which has priority");
+      }
       return context.index().openView();
     }
 

@@ -16,7 +16,6 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.IndexCursor;
 import no.flette.device.index.LocalFile;
 import no.flette.device.rebuild.HistorySearch;
-import no.flette.device.rebuild.LogReplay;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.RebuildPhase;
@@ -30,6 +29,7 @@ import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.device.work.ScanQueue;
 import no.flette.grid.history.LogSearch;
+import no.flette.platform.AsyncLoop;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
@@ -43,8 +43,7 @@ final class IndexRebuild {
   /** How long a device that reaches too few servers for a barrier delays its installs (P5). */
   private static final Duration PARTIAL_VIEW_DELAY = Duration.ofSeconds(10);
 
-  /** How long slow downloads may delay the hashing, which this device's new files wait for. */
-  private static final Duration MAX_HASHING_DELAY = Duration.ofSeconds(30);
+  private static final Duration HASHING_POLL_INTERVAL = Duration.ofMillis(100);
 
   private static final Duration UNREADABLE_POLL_INTERVAL = Duration.ofSeconds(2);
   private static final int PAGE_ENTRY_COUNT = 256;
@@ -89,7 +88,7 @@ final class IndexRebuild {
       scheduler.observeFuture(
           loaded.thenCompose(_ -> context.log().awaitBarrier()), _ -> finishReplay());
       scheduler.observeFuture(loaded, _ -> schedulePartialView());
-      pollInstallRate();
+
     } else {
       rebuilt.complete(null);
     }
@@ -112,10 +111,7 @@ final class IndexRebuild {
   /** The same for the files that have become readable since. */
   CompletableFuture<Void> awaitRound() {
     if (rebuild.scope().hasSyncedRoots()) {
-      lastRound =
-          lastRound
-              .thenCompose(_ -> context.generations().awaitWork(Generations.Kind.EXAMINATION))
-              .thenCompose(_ -> finishReadRoots());
+      lastRound = lastRound.thenCompose(_ -> AsyncLoop.repeatStep(scheduler, this::advanceRound));
     }
     return lastRound.copy();
   }
@@ -127,13 +123,31 @@ final class IndexRebuild {
     }
   }
 
+  /** Returns whether postponed files remain to be hashed. */
+  private CompletableFuture<Boolean> advanceRound() {
+    return context
+        .generations()
+        .awaitWork(Generations.Kind.EXAMINATION)
+        .thenCompose(_ -> {
+          if (!rebuild.hashing().hasPostponedFiles()) {
+            return finishReadRoots().thenApply(_ -> false);
+          } else if (rebuild.hashing().tryStartScan()) {
+            scans.scanTree("", Lane.BULK, Generations.OLDEST);
+            return CompletableFuture.completedFuture(true);
+          }
+          CompletableFuture<Boolean> polled = new CompletableFuture<>();
+          scheduler.scheduleTask(HASHING_POLL_INTERVAL, () -> polled.complete(true));
+          return polled;
+        });
+  }
+
   private CompletableFuture<Void> finishReadRoots() {
     List<String> roots =
         rebuild.scope().finishHashing(listUnsaved.get().stream().map(BlockedPath::path).toList());
     if (roots.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    engine.endWaits(WaitCondition.HISTORY_SEARCH, WaitCondition.LOG_REPLAY);
+    engine.endWaits(WaitCondition.HISTORY_SEARCH);
     // A file that kept its path from being installed may have vanished before its scan.
     engine.requestSweep(Generations.OLDEST);
     boolean isEmpty =
@@ -268,7 +282,7 @@ final class IndexRebuild {
                   rebuild
                       .replay()
                       .showVersionsAfter(rebuild.matcher().getShownVersions().getModifiedMillis());
-                  showVersions();
+                  engine.requestSweep(Generations.OLDEST);
                 },
                 _ -> schedulePartialView());
           }
@@ -278,30 +292,7 @@ final class IndexRebuild {
   private void finishReplay() {
     if (rebuild.replay().isHidingVersions()) {
       rebuild.replay().finishReplay();
-      showVersions();
+      engine.requestSweep(Generations.OLDEST);
     }
-  }
-
-  private void showVersions() {
-    engine.requestSweep(Generations.OLDEST);
-    scheduler.observeFuture(
-        context.generations().awaitWork(Generations.Kind.INSTALLATION), _ -> resumeHashing());
-    scheduler.scheduleTask(MAX_HASHING_DELAY, this::resumeHashing);
-  }
-
-  private void pollInstallRate() {
-    boolean wasPostponed = rebuild.replay().postponesHashing();
-    rebuild.replay().updateInstallRate();
-    if (wasPostponed && !rebuild.replay().postponesHashing()) {
-      engine.endWaits(WaitCondition.LOG_REPLAY);
-    }
-    if (index.getMetadata().isHashing() || rebuild.replay().isInstallingQuickly()) {
-      scheduler.scheduleTask(LogReplay.RATE_PERIOD, this::pollInstallRate);
-    }
-  }
-
-  private void resumeHashing() {
-    rebuild.replay().resumeHashing();
-    engine.endWaits(WaitCondition.LOG_REPLAY);
   }
 }

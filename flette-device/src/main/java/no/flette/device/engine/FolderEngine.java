@@ -12,6 +12,7 @@ import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.rebuild.HashingOrder;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.LocalState;
@@ -119,13 +120,22 @@ public final class FolderEngine {
    */
   public void markChanged(
       Entry entry, @Nullable FileStat stat, @Nullable String diskName, Lane lane, long generation) {
-    PathTask task = table.requireTask(entry.path(), lane);
+    HashingOrder hashing = state.rebuild().hashing();
+    FileStat oldStat =
+        stat != null && entry.local() == null && hashing.predatesRebuild(stat) ? stat : null;
+    if (oldStat != null
+        && table.findTask(entry.path()) == null
+        && hashing.tryPostpone(entry, oldStat)) {
+      return;
+    }
+    PathTask task = table.requireTask(entry.path(), oldStat != null ? Lane.BULK : lane);
     if (task.status == PathTask.Status.RUNNING || task.status == PathTask.Status.SWAPPING) {
       deferScan(task, generation);
       return;
     }
     SaveTrace.DETECTED.recordStage(context, task.path);
     LocalChange change = table.requireChange(task, generation);
+    change.statBeforeRebuild = oldStat;
     long nowNanos = context.getMonotonicNanos();
     if (stat == null) {
       if (entry.local() != null

@@ -21,6 +21,9 @@ final class LocalChange {
   /** The size at the last observation, which selects the transfer priority. */
   long size;
 
+  /** Set if the scan found a file that is older than the rebuild of the index. */
+  @Nullable FileStat statBeforeRebuild;
+
   int failureCount;
 
   /** Excludes failures of the grid, so that one read error after an outage ends no wait. */

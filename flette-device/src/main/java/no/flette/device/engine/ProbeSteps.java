@@ -90,6 +90,7 @@ final class ProbeSteps {
   }
 
   void probeName(PathTask task) {
+    state.rebuild().hashing().countInstall();
     String directory = context.index().getDiskPath(PathKeys.getParent(task.path));
     Runnable markTaken = () -> task.install.name = InstallFacts.Name.TAKEN;
     addProbe(

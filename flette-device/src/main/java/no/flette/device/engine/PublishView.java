@@ -189,11 +189,6 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   }
 
   @Override
-  public boolean isHashingPostponed() {
-    return state.rebuild().replay().postponesHashing();
-  }
-
-  @Override
   public Duration getDeleteBurstDelay() {
     return state.deleteBurst().getDelay(state.context().getMonotonicNanos());
   }

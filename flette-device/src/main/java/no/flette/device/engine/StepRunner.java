@@ -26,6 +26,8 @@ import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.ScanQueue;
 import no.flette.grid.Priority;
+import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
 
 /** Asks the {@link Reconciler} for each ready task's next step, and starts it. */
 final class StepRunner {
@@ -106,12 +108,9 @@ final class StepRunner {
   private CompletableFuture<Void> readBatch(Priority priority, List<PathTask> admitted) {
     List<PathTask> tasks = new ArrayList<>(admitted.size());
     for (PathTask task : admitted) {
-      // The merge may have begun after the read was queued.
-      if (priority == Priority.IMPORT
-          && state.rebuild().replay().postponesHashing()
-          && task.getChange().getState() instanceof DiskState.Suspected
-          && state.plans().awaitsHash(context.index().getEntry(task.path))) {
-        table.finishStep(task);
+      if (tryPostponeHashing(task)) {
+        task.status = PathTask.Status.IDLE;
+        removeTask(task);
       } else {
         tasks.add(task);
       }
@@ -125,6 +124,20 @@ final class StepRunner {
           }
           return publications.startUploads(priority);
         });
+  }
+
+  /** A merge or an import may have begun after the read was queued. */
+  private boolean tryPostponeHashing(PathTask task) {
+    FileStat stat = task.getChange().statBeforeRebuild;
+    task.getChange().statBeforeRebuild = null;
+    return stat != null
+        && task.lane == Lane.BULK
+        && task.install.ownerPath == null
+        && !task.install.hasSkippedChildren
+        && !table.hasDependents(task.path)
+        && state.spool().findOldest(task.path) == null
+        && state.rebuild().hashing().predatesRebuild(stat)
+        && state.rebuild().hashing().tryPostpone(context.index().getEntry(task.path), stat);
   }
 
   private void reconcileTask(PathTask task) {

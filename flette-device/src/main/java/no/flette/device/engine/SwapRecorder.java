@@ -91,7 +91,7 @@ final class SwapRecorder {
     LocalFile next = intent.next();
     index.getJournal().removeIntent(intent);
     if (result.outcome().kind() == Outcome.Kind.APPLIED) {
-      state.rebuild().replay().countInstall();
+      state.rebuild().hashing().countInstall();
       if (index.isLocalDirectory(task.path) && (next == null || !next.isDirectory())) {
         forgetUnpublishedDirectories(task.path);
       }

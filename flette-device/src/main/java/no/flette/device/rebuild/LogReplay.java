@@ -23,55 +23,24 @@ public final class LogReplay {
   /** Covers clock skew, and segments that were sealed before the start and acknowledged after. */
   private static final Duration MAX_AGE_AT_START = Duration.ofMinutes(2);
 
-  public static final Duration RATE_PERIOD = Duration.ofSeconds(3);
-  private static final int MIN_INSTALLS_PER_PERIOD = 200;
-
   private final FolderIndex index;
   private final long minTimeMillis;
   private DotSet newDots = DotSet.EMPTY;
   private DotSet hiddenDots = DotSet.EMPTY;
   private long visibleAfterMillis = Long.MAX_VALUE;
   private boolean isFinished;
-  private boolean isHashingResumed;
-  private boolean isInstallingQuickly;
-  private long installCount;
 
   public LogReplay(FolderIndex index, Clock clock) {
     this.index = index;
     this.minTimeMillis = clock.getWallMillis() - MAX_AGE_AT_START.toMillis();
     this.isFinished = !index.getMetadata().isRebuilding();
-    this.isHashingResumed = isFinished;
   }
 
   /** Returns whether the reachable part of the log is being merged. */
   public boolean isRunning() {
-    return !isFinished && visibleAfterMillis == Long.MAX_VALUE && hasMerged();
-  }
-
-  /** Returns whether the merge, or the install of the files that it found missing, has priority. */
-  public boolean postponesHashing() {
-    return (!isHashingResumed && hasMerged()) || isInstallingQuickly;
-  }
-
-  public boolean isInstallingQuickly() {
-    return isInstallingQuickly;
-  }
-
-  public void countInstall() {
-    installCount++;
-  }
-
-  /**
-   * Ends a {@link #RATE_PERIOD}. Installs at a lower rate wait for the link, and leave the
-   * processor free.
-   */
-  public void updateInstallRate() {
-    isInstallingQuickly = installCount >= MIN_INSTALLS_PER_PERIOD;
-    installCount = 0;
-  }
-
-  public void resumeHashing() {
-    isHashingResumed = true;
+    return !isFinished
+        && visibleAfterMillis == Long.MAX_VALUE
+        && (index.isMergingCheckpoint() || !index.getKnowledge().isEmpty());
   }
 
   /** Reports a segment before its merge. The time excludes an old commit that is sent again. */
@@ -139,9 +108,5 @@ public final class LogReplay {
       return Entry.ofEmpty(entry.path());
     }
     return entry.withState(new PathState(visible, entry.state().pending()));
-  }
-
-  private boolean hasMerged() {
-    return index.isMergingCheckpoint() || !index.getKnowledge().isEmpty();
   }
 }

@@ -100,8 +100,6 @@ public interface PublishFacts {
   /** Returns whether the path or an ancestor is part of a rename that is being examined. */
   boolean isSuspended();
 
-  boolean isHashingPostponed();
-
   /** Returns how long the current {@link DeleteBurst} lasts at least. */
   Duration getDeleteBurstDelay();
 

@@ -31,11 +31,7 @@ final class PublishRules {
         && facts.getChangeAge().compareTo(DeleteRules.MAX_RENAME_SEARCH_TIME) < 0) {
       return new Step.Wait(WaitCondition.SETTLING, DeleteRules.RENAME_POLL_INTERVAL);
     }
-    return facts.getLocalState() instanceof LocalState.Unscanned
-            && facts.getLane() == Lane.BULK
-            && facts.isHashingPostponed()
-        ? new Step.Wait(WaitCondition.LOG_REPLAY)
-        : new Step.Observe();
+    return new Step.Observe();
   }
 
   static Step decideQueued(PublishFacts facts) {

@@ -31,8 +31,7 @@ public enum WaitCondition {
   RENAME_PARTNER,
   /** The local changes of a directory's children. */
   CHILD_CHANGES(PUBLICATION),
-  /** The merge of the log, from which hashing would take the processor (P5). */
-  LOG_REPLAY(EXAMINATION, PUBLICATION),
+
   /** The search of the history for the versions of unmatched files. */
   HISTORY_SEARCH,
   /** The end of a short local change of the copy's owner, which makes the copy unnecessary. */

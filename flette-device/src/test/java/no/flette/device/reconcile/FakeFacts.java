@@ -31,7 +31,7 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   boolean canWrite = true;
   boolean mayDelete = true;
   boolean isScanning;
-  boolean isHashingPostponed;
+
   boolean isSearchingRenames;
   boolean mayBeRenamed;
   boolean isSuspended;
@@ -199,11 +199,6 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   @Override
   public boolean isScanning() {
     return isScanning;
-  }
-
-  @Override
-  public boolean isHashingPostponed() {
-    return isHashingPostponed;
   }
 
   @Override

@@ -107,8 +107,7 @@ class ReconcilerTest {
           copy removed absent owner-removed | Upload
           copy removed absent owner-swapping | Wait SETTLING
           no-row hashing edited | UpdateRow
-          no-row hashing suspected bulk replaying | Wait LOG_REPLAY
-          no-row hashing suspected replaying | Observe
+          no-row hashing suspected | Observe
           unknown-base hashing match | Match
           unknown-base hashing update | Done
           unknown-base searching same | UpdateRow
@@ -265,7 +264,7 @@ class ReconcilerTest {
       case "catching-up" -> facts.isCatchingUp = true;
       case "full-scan" -> facts.isSearchingRenames = true;
       case "old-content" -> facts.mayBeRenamed = true;
-      case "replaying" -> facts.isHashingPostponed = true;
+
       case "burst" -> facts.burstDelay = Duration.ofSeconds(1);
       case "blocked-target" -> facts.blockedTarget = "target";
       case "partner", "stored-partner", "blocked-partner" ->

@@ -1,0 +1,97 @@
+package no.flette.device.rebuild;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import no.flette.core.Item;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.Snapshot;
+import no.flette.platform.Clock;
+import no.flette.platform.fs.FileStat;
+
+/**
+ * Keeps the hashing of a rebuild from delaying what other devices have changed (P5). The merge
+ * comes first, then the files that look outdated, then the installs, and last the files that look
+ * current, which are nearly all. A postponed file has no task; a later scan finds it again.
+ */
+public final class HashingOrder {
+  private static final Duration RATE_PERIOD = Duration.ofSeconds(3);
+
+  /** Installs at a lower rate wait for the link, and leave the processor free. */
+  private static final int MIN_INSTALLS_PER_PERIOD = 200;
+
+  private final FolderIndex index;
+  private final LogReplay replay;
+  private final Clock clock;
+  private boolean includesCurrentFiles;
+  private boolean hasPostponedCurrentFile;
+  private boolean hasPostponedOtherFile;
+  private int installCount;
+  private long countStartNanos;
+  private long busyUntilNanos;
+
+  HashingOrder(FolderIndex index, LogReplay replay, Clock clock) {
+    this.index = index;
+    this.replay = replay;
+    this.clock = clock;
+    this.busyUntilNanos = clock.getMonotonicNanos();
+  }
+
+  /** Returns whether a file without a row was there before the rebuild, so that it is no save. */
+  public boolean predatesRebuild(FileStat stat) {
+    long changeNanos = stat.changeNanos() != 0 ? stat.changeNanos() : stat.modifiedNanos();
+    return index.getMetadata().isHashing()
+        && stat.type() == FileStat.Type.FILE
+        && TimeUnit.NANOSECONDS.toMillis(changeNanos) < index.getMetadata().getRebuildStartMillis();
+  }
+
+  /** Returns whether the hashing of the file at {@code entry} is left to a later scan. */
+  public boolean tryPostpone(Entry entry, FileStat stat) {
+    if (isMerging()) {
+      hasPostponedOtherFile = true;
+      return true;
+    }
+    boolean isPostponed =
+        entry.getLive().size() == 1
+            && entry.getLive().getFirst().item() instanceof Item.File file
+            && file.content().size() == stat.size()
+            && (isInstalling() || !includesCurrentFiles)
+            && Snapshot.ofItem(file).hasAttributesOf(stat);
+    hasPostponedCurrentFile |= isPostponed;
+    return isPostponed;
+  }
+
+  public boolean hasPostponedFiles() {
+    return hasPostponedCurrentFile || hasPostponedOtherFile;
+  }
+
+  /** Returns whether the caller must now scan for the postponed files. */
+  public boolean tryStartScan() {
+    if (isMerging() || (!hasPostponedOtherFile && isInstalling())) {
+      return false;
+    }
+    includesCurrentFiles = !hasPostponedOtherFile;
+    hasPostponedCurrentFile = false;
+    hasPostponedOtherFile = false;
+    return true;
+  }
+
+  /** Counts an install, or the probe that precedes it. */
+  public void countInstall() {
+    long nowNanos = clock.getMonotonicNanos();
+    if (installCount++ == 0) {
+      countStartNanos = nowNanos;
+    } else if (installCount == MIN_INSTALLS_PER_PERIOD) {
+      installCount = 0;
+      busyUntilNanos = countStartNanos + RATE_PERIOD.toNanos();
+    }
+  }
+
+  private boolean isInstalling() {
+    return clock.getMonotonicNanos() - busyUntilNanos < 0;
+  }
+
+  private boolean isMerging() {
+    return replay.isRunning() || index.isMergingCheckpoint();
+  }
+}
