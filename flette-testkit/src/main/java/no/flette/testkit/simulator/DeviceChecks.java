@@ -12,8 +12,10 @@ import java.util.function.Consumer;
 import no.flette.core.PathKeys;
 import no.flette.device.BlockedPathsException;
 import no.flette.device.DeviceApi;
+import no.flette.device.history.HistoryApi;
 import no.flette.device.work.BlockedPath;
 import no.flette.platform.fs.FileStat;
+import no.flette.simulation.SimulatedDisk;
 import no.flette.testkit.simulator.Violation.Invariant;
 import no.flette.testkit.simulator.WorkingCopyReader.Role;
 import no.flette.testkit.simulator.WorkingCopyReader.ShownVersion;
@@ -89,6 +91,21 @@ final class DeviceChecks {
     }
   }
 
+  /**
+   * Waits until this new device shows everything acknowledged. A renamed version that awaits its
+   * republication after a concurrent delete may be only in the history.
+   */
+  void awaitAcknowledgedVersions(SimulatedDisk.Action safetyCheck) throws IOException {
+    try {
+      context.waitUntilPasses(() -> checkAcknowledgedVersions(List.of()), safetyCheck);
+    } catch (Violation violation) {
+      if (violation.getInvariant() != Invariant.P1_DURABLE) {
+        throw violation;
+      }
+      checkAcknowledgedVersions(listDeletedRenameTargets());
+    }
+  }
+
   void checkIdle() {
     if (!workstation.device.isRunning()) {
       throw new Violation(Invariant.P5_VISIBLE, workstation.name + " is not running");
@@ -125,6 +142,34 @@ final class DeviceChecks {
       }
     }
     return summary;
+  }
+
+  private void checkAcknowledgedVersions(List<VersionKey> retained) throws IOException {
+    Set<VersionKey> readable = new HashSet<>(retained);
+    readable.addAll(WorkingCopyReader.collectKeys(workstation.reader.listVersions(_ -> true)));
+    context.oracle.checkAcknowledgedReadable(workstation.name, readable);
+  }
+
+  private List<VersionKey> listDeletedRenameTargets() throws IOException {
+    List<Write> targets =
+        context.history.getWrites().stream().filter(RenameRules::isRenameAgainstDelete).toList();
+    if (targets.isEmpty()) {
+      return List.of();
+    }
+    HistoryApi history = workstation.device.getProgram().getHistory(SimulatedCluster.FOLDER);
+    List<Long> sizes =
+        workstation
+            .device
+            .awaitResult(() -> history.readHistory("", HistoryApi.MAX_HISTORY_LIMIT))
+            .versions()
+            .stream()
+            .filter(entry -> !entry.isLive())
+            .map(HistoryApi.HistoryEntry::size)
+            .toList();
+    return targets.stream()
+        .filter(write -> sizes.contains((long) context.contents.getBytes(write.contentId).length))
+        .map(Write::getKey)
+        .toList();
   }
 
   private void completeWait(long callSequence, boolean isSynced, List<BlockedPath> unreadable)

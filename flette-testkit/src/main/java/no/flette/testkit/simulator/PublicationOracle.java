@@ -42,7 +42,7 @@ record PublicationOracle(
     }
     Write save = takeUnusedWrite(saves, "the content " + contentIds, path);
     if (RenameRules.requiresMove(history, save)
-        && !isRenameAgainstDelete(save)
+        && !RenameRules.isRenameAgainstDelete(save)
         && history.renames.listConnectedPaths(path).stream().noneMatch(mayBeIgnored)) {
       throw new Violation(
           Invariant.RENAME, "%s publishes the renamed %s as a new file".formatted(machine, save));
@@ -93,7 +93,8 @@ record PublicationOracle(
   /** Checks a record that publishes a deleted version again. */
   void checkRepublication(String path, List<Integer> contentIds) {
     if (WorkingCopyReader.isRecorded(path)
-        && listWrites(write -> contentIds.contains(write.contentId) && isRenameAgainstDelete(write))
+        && listWrites(write ->
+                contentIds.contains(write.contentId) && RenameRules.isRenameAgainstDelete(write))
             .isEmpty()) {
       throw createViolation("the deleted content " + contentIds, path);
     }
@@ -139,13 +140,5 @@ record PublicationOracle(
         && history.getWrites(path).stream()
             .anyMatch(target ->
                 target.rename != null && target.isRepeatable && target.machine.equals(machine));
-  }
-
-  /** A renamed file survives a concurrent delete, because a device publishes it again. */
-  private boolean isRenameAgainstDelete(Write write) {
-    return write.rename != null
-        && RenameGraph.listAliases(write).stream()
-            .flatMap(alias -> alias.possibleChildren.stream())
-            .anyMatch(child -> child.isDelete() && !write.equals(child.pairedWrite));
   }
 }

@@ -146,7 +146,7 @@ final class RenameGraph {
     return dotIndex > path.lastIndexOf('/') ? path.substring(dotIndex) : "";
   }
 
-  private static <T> Set<T> computeClosure(T start, Function<T, Stream<T>> listNeighbors) {
+  static <T> Set<T> computeClosure(T start, Function<T, Stream<T>> listNeighbors) {
     Set<T> visited = new LinkedHashSet<>(List.of(start));
     for (List<T> pending = new ArrayList<>(visited); !pending.isEmpty(); ) {
       listNeighbors.apply(pending.removeLast()).filter(visited::add).forEach(pending::add);

@@ -39,6 +39,16 @@ final class RenameRules {
             other -> other.possibleChildren.contains(target) || interferes(other, target, rename));
   }
 
+  /** Returns whether {@code write} is a new name that a device may publish again after a delete. */
+  static boolean isRenameAgainstDelete(Write write) {
+    return write.rename != null
+        && RenameGraph.listAliases(write).stream()
+            .flatMap(alias ->
+                RenameGraph.computeClosure(alias, version -> version.possibleChildren.stream())
+                    .stream())
+            .anyMatch(descendant -> descendant.isDelete() && !write.equals(descendant.pairedWrite));
+  }
+
   /** A device publishes the net effect of the changes that it has not published yet. */
   private static boolean interferes(Write other, Write target, RenameGraph.Rename rename) {
     Write newName = other.pairedWrite == null ? other : other.pairedWrite;

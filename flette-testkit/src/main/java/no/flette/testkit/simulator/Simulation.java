@@ -243,9 +243,7 @@ public final class Simulation {
     }
     Workstation reader = new Workstation(context, context.getSpareDevice());
     reader.supervisor.setHeld(false);
-    waitUntilPasses(() ->
-        context.oracle.checkAcknowledgedReadable(
-            reader.name, WorkingCopyReader.collectKeys(reader.reader.listVersions(_ -> true))));
+    reader.checks.awaitAcknowledgedVersions(this::checkSafety);
   }
 
   /** Prefers the holders of the newest commit, whose shares have had no time to spread. */
@@ -298,13 +296,13 @@ public final class Simulation {
   }
 
   private void waitUntilPasses(Action check) throws IOException {
-    context.waitUntilPasses(
-        check,
-        () -> {
-          for (Workstation workstation : context.workstations) {
-            workstation.checks.checkSafety();
-          }
-        });
+    context.waitUntilPasses(check, this::checkSafety);
+  }
+
+  private void checkSafety() throws IOException {
+    for (Workstation workstation : context.workstations) {
+      workstation.checks.checkSafety();
+    }
   }
 
   private Workstation chooseStation() {
