@@ -148,6 +148,7 @@ final class FolderSync implements Closeable {
   @Override
   public void close() throws IOException {
     engine.getLoadedDocuments().close();
+    engine.getRestoreDetector().close();
     rebuild.syncBeforeClose();
     monitor.close();
   }

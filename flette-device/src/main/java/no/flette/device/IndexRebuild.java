@@ -82,7 +82,14 @@ final class IndexRebuild {
   /** Starts after the subscription, and after the first scan was requested. */
   void startRebuild() {
     CompletableFuture<Void> loaded =
-        shownLog.openLog().thenAccept(rebuild.matcher()::setShownVersions);
+        shownLog
+            .openLog()
+            .thenAccept(table -> {
+              rebuild.matcher().setShownVersions(table);
+              if (!index.getMetadata().isRootIntact()) {
+                engine.getRestoreDetector().expectFiles(table);
+              }
+            });
     lastRound = loaded;
     if (index.getMetadata().isRebuilding()) {
       scheduler.observeFuture(

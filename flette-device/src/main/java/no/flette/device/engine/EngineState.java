@@ -12,7 +12,6 @@ import no.flette.device.reconcile.DeleteBurst;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.InstallFacts;
 import no.flette.device.reconcile.LocalState;
-import no.flette.device.recovery.RestoreBurst;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.device.work.ScanQueue;
@@ -32,7 +31,7 @@ record EngineState(
     Suspensions suspensions,
     CatchUp catchUp,
     DeleteBurst deleteBurst,
-    RestoreBurst restoreBurst,
+    RestoreDetector restoreDetector,
     BlockedTargets blockedTargets,
     FormerFilters formerFilters,
     RetainedFiles retainedFiles,

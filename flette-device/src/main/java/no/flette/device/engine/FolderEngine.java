@@ -89,6 +89,10 @@ public final class FolderEngine {
     return state.loadedDocuments();
   }
 
+  public RestoreDetector getRestoreDetector() {
+    return state.restoreDetector();
+  }
+
   public Commands getCommands() {
     return new Commands(state, runner.getMovePublisher().getVersionPublisher());
   }

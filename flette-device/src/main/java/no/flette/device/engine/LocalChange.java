@@ -5,6 +5,7 @@ import no.flette.core.Hash;
 import no.flette.device.index.LocalFile;
 import no.flette.device.publish.Draft;
 import no.flette.device.reconcile.DiskState;
+import no.flette.device.recovery.RestoreBurst;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,9 @@ final class LocalChange {
 
   /** Whether this new file was found long after it was written. */
   boolean mayBeRenamed;
+
+  /** The possible restore that this change is part of. */
+  @Nullable RestoreBurst restoreBurst;
 
   @Nullable Draft draft;
   boolean isFresh;

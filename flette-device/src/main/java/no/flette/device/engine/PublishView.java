@@ -19,7 +19,6 @@ import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.reconcile.Step;
 import no.flette.grid.log.FolderLog;
 import no.flette.platform.Lane;
-import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link PublishFacts} of one task. */
@@ -118,8 +117,18 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   }
 
   @Override
-  public Duration getRestoreDelay(FileStat stat) {
-    return state.restoreBurst().getHoldDelay(stat);
+  public Duration getRestoreDelay() {
+    return state.restoreDetector().getDelay(task);
+  }
+
+  @Override
+  public @Nullable LocalFile findRestoredFile(DiskState.Present present) {
+    return state.restoreDetector().findRestoredFile(task, entry, present);
+  }
+
+  @Override
+  public boolean isRemovedByRestore() {
+    return state.restoreDetector().isRemovedByRestore(task);
   }
 
   @Override

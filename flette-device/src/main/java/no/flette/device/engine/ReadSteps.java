@@ -9,7 +9,6 @@ import no.flette.core.Content;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.LocalFile;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.publish.CaptureReader;
 import no.flette.device.reconcile.DiskState;
@@ -81,8 +80,12 @@ final class ReadSteps {
     PublishFacts facts = new PublishView(state, task, entry);
     SpooledFile spooled =
         facts.hasSpooledSave() && facts.canWrite() ? state.spool().findOldest(task.path) : null;
+    boolean awaitsClose =
+        !(facts.getLocalState() instanceof LocalState.Unscanned)
+            && state.restoreDetector().mayBePartial(task.path);
     change.ignoresWriters =
         spooled == null
+            && !awaitsClose
             && change.unsettledSinceNanos != null
             && context.hasElapsed(change.unsettledSinceNanos, MAX_WRITER_WAIT);
     // The hashing must not end while a file waits behind a displaced save.
@@ -106,9 +109,11 @@ final class ReadSteps {
                 ? null
                 : change.renamedFrom.file().snapshot(),
             facts.getRebuildPhase() == RebuildPhase.HASHING
-                || facts.getLocalState() instanceof LocalState.Unmatched,
+                || facts.getLocalState() instanceof LocalState.Unmatched
+                || state.restoreDetector().needsHash(task.path),
             change.ignoresWriters,
             change.getState() instanceof DiskState.OpenForWriting(FileStat stat)
+                    && !awaitsClose
                     && context.hasElapsed(change.getStateStartNanos(), QUIET_PERIOD)
                 ? stat
                 : null));
@@ -117,11 +122,8 @@ final class ReadSteps {
   private void recordResult(Read read, DiskState result) {
     PathTask task = read.task();
     DiskState checked = checkResult(read, result);
-    LocalFile indexed = read.request().local();
-    if (checked instanceof DiskState.Present present && indexed != null) {
-      state
-          .restoreBurst()
-          .observeCapture(task.path, indexed.snapshot(), present.stat(), present.hash());
+    if (read.spooled() == null) {
+      state.restoreDetector().observeState(task, read.request().local(), checked);
     }
     if (checked instanceof DiskState.Present present) {
       state.loadedDocuments().observeCapture(task, present);

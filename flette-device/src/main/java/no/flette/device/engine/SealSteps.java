@@ -136,6 +136,7 @@ final class SealSteps {
         spooled != null && file != null && previous != null && previous.isRemoved()
             ? file.markRemoved(previous.removedMillis())
             : file);
+    state.restoreDetector().observeEdit(task.path);
     state.endChange(task);
     if (spooled != null || draft.isOutdated() || (file != null && file.isUnpublished())) {
       table.requireChange(task, generation);

@@ -18,7 +18,6 @@ import no.flette.device.reconcile.Outcome;
 import no.flette.device.reconcile.Reconciler;
 import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
-import no.flette.device.recovery.RestoreBurst;
 import no.flette.device.transfer.TransferQueue;
 import no.flette.device.transfer.TransferSlots;
 import no.flette.device.work.Backoff;
@@ -69,7 +68,7 @@ final class StepRunner {
             new Suspensions(scans),
             new CatchUp(context),
             new DeleteBurst(),
-            new RestoreBurst(context.environment().clock()),
+            new RestoreDetector(context, rebuild),
             new BlockedTargets(context.index().getJournal()),
             new FormerFilters(context),
             new RetainedFiles(context, table, spool),

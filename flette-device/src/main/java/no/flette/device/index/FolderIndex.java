@@ -87,8 +87,8 @@ public final class FolderIndex implements FolderState, Closeable {
   }
 
   /** Reports each later {@link #setLocal}, as the entries before and after it. */
-  public void setLocalObserver(BiConsumer<Entry, Entry> observer) {
-    localObserver = observer;
+  public void addLocalObserver(BiConsumer<Entry, Entry> observer) {
+    localObserver = localObserver.andThen(observer);
   }
 
   /** Returns whether {@code directory} has an unmatched file that is named like a copy. */

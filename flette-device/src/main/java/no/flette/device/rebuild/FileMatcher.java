@@ -59,7 +59,9 @@ public final class FileMatcher {
     owners.forEach(
         owner -> owner.getLive().forEach(version -> findMatches(owner.path(), version, keepBest)));
     Step.Match match = matches.get(entry.path());
-    return match != null ? match : matchReplacedVersion(entry, file);
+    return match != null
+        ? match
+        : matchReplacedVersion(entry, file, shownVersions.findDot(entry.path(), file.snapshot()));
   }
 
   /** Reports each unmatched file that shows {@code version} of {@code path}, with its own path. */
@@ -110,8 +112,7 @@ public final class FileMatcher {
    * A dot that is known, and is neither live here nor moved, is dead, so the grid need not retain
    * its version. During the replay, a move that is still missing can hide a live dot.
    */
-  private Step.@Nullable Match matchReplacedVersion(Entry entry, LocalFile file) {
-    Dot dot = shownVersions.findDot(entry.path(), file.snapshot());
+  public Step.@Nullable Match matchReplacedVersion(Entry entry, LocalFile file, @Nullable Dot dot) {
     if (dot == null
         || replay.isRunning()
         || !index.getKnowledge().containsDot(dot)

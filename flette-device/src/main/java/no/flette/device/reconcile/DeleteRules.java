@@ -1,6 +1,7 @@
 package no.flette.device.reconcile;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.LocalFile;
@@ -79,6 +80,7 @@ public final class DeleteRules {
   private static boolean isUserDelete(PublishFacts facts, LocalFile file) {
     return !file.base().isEmpty()
         && facts.mayDelete()
+        && !facts.isRemovedByRestore()
         && switch (facts.getVerdict()) {
           case SYNCED -> true;
           case UNSELECTED -> file.isRemoved() || facts.findPartner() != null;
@@ -102,7 +104,8 @@ public final class DeleteRules {
     if (facts.isHoldingNewFiles()) {
       return new Step.Wait(WaitCondition.HISTORY_SEARCH, MAX_RENAME_SEARCH_TIME);
     }
-    Duration burstDelay = facts.getDeleteBurstDelay();
+    Duration burstDelay =
+        Collections.max(List.of(facts.getDeleteBurstDelay(), facts.getRestoreDelay()));
     if (burstDelay.isPositive()) {
       return new Step.Wait(WaitCondition.SETTLING, burstDelay);
     }

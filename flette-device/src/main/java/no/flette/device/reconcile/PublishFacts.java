@@ -3,8 +3,8 @@ package no.flette.device.reconcile;
 import java.time.Duration;
 import java.util.Optional;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.index.LocalFile;
 import no.flette.platform.Lane;
-import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /** What the decisions on a path's local change depend on. No method has a side effect. */
@@ -74,8 +74,15 @@ public interface PublishFacts {
   /** Returns whether the folder is writable, and no spooled save of the path can still be lost. */
   boolean canWrite();
 
-  /** Returns how long a file with {@code stat} may be part of a backup that is being restored. */
-  Duration getRestoreDelay(FileStat stat);
+  /** Returns how long the change may be part of a backup that is being restored. */
+  Duration getRestoreDelay();
+
+  /**
+   * Returns the row for {@code present}, if it is a replaced version that a restore has written.
+   */
+  @Nullable LocalFile findRestoredFile(DiskState.Present present);
+
+  boolean isRemovedByRestore();
 
   boolean isCatchingUp();
 

@@ -115,9 +115,13 @@ final class PublishRules {
     if (rules != null) {
       return rules;
     }
-    Duration restoreDelay = facts.getRestoreDelay(present.stat());
+    Duration restoreDelay = facts.getRestoreDelay();
     if (restoreDelay.isPositive()) {
       return new Step.Wait(WaitCondition.SETTLING, restoreDelay);
+    }
+    LocalFile restored = facts.findRestoredFile(present);
+    if (restored != null) {
+      return new Step.UpdateRow(restored);
     }
     if (facts.canWrite() && !facts.hasSpooledSave()) {
       return new Step.Upload();

@@ -1,82 +1,104 @@
 package no.flette.device.recovery;
 
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import no.flette.core.Hash;
-import no.flette.device.index.Snapshot;
-import no.flette.platform.Clock;
-import no.flette.platform.fs.FileStat;
-import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
- * Delays the changes that may be the first part of a restore into a running folder, until the
- * restore has reached {@code .flette} or has ended without doing so. It never decides what an edit
- * is. Confined to the event loop.
- *
- * <p>A restore shows itself by synced files that get an older modification time, or are rewritten
- * with the same bytes. An ordinary save does neither.
+ * A series of writes that look like a restore into a running folder. It only delays changes, until
+ * the restore has reached {@code .flette} or has ended without doing so. Times are monotonic.
  */
 public final class RestoreBurst {
+  /** The longest pause between two files of a restore. It leaves time for the 60 s of P5. */
+  public static final long STALL_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** The same while the evidence is a single file, or only what a checkout or an undo also does. */
   private static final long QUIET_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** A change with a current modification time may be an ordinary save, so it waits no longer. */
-  private static final long MAX_SAVE_HOLD_NANOS = Duration.ofSeconds(30).toNanos();
+  /** The same while the tool has a file open, which shows that it is still running. */
+  static final long OPEN_FILE_NANOS = Duration.ofMinutes(10).toNanos();
 
-  private final Clock clock;
-  private long startNanos;
-  private long endNanos = Long.MIN_VALUE;
-  private long latestChangeNanos;
-  private String firstPath = "";
-  private boolean hasSeveralPaths;
+  private static final int PATH_HASH_MASK = (1 << 20) - 1;
 
-  public RestoreBurst(Clock clock) {
-    this.clock = clock;
+  /** What a restore does to a file, and an ordinary save does not. */
+  public enum Sign {
+    /** A synced file was written again with the same bytes. */
+    REWRITTEN,
+    /** A synced file got other bytes and an older modification time. */
+    BACKDATED,
+    /** A path got a content that it had before. */
+    REVERTED,
+    /** A path got the content that a recognized backup has for it. */
+    FROM_BACKUP
   }
 
-  /**
-   * Notes a capture of the file that the index knows as {@code indexed}. A repeated capture of the
-   * same write has no effect.
-   *
-   * @param hash null if the content is known to differ
-   */
-  public void observeCapture(String path, Snapshot indexed, FileStat stat, @Nullable Hash hash) {
-    if (latestChangeNanos > getWallNanos() + QUIET_NANOS) {
-      latestChangeNanos = 0;
-    }
-    boolean isNewWrite =
-        stat.changeNanos() > latestChangeNanos
-            && stat.changeNanos() <= getWallNanos() + QUIET_NANOS
-            && stat.changeNanos() >= getWallNanos() - MAX_SAVE_HOLD_NANOS;
-    if (!indexed.isFile()
-        || indexed.matchesStat(stat)
-        || (stat.modifiedNanos() >= indexed.stat().modifiedNanos()
-            && !indexed.hash().equals(hash))) {
-      return;
-    }
-    long nowNanos = clock.getMonotonicNanos();
-    if (isNewWrite) {
-      if (nowNanos >= endNanos) {
-        startNanos = nowNanos;
-        firstPath = path;
-        hasSeveralPaths = false;
-      }
-      latestChangeNanos = stat.changeNanos();
-      endNanos = nowNanos + QUIET_NANOS;
-    }
-    hasSeveralPaths |= !path.equals(firstPath);
+  private final long startNanos;
+
+  /** A restore writes each path once, so a program that rewrites a few files cannot extend this. */
+  private final BitSet pathHashes = new BitSet();
+
+  private final Set<String> openPaths = new HashSet<>();
+  private long lastSignNanos;
+  private int overwriteCount;
+  private boolean hasOlderContent;
+  private boolean hasBackupFile;
+
+  public RestoreBurst(long nowNanos) {
+    startNanos = nowNanos;
+    lastSignNanos = nowNanos;
   }
 
-  /** Returns how long a changed entry must wait before its next capture; zero if it need not. */
-  public Duration getHoldDelay(FileStat stat) {
-    long nowNanos = clock.getMonotonicNanos();
-    boolean isBackdated = stat.modifiedNanos() < stat.changeNanos() - QUIET_NANOS;
-    boolean isHeld =
-        nowNanos < endNanos
-            && (isBackdated || (hasSeveralPaths && nowNanos - startNanos < MAX_SAVE_HOLD_NANOS));
-    return isHeld ? Duration.ofNanos(endNanos - nowNanos) : Duration.ZERO;
+  public void addSign(String path, Sign sign, long nowNanos) {
+    hasOlderContent |= sign != Sign.REWRITTEN;
+    hasBackupFile |= sign == Sign.FROM_BACKUP;
+    int pathHash = path.hashCode() & PATH_HASH_MASK;
+    if (!pathHashes.get(pathHash)) {
+      pathHashes.set(pathHash);
+      lastSignNanos = nowNanos;
+      overwriteCount += sign == Sign.REWRITTEN || sign == Sign.BACKDATED ? 1 : 0;
+    }
   }
 
-  private long getWallNanos() {
-    return TimeUnit.MILLISECONDS.toNanos(clock.getWallMillis());
+  /** Notes a file that has been open for writing since {@code openNanos}. */
+  public void addOpenFile(String path, long openNanos, boolean isTruncated) {
+    if (isSustained()
+        && (hasOlderContent || isTruncated)
+        && Math.abs(openNanos - lastSignNanos) < QUIET_NANOS) {
+      openPaths.add(path);
+    }
+  }
+
+  public void removeOpenFile(String path) {
+    openPaths.remove(path);
+  }
+
+  public boolean hasOpenFile(String path) {
+    return openPaths.contains(path);
+  }
+
+  /** Returns when a change that has a {@link Sign} may be published. */
+  public long getEndNanos() {
+    return lastSignNanos
+        + (!openPaths.isEmpty() ? OPEN_FILE_NANOS : isSustained() ? STALL_NANOS : QUIET_NANOS);
+  }
+
+  /** The same for a delete, which a mirroring tool makes for each file that its backup lacks. */
+  public long getDeleteEndNanos() {
+    return isSustained() && hasOlderContent ? getEndNanos() : startNanos;
+  }
+
+  /** The same for any other write, whose content may be too old to be remembered. */
+  public long getWriteEndNanos(boolean hasOldTimestamp) {
+    if (hasOldTimestamp && overwriteCount > 0) {
+      return lastSignNanos + QUIET_NANOS;
+    }
+    return isSustained()
+        ? Math.min(lastSignNanos + QUIET_NANOS, startNanos + STALL_NANOS)
+        : startNanos;
+  }
+
+  private boolean isSustained() {
+    return overwriteCount > 1 || hasBackupFile;
   }
 }

@@ -67,7 +67,7 @@ public final class ShownVersionLog {
 
   /** Starts recording. The result has the earlier records if the index is being rebuilt. */
   public CompletableFuture<ShownVersionTable> openLog() {
-    index.setLocalObserver(this::recordChange);
+    index.addLocalObserver(this::recordChange);
     CompletableFuture<ShownVersionTable> table = new CompletableFuture<>();
     long expectedSize = index.getMetadata().getShownLogSize();
     if (index.getMetadata().isRebuilding()) {

@@ -3,6 +3,7 @@ package no.flette.device.recovery;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -154,8 +155,24 @@ public final class ShownVersionTable {
     return offset == 0 ? null : ShownVersion.readDot(bytes, offset, path, snapshot, kind);
   }
 
+  /** Returns the slots of the paths whose files showed a version. */
+  BitSet listShownSlots() {
+    BitSet slots = new BitSet();
+    IntStream.range(0, offsets.length).filter(this::isShown).forEach(slots::set);
+    return slots;
+  }
+
+  boolean isShown(int slot) {
+    return offsets[slot] != 0 && ShownVersion.readUncheckedDot(bytes, offsets[slot], true) != null;
+  }
+
+  /** Returns an empty slot if {@code path} has no record. */
+  int findSlot(String path) {
+    return findSlot(ShownVersion.hashPath(path));
+  }
+
   private int findOffset(String path) {
-    return bytes.capacity() == 0 ? 0 : offsets[findSlot(ShownVersion.hashPath(path))];
+    return bytes.capacity() == 0 ? 0 : offsets[findSlot(path)];
   }
 
   private int findSlot(long pathHash) {

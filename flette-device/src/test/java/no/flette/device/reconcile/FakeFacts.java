@@ -9,7 +9,6 @@ import java.util.Optional;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.LocalFile;
 import no.flette.platform.Lane;
-import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /** The facts of a synced file on a device that is online. A test changes the fields it needs. */
@@ -182,8 +181,18 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   }
 
   @Override
-  public Duration getRestoreDelay(FileStat stat) {
+  public Duration getRestoreDelay() {
     return burstDelay;
+  }
+
+  @Override
+  public @Nullable LocalFile findRestoredFile(DiskState.Present present) {
+    return null;
+  }
+
+  @Override
+  public boolean isRemovedByRestore() {
+    return false;
   }
 
   @Override

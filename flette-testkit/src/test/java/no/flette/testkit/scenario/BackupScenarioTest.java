@@ -15,6 +15,7 @@ import no.flette.simulation.OperationHook;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,7 +47,7 @@ class BackupScenarioTest extends BaseScenarioTest {
     runFor(10);
     nodeImage = beta.getNode().takeSnapshot();
     diskImage = beta.getDisk().takeSnapshot();
-    backup = readFiles();
+    backup = readFiles(beta);
     alpha.writeText("new", "new");
     alpha.getDisk().deleteFile("obsolete");
     writeAndSync(alpha, "plan", "version 2");
@@ -117,14 +118,14 @@ class BackupScenarioTest extends BaseScenarioTest {
   @Test
   void stateIsRecognizedAsOldAfterAPowerLossUndidTheRenames() throws IOException {
     beta.getNode().restoreStores(nodeImage);
-    beta.getDisk().renamePath(findMarkerPath(readFiles()), findMarkerPath(backup));
+    beta.getDisk().renamePath(findMarkerPath(readFiles(beta)), findMarkerPath(backup));
     restoredStateRevivesNothing(false);
   }
 
   @Test
   void touchOfThePrivateFilesIsNoRestore() throws IOException {
     beta.getNode().crashNode();
-    for (String path : readFiles().keySet()) {
+    for (String path : readFiles(beta).keySet()) {
       backdateFile(path);
     }
     assertOfflineDeleteIsPublished("same");
@@ -160,7 +161,7 @@ class BackupScenarioTest extends BaseScenarioTest {
   void backupThatReadTheFilesBeforeTheMarkerRevertsNothing() throws IOException {
     beta.getNode().crashNode();
     backup.keySet().removeIf(BackupScenarioTest::isPrivate);
-    Map<String, byte[]> later = readFiles();
+    Map<String, byte[]> later = readFiles(beta);
     later.keySet().removeIf(path -> !isPrivate(path));
     backup.putAll(later);
     restoreWorkingCopy(Restore.COPY);
@@ -289,11 +290,11 @@ class BackupScenarioTest extends BaseScenarioTest {
     }
   }
 
-  private Map<String, byte[]> readFiles() throws IOException {
+  static Map<String, byte[]> readFiles(SimulatedDevice device) throws IOException {
     Map<String, byte[]> files = new TreeMap<>();
-    for (Map.Entry<String, FileStat> entry : beta.getDisk().listRecursively().entrySet()) {
+    for (Map.Entry<String, FileStat> entry : device.getDisk().listRecursively().entrySet()) {
       if (entry.getValue().type() == FileStat.Type.FILE) {
-        files.put(entry.getKey(), beta.getDisk().readFile(entry.getKey()));
+        files.put(entry.getKey(), device.getDisk().readFile(entry.getKey()));
       }
     }
     return files;

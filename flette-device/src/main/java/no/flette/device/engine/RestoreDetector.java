@@ -1,0 +1,190 @@
+package no.flette.device.engine;
+
+import java.time.Duration;
+import no.flette.core.Dot;
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.Snapshot;
+import no.flette.device.rebuild.Rebuild;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.RebuildPhase;
+import no.flette.device.reconcile.Step;
+import no.flette.device.recovery.FormerContents;
+import no.flette.device.recovery.RestoreBurst;
+import no.flette.device.recovery.RestoreBurst.Sign;
+import no.flette.device.recovery.RestoredBackup;
+import no.flette.device.recovery.ShownVersionTable;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Separates a user's changes from those of a restore in progress (I10). Before the restore reaches
+ * {@code .flette}, a {@link RestoreBurst} delays them. Afterwards a {@link RestoredBackup} names
+ * them.
+ */
+public final class RestoreDetector {
+  /** A larger difference from the change time shows that a tool has set the modification time. */
+  private static final long MAX_TIMESTAMP_LAG_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
+
+  private final FolderContext context;
+  private final Rebuild rebuild;
+  private final FormerContents formerContents;
+  private final RestoredBackup backup;
+  private @Nullable RestoreBurst burst;
+  private long lastBackupFileNanos = Long.MIN_VALUE;
+
+  RestoreDetector(FolderContext context, Rebuild rebuild) {
+    this.context = context;
+    this.rebuild = rebuild;
+    this.formerContents = new FormerContents(context);
+    this.backup = new RestoredBackup(context);
+    context.index().addLocalObserver(this::observeRow);
+  }
+
+  /** Takes the log of shown versions of a working copy that was restored. */
+  public void expectFiles(ShownVersionTable manifest) {
+    backup.expectFiles(manifest);
+  }
+
+  /** Blocking. */
+  public void close() {
+    formerContents.writeBeforeClose();
+  }
+
+  boolean needsHash(String path) {
+    return backup.isExpected(path);
+  }
+
+  /** Returns whether an open file at {@code path} may be half restored, however long it is idle. */
+  boolean mayBePartial(String path) {
+    RestoreBurst active = findActiveBurst();
+    return backup.mayBeWriting(path) || (active != null && active.hasOpenFile(path));
+  }
+
+  /** Notes the result of a read of the file that the index knows as {@code indexed}. */
+  void observeState(PathTask task, @Nullable LocalFile indexed, DiskState state) {
+    LocalChange change = task.getChange();
+    RestoreBurst active = findActiveBurst();
+    Sign sign =
+        state instanceof DiskState.Present present && change.restoreBurst == null
+            ? findSign(task, indexed, present)
+            : null;
+    if (sign != null) {
+      long nowNanos = context.getMonotonicNanos();
+      active = active != null ? active : new RestoreBurst(nowNanos);
+      active.addSign(task.path, sign, nowNanos);
+      burst = active;
+      change.restoreBurst = sign == Sign.REWRITTEN ? null : active;
+      lastBackupFileNanos = sign == Sign.FROM_BACKUP ? nowNanos : lastBackupFileNanos;
+    }
+    if (active != null && state instanceof DiskState.OpenForWriting(FileStat stat)) {
+      boolean isTruncated = indexed != null && stat.size() < indexed.snapshot().stat().size();
+      active.addOpenFile(task.path, change.startNanos, isTruncated);
+    } else if (active != null
+        && (state instanceof DiskState.Present || state instanceof DiskState.Absent)) {
+      active.removeOpenFile(task.path);
+    }
+  }
+
+  /** Notes that the user's change of {@code path} was sealed. */
+  void observeEdit(String path) {
+    backup.removePath(path);
+  }
+
+  /** Returns how long the task's change must wait until it is read again; zero if it need not. */
+  Duration getDelay(PathTask task) {
+    LocalChange change = task.getChange();
+    RestoreBurst active = findActiveBurst();
+    long nowNanos = context.getMonotonicNanos();
+    long endNanos = nowNanos;
+    if (!(change.getState() instanceof DiskState.Present present)) {
+      endNanos = active == null ? endNanos : active.getDeleteEndNanos();
+      if (backup.isIncomplete() && backup.lacksPath(task.path)) {
+        endNanos = Math.max(endNanos, change.startNanos + RestoreBurst.STALL_NANOS);
+      }
+    } else if (rebuild.replay().isRunning() && findBackupDot(task, present) != null) {
+      return POLL_INTERVAL;
+    } else if (change.restoreBurst != null) {
+      endNanos = change.restoreBurst.getEndNanos();
+    } else if (active != null) {
+      FileStat stat = present.stat();
+      endNanos =
+          active.getWriteEndNanos(
+              stat.modifiedNanos() < stat.changeNanos() - MAX_TIMESTAMP_LAG_NANOS);
+    }
+    return Duration.ofNanos(Math.clamp(endNanos - nowNanos, 0, RestoreBurst.STALL_NANOS));
+  }
+
+  /** Returns whether the task's file vanished while a restore that lacks it was writing. */
+  boolean isRemovedByRestore(PathTask task) {
+    return lastBackupFileNanos > task.getChange().startNanos - RestoreBurst.STALL_NANOS
+        && backup.lacksPath(task.path);
+  }
+
+  @Nullable LocalFile findRestoredFile(PathTask task, Entry entry, DiskState.Present present) {
+    Dot dot = findBackupDot(task, present);
+    Step.Match match =
+        dot == null
+            ? null
+            : rebuild
+                .matcher()
+                .matchReplacedVersion(
+                    entry,
+                    LocalFile.ofUnpublished(present.toSnapshot(), task.getChange().diskName),
+                    dot);
+    return match == null ? null : match.file();
+  }
+
+  private void observeRow(Entry before, Entry after) {
+    LocalFile file = after.local();
+    formerContents.recordChange(after.path(), before.local(), file);
+    // A new directory is indexed before it is read.
+    if (file != null
+        && !(file.isDirectory() && file.hasUnknownBase())
+        && backup.findDot(after.path(), file.snapshot()) != null) {
+      backup.removePath(after.path());
+    }
+  }
+
+  private @Nullable Sign findSign(
+      PathTask task, @Nullable LocalFile indexed, DiskState.Present present) {
+    FileStat stat = present.stat();
+    // 'flette restore' indexes a file with its version, and possibly without a base.
+    Snapshot known =
+        indexed == null || (indexed.base().isEmpty() && indexed.version() == null)
+            ? null
+            : indexed.snapshot();
+    boolean isNewWrite =
+        known != null
+            ? !known.matchesStat(stat)
+            : rebuild.scope().getPhase(task.path) == RebuildPhase.DONE;
+    if (!isNewWrite || task.getChange().renamedFrom != null) {
+      return null;
+    } else if (findBackupDot(task, present) != null) {
+      return Sign.FROM_BACKUP;
+    } else if (!context.workingCopy().isRecent(stat, Duration.ofNanos(RestoreBurst.STALL_NANOS))) {
+      return null;
+    } else if (known != null && known.hash().equals(present.hash())) {
+      return known.isFile() ? Sign.REWRITTEN : null;
+    } else if (known != null && stat.modifiedNanos() < known.stat().modifiedNanos()) {
+      return Sign.BACKDATED;
+    }
+    return formerContents.containsContent(task.path, stat, present.hash()) ? Sign.REVERTED : null;
+  }
+
+  private @Nullable Dot findBackupDot(PathTask task, DiskState.Present present) {
+    return present.hash() == null || task.getChange().renamedFrom != null
+        ? null
+        : backup.findDot(task.path, present.toSnapshot());
+  }
+
+  private @Nullable RestoreBurst findActiveBurst() {
+    if (burst != null && context.getMonotonicNanos() >= burst.getEndNanos()) {
+      burst = null;
+    }
+    return burst;
+  }
+}
