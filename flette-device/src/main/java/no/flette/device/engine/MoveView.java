@@ -1,5 +1,7 @@
 package no.flette.device.engine;
 
+import no.flette.core.DotSet;
+import no.flette.device.reconcile.Outcome;
 import java.util.List;
 import no.flette.core.FileState;
 import no.flette.core.PathKeys;
@@ -46,7 +48,6 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
     return getOutgoing(main, file.isOrphan() ? null : file.getPath());
   }
 
-  /** A copy of a moved file stays until its version is shown at the new path (P3). */
   Move getCopyMove() {
     LocalFile copy = entry.local();
     if (copy == null || copy.copy() == null || copy.version() == null) {
@@ -56,28 +57,37 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
     FileState file = index.findFile(copy.version().getFileId(ownerPath));
     return file == null || file.getPath().equals(ownerPath)
         ? new Move.None()
-        : getOutgoingVersion(copy, file.getPath());
+        : getOutgoing(copy, file.getPath());
   }
 
-  private Move getOutgoing(LocalFile main, @Nullable String targetPath) {
-    if (targetPath == null || targetPath.equals(task.path) || main.isDirectory()) {
+  /** A moved file stays until its new path shows it, unless it obstructs another version (P3). */
+  private Move getOutgoing(LocalFile file, @Nullable String targetPath) {
+    if (targetPath == null || targetPath.equals(task.path) || file.isDirectory()) {
       return new Move.None();
     }
-    return canTakeFile(targetPath)
-        ? new Move.Outgoing(List.of(targetPath))
-        : getOutgoingVersion(main, targetPath);
+    PathTask target = state.table().findTask(targetPath);
+    // On a case-insensitive file system, the old name may be the cause of the failure.
+    boolean isTargetActive =
+        target == null
+            ? !targetPath.equals(task.install.lastAwaitedPath)
+            : target.install.failure == null || target.install.hasFailed(Outcome.Kind.UNAVAILABLE);
+    return isTargetActive
+            && !isShownAt(index.getEntry(targetPath), file)
+            && (!isObstructing() || canTakeFile(targetPath, target))
+        ? new Move.Outgoing(targetPath)
+        : new Move.None();
   }
 
-  /** Finds the new file, at or beside {@code targetPath}, that is to show the same version. */
-  private Move getOutgoingVersion(LocalFile file, String targetPath) {
-    for (Operation operation : state.plans().planPath(index.getEntry(targetPath)).operations()) {
-      if (operation.target() != null
-          && !operation.target().base().intersect(file.base()).isEmpty()
-          && canTakeFile(operation.path())) {
-        return new Move.Outgoing(List.of(targetPath, operation.path()));
-      }
-    }
-    return new Move.None();
+  /** Returns whether {@code target} shows the version of {@code file}, or all of its successors. */
+  private boolean isShownAt(Entry target, LocalFile file) {
+    DotSet shownDots = new MergedMoves(index).getShownDots(target.path());
+    return shownDots.containsAll(file.base())
+        || target.getLive().stream().allMatch(version -> shownDots.containsDot(version.dot()));
+  }
+
+  private boolean isObstructing() {
+    return entry.isLive()
+        || PathKeys.findAncestor(task.path, path -> !path.isEmpty() && index.getEntry(path).hasLiveFile()) != null;
   }
 
   private Move getIncoming() {
@@ -107,19 +117,13 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
   }
 
   /** A target that waits for the removal of any file could be waiting for this one. */
-  private boolean canTakeFile(String targetPath) {
+  private boolean canTakeFile(String targetPath, @Nullable PathTask target) {
     String nearest =
         PathKeys.findAncestor(
             targetPath, path -> path.isEmpty() || index.getEntry(path).local() != null);
     if (nearest == null || nearest.equals(targetPath) || !index.isLocalDirectory(nearest)) {
       return false;
     }
-    PathTask target = state.table().findTask(targetPath);
-    return target == null
-        ? !targetPath.equals(task.install.lastAwaitedPath)
-        : target.change == null
-            && !target.isStalled()
-            && target.install.failure == null
-            && target.install.staged == null;
+    return target == null || (target.change == null && !target.isStalled() && target.install.failure == null && target.install.staged == null);
   }
 }

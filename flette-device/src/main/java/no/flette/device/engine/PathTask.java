@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import no.flette.platform.fs.FileStat;
 import java.util.Objects;
 import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
@@ -38,8 +39,8 @@ final class PathTask {
   /** Set while the disk may differ from the index. */
   @Nullable LocalChange change;
 
-  /** Whether the last scan found the path absent, even if a step has deferred that result. */
-  boolean isVanished;
+  /** What was last seen at the path, if the last scan, even a deferred one, has found it absent. */
+  @Nullable FileStat vanishedStat;
 
   /** When the last local change ended. */
   @Nullable Long changeEndNanos;

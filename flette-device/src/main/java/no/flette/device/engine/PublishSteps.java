@@ -64,12 +64,8 @@ final class PublishSteps {
   }
 
   void markRemoved(PathTask task) {
-    LocalFile.Copy copy = getRow(task.path).copy();
-    LocalFile main = copy == null ? null : index.getEntry(copy.ownerPath()).getMain();
-    long wallMillis = context.environment().clock().getWallMillis();
-    table.setRow(
-        task, getRow(task.path).markRemoved(wallMillis, main == null ? DotSet.EMPTY : main.base()));
-    table.wakeTask(task);
+ table.setRow(task, state.markRemoved(getRow(task.path)));
+ table.wakeTask(task);
   }
 
   void resolveForCopy(PathTask task) {

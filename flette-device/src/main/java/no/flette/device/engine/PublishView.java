@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import no.flette.core.PathKeys;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -168,12 +169,12 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   /** A large rename is searched only by home path, which bounds the cost of a save. */
   @Override
-  public boolean isSourceOfUnpublishedMove() {
+  public boolean hasUnpublishedMove() {
     FolderIndex index = state.context().index();
     long moveCount = index.getCount(Counter.UNPUBLISHED_MOVES);
-    if (moveCount == 0) {
-      return false;
-    }
+    if (moveCount == 0 || entry.hasUnpublishedMove()) {
+ return moveCount > 0;
+ }
     Stream<FileState> files =
         moveCount > FolderLog.MAX_SAVE_RECORD_COUNT
             ? index.listHomeFiles(task.path).stream()
@@ -209,24 +210,28 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   @Override
   public @Nullable Partner findPartner() {
-    return toPartner(task.getChange().partner);
+    PathTask partner = task.getChange().partner;
+    return partner == null ? null : new Partner(partner.path, partner.getChange().draft != null, partner.isExempt);
   }
 
   @Override
-  public @Nullable Partner findBlockedSuccessor() {
+  public @Nullable Partner findSuccessor() {
     for (PathTask target : state.renameCandidates().listTargets(entry)) {
-      if (target.blockage != null) {
-        return toPartner(target);
+      // A file that replaces a directory waits for the deletes below it.
+      if (!replacesDirectory(target.path)
+          || PathKeys.findAncestor(task.path, this::replacesDirectory) == null) {
+        return new Partner(target.path, false, target.isExempt);
       }
     }
     return null;
   }
 
-  private static @Nullable Partner toPartner(@Nullable PathTask partner) {
-    return partner == null
-        ? null
-        : new Partner(partner.path, partner.getChange().draft != null, partner.isExempt);
+  private boolean replacesDirectory(String path) {
+    PathTask other = state.table().findTask(path);
+    return other != null && other.change != null && other.change.newFileStat != null && state.context().index().isLocalDirectory(path);
   }
+
+  
 
   @Override
   public LocalChildren getLocalChildren() {
@@ -254,7 +259,7 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
     return main != null
             && !main.isDirectory()
             && !main.isRemoved()
-            && entry.local().isRemovedBeside(main)
+            && entry.local().chosenBase().equals(main.base())
             && !(state.getLocalState(owner) instanceof LocalState.Unmatched)
             && !main.base().containsAll(entry.local().base())
         ? Owner.OTHER_VERSION

@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import no.flette.device.reconcile.DiskState;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -83,9 +84,11 @@ final class RenameCandidates {
 
   /** Records that a scan found {@code stat}, or nothing, where the index has {@code entry}. */
   void addChange(PathTask task, Entry entry, @Nullable FileStat stat, long nowNanos) {
-    removeTask(task);
-    task.isVanished = stat == null;
     LocalFile file = entry.local();
+    // An unpublished save may have replaced the indexed file.
+    FileStat lastStat = task.change != null && task.change.newFileStat != null && !entry.isLocalDirectory() ? task.change.newFileStat : findFormerStat(entry);
+    removeTask(task);
+    task.vanishedStat = stat == null ? lastStat : null;
     if (file != null && file.isDirectory()) {
       if (stat == null
           && PathKeys.findAncestor(task.path, vanishedDirectories::containsKey) == null
@@ -96,7 +99,7 @@ final class RenameCandidates {
     } else if (file != null
         && (stat == null || stat.inode() != file.snapshot().stat().inode())
         && sources.size() < MAX_SOURCE_COUNT) {
-      sources.put(Key.of(file.snapshot().stat(), task.path), new Source(task.path, file));
+      sources.put(Key.of(Objects.requireNonNullElse(task.vanishedStat, file.snapshot().stat()), task.path), new Source(task.path, file));
     }
     if (stat != null
         && stat.type() != FileStat.Type.DIRECTORY
@@ -108,7 +111,7 @@ final class RenameCandidates {
 
   /** Forgets the task's change, except as a source of content. */
   void removeTask(PathTask task) {
-    task.isVanished = false;
+    task.vanishedStat = null;
     vanishedDirectories.remove(task.path);
     if (task.change != null && task.change.newFileStat != null) {
       targets.remove(Key.of(task.change.newFileStat, task.path));
@@ -129,12 +132,12 @@ final class RenameCandidates {
         .sorted(Comparator.comparing(Source::path, orderByLikelihood(path)));
   }
 
-  /** Returns the new files that the indexed file of {@code entry} may have become, likewise. */
+  /** Returns the new files that the former file of {@code entry} may have become, likewise. */
   List<PathTask> listTargets(Entry entry) {
-    LocalFile file = entry.local();
-    return file == null || file.isDirectory()
+    FileStat stat = findFormerStat(entry);
+    return stat == null || entry.isLocalDirectory()
         ? List.of()
-        : streamMatches(targets, file.snapshot().stat())
+        : streamMatches(targets, stat).filter(task -> !(task.getChange().getState() instanceof DiskState.Absent))
             .sorted(Comparator.comparing(task -> task.path, orderByLikelihood(entry.path())))
             .toList();
   }
@@ -151,7 +154,7 @@ final class RenameCandidates {
     return streamSources(target.path, stat)
         .map(source -> table.findTask(source.path()))
         .filter(Objects::nonNull)
-        .filter(source -> source.isVanished)
+        .filter(source -> source.vanishedStat != null)
         .map(source -> source.path)
         .filter(path -> !path.equals(PathFilter.IGNORE_FILE_PATH))
         .filter(source -> !MoveRules.isBackupName(source, target.path))
@@ -172,6 +175,8 @@ final class RenameCandidates {
         .filter(path -> !index.getMoves().inodes().containsPath(path))
         .sorted(orderByLikelihood(targetPath))
         .flatMap(path -> findSource(path, null).stream())
+        // A directory with only unpublished children would match any empty one.
+        .filter(source -> !source.children().isEmpty() || index.getDirectoryDigest(source.path()) == 0)
         .toList();
   }
 
@@ -201,9 +206,17 @@ final class RenameCandidates {
             new RenameProbe.Source(
                 path,
                 index.getDiskPath(path),
-                stat == null ? main.snapshot().stat() : stat,
+                Objects.requireNonNull(stat != null ? stat : findFormerStat(index.getEntry(path))),
                 main.snapshot().hash(),
                 children));
+  }
+
+  private @Nullable FileStat findFormerStat(Entry entry) {
+    PathTask task = table.findTask(entry.path());
+    if (task != null && task.vanishedStat != null) {
+      return task.vanishedStat;
+    }
+    return entry.local() == null ? null : entry.local().snapshot().stat();
   }
 
   private static <T> Stream<T> streamMatches(NavigableMap<Key, T> candidates, FileStat stat) {

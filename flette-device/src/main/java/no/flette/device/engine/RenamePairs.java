@@ -60,9 +60,7 @@ record RenamePairs(PathTable table, FolderIndex index, RenameCandidates candidat
   private void offerSource(Entry source) {
     for (PathTask target : candidates.listTargets(source)) {
       LocalChange change = target.getChange();
-      if (!(change.getState() instanceof DiskState.Absent)) {
-        claimSource(target, Objects.requireNonNull(change.newFileStat), change.modifiedHash);
-      }
+      claimSource(target, Objects.requireNonNull(change.newFileStat), change.modifiedHash);
     }
   }
 

@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import no.flette.device.index.MergedMoves;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -187,20 +188,15 @@ final class RowMover {
     }
     ids.forEach(id -> publisher.addMove(id, move, generation));
     if (ids.isEmpty()) {
-      // A directory without a version may have existed only for entries that have not moved.
-      publisher.requestInstall(targetPath, generation);
+      // An implied directory or a copy may have existed only for files that have not moved.
+      LocalFile moved = index.getEntry(targetPath).local();
+      publisher.requestInstall(moved == null || moved.copy() == null ? targetPath : moved.copy().ownerPath(), generation);
     }
   }
 
   /** Includes the copies, whose rows may already belong to {@code targetPath}. */
   private DotSet getShownDots(String sourcePath, String targetPath) {
-    Entry source = index.getEntry(sourcePath);
-    Entry target = index.getEntry(targetPath);
-    Stream<LocalFile> copies =
-        Stream.concat(source.copyPaths().stream(), target.copyPaths().stream())
-            .map(path -> Objects.requireNonNull(index.getEntry(path).local()));
-    return Stream.concat(Stream.ofNullable(source.getMain()), copies)
-        .map(LocalFile::base)
-        .reduce(DotSet.EMPTY, DotSet::computeUnion);
+    MergedMoves moves = new MergedMoves(index);
+ return moves.getShownDots(sourcePath).computeUnion(moves.getShownDots(targetPath));
   }
 }

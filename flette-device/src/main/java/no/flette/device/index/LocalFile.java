@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param diskName the name on disk, if it is not in NFC
  * @param isUnpublished whether the file must be published even if it does not change
  * @param removedMillis when the file was found absent, if its delete is pending; otherwise 0
- * @param chosenBase for a removed copy, the base of its owner's main file at that time, if known
+ * @param chosenBase for a removed copy, the base of its owner's main file at that time
  */
 public record LocalFile(
     @Nullable Copy copy,
@@ -175,10 +175,7 @@ public record LocalFile(
     return removedMillis != 0;
   }
 
-  /** Returns whether {@code main} has not been saved since the removal of this copy. */
-  public boolean isRemovedBeside(LocalFile main) {
-    return chosenBase.isEmpty() || chosenBase.equals(main.base);
-  }
+  
 
   public LocalFile markRemoved(long wallMillis) {
     return markRemoved(wallMillis, DotSet.EMPTY);

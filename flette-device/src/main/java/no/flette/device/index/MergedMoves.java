@@ -1,5 +1,7 @@
 package no.flette.device.index;
 
+import java.util.stream.Stream;
+import no.flette.core.DotSet;
 import java.util.Objects;
 import no.flette.core.FileId;
 import no.flette.core.FileState;
@@ -13,6 +15,16 @@ public record MergedMoves(FolderIndex index) {
   public @Nullable FileState findShownFile(String path) {
     FileId id = findShownId(path);
     return id == null ? null : index.findFile(id);
+  }
+
+  /** Returns the versions that the main file and the copies of {@code path} show. */
+  public DotSet getShownDots(String path) {
+    Entry entry = index.getEntry(path);
+    Stream<LocalFile> copies =
+        entry.copyPaths().stream().map(copy -> Objects.requireNonNull(index.getEntry(copy).local()));
+    return Stream.concat(Stream.ofNullable(entry.getMain()), copies)
+        .map(LocalFile::base)
+        .reduce(DotSet.EMPTY, DotSet::computeUnion);
   }
 
   /** Returns the path to which the main file at {@code path} has moved, if it has. */

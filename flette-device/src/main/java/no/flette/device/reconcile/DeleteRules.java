@@ -91,7 +91,7 @@ public final class DeleteRules {
   /** Waits while the file may have been moved, within the folder or together with its root. */
   private static @Nullable Step decideDestination(PublishFacts facts, LocalFile file) {
     PublishFacts.Partner partner = facts.findPartner();
-    partner = partner != null ? partner : facts.findBlockedSuccessor();
+    partner = partner != null ? partner : facts.findSuccessor();
     if (partner != null) {
       Step.Wait wait = new Step.Wait(WaitCondition.RENAME_PARTNER, List.of(partner.path()));
       return partner.isStored()

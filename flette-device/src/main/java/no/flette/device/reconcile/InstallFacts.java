@@ -53,11 +53,8 @@ public interface InstallFacts {
     /** The path's file is still at {@code sourcePath}, where another step may be in progress. */
     record Incoming(String sourcePath, boolean isSourceBusy) implements Move {}
 
-    /**
-     * The task of the last of {@code targetPaths} is about to move or copy the local file. That of
-     * a copy follows its owner's.
-     */
-    record Outgoing(List<String> targetPaths) implements Move {}
+    /** The task of {@code targetPath} is about to move or copy the local file. */
+    record Outgoing(String targetPath) implements Move {}
 
     /**
      * A merged delete of the local file loses to this device's move, once all records are known.

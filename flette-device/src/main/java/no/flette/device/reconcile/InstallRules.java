@@ -61,8 +61,7 @@ final class InstallRules {
               when facts.getAge().compareTo(REPUBLICATION_TIMEOUT) < 0 ->
               new Step.Wait(WaitCondition.OTHER_PATH, DeleteRules.SETTLE_DELAY);
           case InstallFacts.Move.RemovedAtSource(String sourcePath) -> awaitPath(sourcePath);
-          case InstallFacts.Move.Outgoing(List<String> targetPaths) ->
-              new Step.Wait(WaitCondition.OTHER_PATH, targetPaths);
+          case InstallFacts.Move.Outgoing(String targetPath) -> awaitPath(targetPath);
           default -> decideDelay(facts);
         };
     if (prerequisite == null && operation.previous() == null) {

@@ -89,8 +89,8 @@ public interface PublishFacts {
   /** Returns whether a rebuild holds back the new files, which may include a renamed one. */
   boolean isHoldingNewFiles();
 
-  /** Returns whether the move of this path's previous file is not published yet. */
-  boolean isSourceOfUnpublishedMove();
+  /** Returns whether a move from or to this path is not published yet. */
+  boolean hasUnpublishedMove();
 
   /** Returns whether the device has had write access ever since the change may have been made. */
   boolean mayDelete();
@@ -115,8 +115,8 @@ public interface PublishFacts {
 
   @Nullable Partner findPartner();
 
-  /** Returns a blocked new file with the inode of the absent one, whatever its content. */
-  @Nullable Partner findBlockedSuccessor();
+  /** Returns an unpublished new file with the inode of the absent one, whatever its content. */
+  @Nullable Partner findSuccessor();
 
   LocalChildren getLocalChildren();
 

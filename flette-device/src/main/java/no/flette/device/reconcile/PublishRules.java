@@ -53,8 +53,9 @@ final class PublishRules {
   }
 
   static Step decideStored(PublishFacts facts) {
-    // Other devices would flag the new file against the one that has moved away (P2).
-    if (facts.isSourceOfUnpublishedMove()) {
+    // Other devices would flag a new file against the one that has moved away (P2), and would take
+    // their delete of an edit at the new path for one that is concurrent with the move.
+    if (facts.hasUnpublishedMove()) {
       return new Step.Wait(WaitCondition.SETTLING, DeleteRules.RENAME_POLL_INTERVAL);
     }
     PublishFacts.Partner partner = facts.findPartner();

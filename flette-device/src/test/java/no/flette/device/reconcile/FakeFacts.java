@@ -36,7 +36,7 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   boolean isSuspended;
   boolean isCatchingUp;
   boolean isHoldingNewFiles;
-  boolean isSourceOfUnpublishedMove;
+  boolean hasUnpublishedMove;
   Duration burstDelay = Duration.ZERO;
   @Nullable String blockedTarget;
   @Nullable Partner partner;
@@ -81,8 +81,8 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   }
 
   @Override
-  public boolean isSourceOfUnpublishedMove() {
-    return isSourceOfUnpublishedMove;
+  public boolean hasUnpublishedMove() {
+    return hasUnpublishedMove;
   }
 
   @Override
@@ -196,7 +196,7 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   }
 
   @Override
-  public Partner findBlockedSuccessor() {
+  public Partner findSuccessor() {
     return null;
   }
 

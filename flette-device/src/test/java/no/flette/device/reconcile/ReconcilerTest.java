@@ -259,7 +259,7 @@ class ReconcilerTest {
       case "offline" -> facts.canWrite = false;
       case "no-access" -> facts.mayDelete = false;
       case "suspended" -> facts.isSuspended = true;
-      case "vacated" -> facts.isSourceOfUnpublishedMove = true;
+      case "vacated" -> facts.hasUnpublishedMove = true;
       case "holding-new-files" -> facts.isHoldingNewFiles = true;
       case "catching-up" -> facts.isCatchingUp = true;
       case "full-scan" -> facts.isSearchingRenames = true;
@@ -291,7 +291,7 @@ class ReconcilerTest {
       case "moved-here", "busy-source" ->
           facts.move = new InstallFacts.Move.Incoming("source", name.startsWith("busy"));
       case "removed-source" -> facts.move = new InstallFacts.Move.RemovedAtSource("source");
-      case "moved-away" -> facts.move = new InstallFacts.Move.Outgoing(List.of("target"));
+      case "moved-away" -> facts.move = new InstallFacts.Move.Outgoing("target");
       case "lost-delete" -> facts.move = new InstallFacts.Move.Deleted(true);
       case "name-free" -> facts.name = InstallFacts.Name.FREE;
       case "name-taken" -> facts.name = InstallFacts.Name.TAKEN;

@@ -204,7 +204,7 @@ final class DeviceChecks {
                     && !context.ignoreActions.mayBeIgnored(write.path)
                     && unreadable.stream()
                         .noneMatch(
-                            b -> b.path().isEmpty() || Oracle.areRelated(b.path(), write.path)));
+                            b -> b.path().isEmpty() || mayBeQueuedAt(write, b.path())));
     if (context.history.listUnacknowledged(workstation.name).isEmpty()) {
       workstation.acknowledgedSequence = Math.max(workstation.acknowledgedSequence, callSequence);
     }
@@ -221,6 +221,12 @@ final class DeviceChecks {
                   || context.ignoreActions.mayBeIgnored(path));
       workstation.isIndexLost = false;
     }
+  }
+
+  /** A queued delete moves with the rename of its directory, which records no write for it. */
+  private boolean mayBeQueuedAt(Write write, String blockedPath) {
+    Set<String> paths = write.isDelete() ? context.history.renames.listConnectedPaths(write.path) : Set.of(write.path);
+    return paths.stream().anyMatch(path -> Oracle.areRelated(blockedPath, path));
   }
 
   /** Returns whether {@code file} has the name of a copy, but is an ordinary file. */

@@ -116,6 +116,14 @@ class ConcurrentRenameScenarioTest extends BaseScenarioTest {
         Separation.FIRST_STOPPED);
   }
 
+  @Test
+  void renameAfterAnUnpublishedSaveWithANewInodeIsAMove() throws IOException {
+    concurrentChangesHaveTheirOutcome(
+        "write D/p.dwg v2 # rm D/p.dwg; write D/p.dwg v1; sleep; mv D/p.dwg q.dwg"
+            + " # D/n.txt=n0 q.dwg=v1|v2",
+        Separation.SECOND_PAUSED);
+  }
+
   @ParameterizedTest
   @CsvSource({"D, F, F/p.dwg", "D/p.dwg, q.dwg, q.dwg"})
   void conflictFollowsARename(String source, String target, String conflictPath)

@@ -3,6 +3,7 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import no.flette.platform.fs.FileSystem;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +86,47 @@ class RenameRecoveryScenarioTest extends BaseScenarioTest {
     setPaused(beta, false);
     runFor(10);
     assertEverywhere(Map.of("new/kept", "kept"));
+  }
+
+  @Test
+  void deleteOfAnEditedFileWaitsForItsBackupName() throws IOException {
+    writeAndSync(alpha, "plan.dwg", "first");
+    try (FileHandle file = alpha.getDisk().openFile("plan.dwg", FileSystem.OpenMode.READ_WRITE)) {
+      file.writeBytes(0, ByteBuffer.wrap("second".getBytes(StandardCharsets.UTF_8)));
+      alpha.getDisk().renamePath("plan.dwg", "plan.bak");
+      runFor(5);
+      assertThat(beta.readAllTexts()).isEqualTo(Map.of("plan.dwg", "first"));
+    }
+    assertEverywhere(Map.of("plan.bak", "second"));
+  }
+
+  @Test
+  void filesReplaceEachOthersDirectories() throws IOException {
+    writeFiles(alpha, Map.of("p/x.txt", "x", "q/y.txt", "y"));
+    alpha.getDisk().renamePath("p/x.txt", "x.tmp");
+    alpha.getDisk().deleteRecursively("p");
+    alpha.getDisk().renamePath("q/y.txt", "p");
+    alpha.getDisk().deleteRecursively("q");
+    alpha.getDisk().renamePath("x.tmp", "q");
+    assertEverywhere(Map.of("p", "y", "q", "x"));
+  }
+
+  @Test
+  void editOfARenamedFileIsPublishedAfterTheRename() throws IOException {
+    writeAndSync(alpha, "old", "first");
+    runFor(3);
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("old", "new");
+    runFor(3);
+    alpha.writeText("new", "second");
+    runFor(3);
+    setPaused(alpha, false);
+    waitUntil(() -> containsText(beta, "second"));
+    alpha.getNode().crashNode();
+    beta.getDisk().deleteFile(findPath(beta, "second"));
+    beta.awaitAcknowledged();
+    cluster.startAll();
+    assertEverywhere(Map.of());
   }
 
   /** Has the effect of a listing that was read before the installation of {@code directory}. */

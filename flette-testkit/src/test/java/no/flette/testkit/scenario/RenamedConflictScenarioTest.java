@@ -70,6 +70,21 @@ class RenamedConflictScenarioTest extends BaseScenarioTest {
     assertConflictEverywhere(conflictPath, "from alpha", "from beta");
   }
 
+  @Test
+  void readerKeepsAMovedFileWhileItsNewPathHasALocalChange() throws IOException {
+    writeFiles(alpha, Map.of("old", "moved", "new", "deleted"));
+    runFor(3);
+    setPaused(gamma, true);
+    alpha.getDisk().deleteFile("new");
+    alpha.awaitAcknowledged();
+    alpha.getDisk().renamePath("old", "new");
+    alpha.awaitAcknowledged();
+    gamma.getDisk().deleteFile("new");
+    setPaused(gamma, false);
+    assertThat(cluster.getWorld().runUntil(() -> !containsText(gamma, "moved"), Duration.ofSeconds(5))).isFalse();
+    assertEverywhere(Map.of("new", "moved"));
+  }
+
   private void createDirectoryConflict() throws IOException {
     setPaused(beta, true);
     beta.writeText("plan", "file");
