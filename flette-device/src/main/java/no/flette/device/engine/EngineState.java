@@ -70,10 +70,14 @@ record EngineState(
     requestIfUnsettled(task.path, task.lane);
   }
 
-  /** Returns {@code file} as removed now. The removal of a copy chooses its owner's current base. */
+  /**
+   * Returns {@code file} as removed now. The removal of a copy chooses its owner's current base.
+   */
   LocalFile markRemoved(LocalFile file) {
-    LocalFile main = file.copy() == null ? null : context.index().getEntry(file.copy().ownerPath()).getMain();
-    return file.markRemoved(context.environment().clock().getWallMillis(), main == null ? DotSet.EMPTY : main.base());
+    LocalFile main =
+        file.copy() == null ? null : context.index().getEntry(file.copy().ownerPath()).getMain();
+    return file.markRemoved(
+        context.environment().clock().getWallMillis(), main == null ? DotSet.EMPTY : main.base());
   }
 
   void requestIfUnsettled(String path, Lane lane) {

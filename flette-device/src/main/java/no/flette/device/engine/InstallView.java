@@ -180,7 +180,9 @@ final class InstallView implements InstallFacts {
       if (file != null) {
         isEmpty = false;
         Entry childOwner = file.copy() == null ? child : index.getEntry(file.copy().ownerPath());
-        if (state.plans().needsTask(childOwner) && !isStalled(child) && !isStalled(childOwner)) {
+        if (!state.plans().planPath(childOwner).isComplete()
+            && !isStalled(child)
+            && !isStalled(childOwner)) {
           pendingPaths.add(childOwner.path());
         }
       }

@@ -1,8 +1,6 @@
 package no.flette.device.engine;
 
 import no.flette.core.DotSet;
-import no.flette.device.reconcile.Outcome;
-import java.util.List;
 import no.flette.core.FileState;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
@@ -13,6 +11,7 @@ import no.flette.device.index.MergedMoves;
 import no.flette.device.reconcile.InstallFacts.Move;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.Operation;
+import no.flette.device.reconcile.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link Move} fact of one task. */
@@ -87,7 +86,9 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
 
   private boolean isObstructing() {
     return entry.isLive()
-        || PathKeys.findAncestor(task.path, path -> !path.isEmpty() && index.getEntry(path).hasLiveFile()) != null;
+        || PathKeys.findAncestor(
+                task.path, path -> !path.isEmpty() && index.getEntry(path).hasLiveFile())
+            != null;
   }
 
   private Move getIncoming() {
@@ -124,6 +125,10 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
     if (nearest == null || nearest.equals(targetPath) || !index.isLocalDirectory(nearest)) {
       return false;
     }
-    return target == null || (target.change == null && !target.isStalled() && target.install.failure == null && target.install.staged == null);
+    return target == null
+        || (target.change == null
+            && !target.isStalled()
+            && target.install.failure == null
+            && target.install.staged == null);
   }
 }

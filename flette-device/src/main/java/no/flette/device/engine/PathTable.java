@@ -230,7 +230,7 @@ final class PathTable {
     for (LocalFile row : Arrays.asList(previous, file)) {
       if (row != null && row.copy() != null) {
         requestInstall(row.copy().ownerPath(), task.lane, task.installGeneration);
- wakeDependents(row.copy().ownerPath());
+        wakeDependents(row.copy().ownerPath());
       }
     }
     PathTask parent = file == null ? findTask(PathKeys.getParent(task.path)) : null;

@@ -1,6 +1,5 @@
 package no.flette.device.engine;
 
-import no.flette.platform.fs.FileStat;
 import java.util.Objects;
 import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
@@ -8,6 +7,7 @@ import no.flette.device.work.BlockedPath;
 import no.flette.device.work.Generations;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
+import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /** One unfinished path: what the {@link Reconciler} needs to know beyond the index. */

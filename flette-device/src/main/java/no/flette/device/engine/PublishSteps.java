@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import no.flette.core.DotSet;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.device.filter.PathFilter;
@@ -64,8 +63,8 @@ final class PublishSteps {
   }
 
   void markRemoved(PathTask task) {
- table.setRow(task, state.markRemoved(getRow(task.path)));
- table.wakeTask(task);
+    table.setRow(task, state.markRemoved(getRow(task.path)));
+    table.wakeTask(task);
   }
 
   void resolveForCopy(PathTask task) {

@@ -1,11 +1,11 @@
 package no.flette.device.engine;
 
-import no.flette.core.PathKeys;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import no.flette.core.FileState;
+import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Counter;
 import no.flette.device.index.Entry;
@@ -173,8 +173,8 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
     FolderIndex index = state.context().index();
     long moveCount = index.getCount(Counter.UNPUBLISHED_MOVES);
     if (moveCount == 0 || entry.hasUnpublishedMove()) {
- return moveCount > 0;
- }
+      return moveCount > 0;
+    }
     Stream<FileState> files =
         moveCount > FolderLog.MAX_SAVE_RECORD_COUNT
             ? index.listHomeFiles(task.path).stream()
@@ -211,7 +211,9 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   @Override
   public @Nullable Partner findPartner() {
     PathTask partner = task.getChange().partner;
-    return partner == null ? null : new Partner(partner.path, partner.getChange().draft != null, partner.isExempt);
+    return partner == null
+        ? null
+        : new Partner(partner.path, partner.getChange().draft != null, partner.isExempt);
   }
 
   @Override
@@ -228,10 +230,11 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   private boolean replacesDirectory(String path) {
     PathTask other = state.table().findTask(path);
-    return other != null && other.change != null && other.change.newFileStat != null && state.context().index().isLocalDirectory(path);
+    return other != null
+        && other.change != null
+        && other.change.newFileStat != null
+        && state.context().index().isLocalDirectory(path);
   }
-
-  
 
   @Override
   public LocalChildren getLocalChildren() {

@@ -1,6 +1,5 @@
 package no.flette.device.engine;
 
-import no.flette.device.reconcile.DiskState;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -24,6 +23,7 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.index.MergedMoves;
 import no.flette.device.index.Snapshot;
 import no.flette.device.publish.RenameProbe;
+import no.flette.device.reconcile.DiskState;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +86,10 @@ final class RenameCandidates {
   void addChange(PathTask task, Entry entry, @Nullable FileStat stat, long nowNanos) {
     LocalFile file = entry.local();
     // An unpublished save may have replaced the indexed file.
-    FileStat lastStat = task.change != null && task.change.newFileStat != null && !entry.isLocalDirectory() ? task.change.newFileStat : findFormerStat(entry);
+    FileStat lastStat =
+        task.change != null && task.change.newFileStat != null && !entry.isLocalDirectory()
+            ? task.change.newFileStat
+            : findFormerStat(entry);
     removeTask(task);
     task.vanishedStat = stat == null ? lastStat : null;
     if (file != null && file.isDirectory()) {
@@ -99,7 +102,9 @@ final class RenameCandidates {
     } else if (file != null
         && (stat == null || stat.inode() != file.snapshot().stat().inode())
         && sources.size() < MAX_SOURCE_COUNT) {
-      sources.put(Key.of(Objects.requireNonNullElse(task.vanishedStat, file.snapshot().stat()), task.path), new Source(task.path, file));
+      sources.put(
+          Key.of(Objects.requireNonNullElse(task.vanishedStat, file.snapshot().stat()), task.path),
+          new Source(task.path, file));
     }
     if (stat != null
         && stat.type() != FileStat.Type.DIRECTORY
@@ -137,7 +142,8 @@ final class RenameCandidates {
     FileStat stat = findFormerStat(entry);
     return stat == null || entry.isLocalDirectory()
         ? List.of()
-        : streamMatches(targets, stat).filter(task -> !(task.getChange().getState() instanceof DiskState.Absent))
+        : streamMatches(targets, stat)
+            .filter(task -> !(task.getChange().getState() instanceof DiskState.Absent))
             .sorted(Comparator.comparing(task -> task.path, orderByLikelihood(entry.path())))
             .toList();
   }
@@ -176,7 +182,8 @@ final class RenameCandidates {
         .sorted(orderByLikelihood(targetPath))
         .flatMap(path -> findSource(path, null).stream())
         // A directory with only unpublished children would match any empty one.
-        .filter(source -> !source.children().isEmpty() || index.getDirectoryDigest(source.path()) == 0)
+        .filter(
+            source -> !source.children().isEmpty() || index.getDirectoryDigest(source.path()) == 0)
         .toList();
   }
 

@@ -138,7 +138,8 @@ final class RenameDetector {
 
   private void proposeFileRenames(PathTask task, Entry entry, long generation) {
     RenameCandidates candidates = state.renameCandidates();
-    for (PathTask target : task.vanishedStat != null ? candidates.listTargets(entry) : List.of(task)) {
+    for (PathTask target :
+        task.vanishedStat != null ? candidates.listTargets(entry) : List.of(task)) {
       LocalChange change = target.getChange();
       List<String> sourcePaths = candidates.listMoveSources(target);
       if (!change.probedSourcePaths.containsAll(sourcePaths)) {

@@ -1,10 +1,8 @@
 package no.flette.device.engine;
 
-import no.flette.device.index.MergedMoves;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.FileMove;
@@ -16,6 +14,7 @@ import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.MergedMoves;
 import no.flette.device.index.MoveJournal;
 import no.flette.device.index.Snapshot;
 import no.flette.device.publish.RenameProbe;
@@ -190,13 +189,15 @@ final class RowMover {
     if (ids.isEmpty()) {
       // An implied directory or a copy may have existed only for files that have not moved.
       LocalFile moved = index.getEntry(targetPath).local();
-      publisher.requestInstall(moved == null || moved.copy() == null ? targetPath : moved.copy().ownerPath(), generation);
+      publisher.requestInstall(
+          moved == null || moved.copy() == null ? targetPath : moved.copy().ownerPath(),
+          generation);
     }
   }
 
   /** Includes the copies, whose rows may already belong to {@code targetPath}. */
   private DotSet getShownDots(String sourcePath, String targetPath) {
     MergedMoves moves = new MergedMoves(index);
- return moves.getShownDots(sourcePath).computeUnion(moves.getShownDots(targetPath));
+    return moves.getShownDots(sourcePath).computeUnion(moves.getShownDots(targetPath));
   }
 }

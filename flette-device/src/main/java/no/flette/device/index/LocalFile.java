@@ -175,8 +175,6 @@ public record LocalFile(
     return removedMillis != 0;
   }
 
-  
-
   public LocalFile markRemoved(long wallMillis) {
     return markRemoved(wallMillis, DotSet.EMPTY);
   }

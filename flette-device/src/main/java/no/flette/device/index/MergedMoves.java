@@ -1,8 +1,8 @@
 package no.flette.device.index;
 
+import java.util.Objects;
 import java.util.stream.Stream;
 import no.flette.core.DotSet;
-import java.util.Objects;
 import no.flette.core.FileId;
 import no.flette.core.FileState;
 import no.flette.core.MoveRules;
@@ -21,7 +21,8 @@ public record MergedMoves(FolderIndex index) {
   public DotSet getShownDots(String path) {
     Entry entry = index.getEntry(path);
     Stream<LocalFile> copies =
-        entry.copyPaths().stream().map(copy -> Objects.requireNonNull(index.getEntry(copy).local()));
+        entry.copyPaths().stream()
+            .map(copy -> Objects.requireNonNull(index.getEntry(copy).local()));
     return Stream.concat(Stream.ofNullable(entry.getMain()), copies)
         .map(LocalFile::base)
         .reduce(DotSet.EMPTY, DotSet::computeUnion);

@@ -203,8 +203,7 @@ final class DeviceChecks {
                     && !workstation.wasOpenSince(write.path, callSequence)
                     && !context.ignoreActions.mayBeIgnored(write.path)
                     && unreadable.stream()
-                        .noneMatch(
-                            b -> b.path().isEmpty() || mayBeQueuedAt(write, b.path())));
+                        .noneMatch(b -> b.path().isEmpty() || mayBeQueuedAt(write, b.path())));
     if (context.history.listUnacknowledged(workstation.name).isEmpty()) {
       workstation.acknowledgedSequence = Math.max(workstation.acknowledgedSequence, callSequence);
     }
@@ -225,7 +224,10 @@ final class DeviceChecks {
 
   /** A queued delete moves with the rename of its directory, which records no write for it. */
   private boolean mayBeQueuedAt(Write write, String blockedPath) {
-    Set<String> paths = write.isDelete() ? context.history.renames.listConnectedPaths(write.path) : Set.of(write.path);
+    Set<String> paths =
+        write.isDelete()
+            ? context.history.renames.listConnectedPaths(write.path)
+            : Set.of(write.path);
     return paths.stream().anyMatch(path -> Oracle.areRelated(blockedPath, path));
   }
 

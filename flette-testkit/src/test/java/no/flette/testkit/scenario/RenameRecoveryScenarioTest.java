@@ -3,11 +3,14 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import no.flette.platform.fs.FileSystem;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.SimulatedDisk;

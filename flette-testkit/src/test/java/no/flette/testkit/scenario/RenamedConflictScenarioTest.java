@@ -81,7 +81,9 @@ class RenamedConflictScenarioTest extends BaseScenarioTest {
     alpha.awaitAcknowledged();
     gamma.getDisk().deleteFile("new");
     setPaused(gamma, false);
-    assertThat(cluster.getWorld().runUntil(() -> !containsText(gamma, "moved"), Duration.ofSeconds(5))).isFalse();
+    assertThat(
+            cluster.getWorld().runUntil(() -> !containsText(gamma, "moved"), Duration.ofSeconds(5)))
+        .isFalse();
     assertEverywhere(Map.of("new", "moved"));
   }
 
