@@ -37,15 +37,28 @@ A recursive `touch` then undid offline deletes. The marker and the counter alrea
 The log of shown versions no longer hashes the modification time. With it, `cp -r` revived every file whose delete was older than
 the retention.
 
+A restored index and a power loss together still passed (seed 13779 on 4826311): the loss undid the marker's renames and kept a later
+install. The counter therefore also carries the marker's generation. A backup made of hard links would share the counter, so a
+linked one is replaced instead of overwritten.
+
 ## A running daemon
 
-A restore takes time, and tools visit `.flette` in any order.
+A restore takes time, and tools visit `.flette` in any order. Pauses are normal: rsync skips equal files, and one large file takes minutes.
 
-- If it comes first, a rebuild could end before the restore does. The folder therefore opens only once two walks of the tree, 3 s
-  apart, agree. Files that keep changing while no others do delay it by at most 27 s.
-- If it comes last, the first files carry no sign, and old bytes alone must remain an edit. Captures wait while synced files are being
-  backdated or rewritten unchanged. This is a heuristic: a tool that stalls for 2 s, or starts with a changed file and drops its
-  timestamp, can publish files first. A table of each path's former contents would narrow that, for one more row per save. It was not built.
+**After `.flette`**, the folder opens once two walks of the tree, 3 s apart, agree. That alone published whatever came after a longer
+pause. But the backup's log of shown versions lists exactly its files, so each is expected once, and gets its old base when it arrives.
+The expectation ends after an hour without progress, because `rsync --update` never writes some of them. Treating any former content
+as restored would have been simpler, but would undo a user's deliberate revert after a complete restore.
 
-Seventeen combinations of tar, `cp -r`, `cp -a` and rsync, of the working copy, the state or both, with the daemon running or stopped,
-were run once on small trees with real processes. All caught up.
+**Before `.flette`**, the same writes are edits if nothing follows, so only a delay is possible, and any finite one can be exceeded.
+
+| Option | Verdict |
+|---|---|
+| Hold all changes while files are backdated or rewritten | The first design. It had to be short, since it delays saves, and missed a first file without its timestamp. |
+| Search the history for each change | A round trip per save. |
+| Former contents in the index | Delete records under another name, and a random write per save. |
+| Their fingerprints in a file of bounded size | Chosen. Only a reverted file waits long. A fingerprint takes 4 bytes, and a wrong one costs only a delay. |
+| Retract the edits once `.flette` arrives | Publishes records that no user made, and cannot tell an earlier deliberate revert. Not built. |
+
+A stalled tool usually has a half-written file open, which was published after 10 s like an open drawing. It now waits for its close.
+
