@@ -53,6 +53,10 @@ public final class LockNames {
   public boolean isStale(FileStat stat) {
     return TimeUnit.NANOSECONDS.toMillis(stat.modifiedNanos())
             + WorkingCopy.getTimestampTick(stat).toMillis()
-        < bootWallMillis.accumulateAndGet(clock.getBootWallMillis(), Math::min);
+        < getBootMillis();
+  }
+
+  public long getBootMillis() {
+    return bootWallMillis.accumulateAndGet(clock.getBootWallMillis(), Math::min);
   }
 }

@@ -172,7 +172,10 @@ final class RetainedFiles {
     }
     List<RetainedFile> expired =
         RetentionBudget.listExpired(
-            unchanged, poll.usableBytes(), context.environment().clock().getWallMillis());
+            unchanged,
+            poll.usableBytes(),
+            context.environment().clock().getWallMillis(),
+            context.lockNames().getBootMillis());
     expired.forEach(this::removeFile);
     context.discardAfterSync(expired.stream().map(RetainedFile::privatePath).toList());
   }

@@ -19,22 +19,23 @@ class RetentionBudgetTest {
     for (int index = 1; index <= RetentionBudget.MAX_FILE_COUNT; index++) {
       files.add(createFile(10, index, true));
     }
-    assertThat(RetentionBudget.listExpired(files, Long.MAX_VALUE, 5000))
+    assertThat(RetentionBudget.listExpired(files, Long.MAX_VALUE, 5000, 0))
         .containsExactly(files.get(1));
   }
 
   @Test
   void oversizedFileExpiresAlone() {
     RetainedFile oversized = createFile(500, 1, false);
-    assertThat(RetentionBudget.listExpired(List.of(SAVED, oversized), 1000, 2))
+    assertThat(RetentionBudget.listExpired(List.of(SAVED, oversized), 1000, 2, 0))
         .containsExactly(oversized);
   }
 
   @Test
-  void fileExpiresAfterTheMaximumAge() {
+  void fileExpiresAfterTheMaximumAgeAndAReboot() {
     long maxMillis = RetentionBudget.MAX_AGE.toMillis();
-    assertThat(RetentionBudget.listExpired(List.of(SAVED), 1000, maxMillis)).isEmpty();
-    assertThat(RetentionBudget.listExpired(List.of(SAVED), 1000, maxMillis + 1))
+    assertThat(RetentionBudget.listExpired(List.of(SAVED), 1000, maxMillis, 1)).isEmpty();
+    assertThat(RetentionBudget.listExpired(List.of(SAVED), 1000, maxMillis + 1, 0)).isEmpty();
+    assertThat(RetentionBudget.listExpired(List.of(SAVED), 1000, maxMillis + 1, 1))
         .containsExactly(SAVED);
   }
 

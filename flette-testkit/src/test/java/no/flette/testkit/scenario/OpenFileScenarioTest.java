@@ -195,6 +195,33 @@ class OpenFileScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void saveThroughAnUndetectedDescriptorIsPublishedAfterAMonth() throws IOException {
+    try (FileHandle file = openUndetected()) {
+      writeAndSync(alpha, PATH, "second");
+      beta.getNode().shiftWallClock(Duration.ofDays(30));
+      syncAfterDelay();
+      saveText(file, "from beta");
+    }
+    assertConflictEverywhere(PATH, "second", "from beta");
+  }
+
+  @Test
+  void massDeleteRetainsTheFileThatWasModifiedLast() throws IOException {
+    for (int index = 0; index < 1500; index++) {
+      alpha.writeText("P/" + index, "old");
+    }
+    runFor(1);
+    writeAndSync(alpha, "P/1100", "recent");
+    beta.getDisk().setWritersUnknown(true);
+    try (FileHandle file = beta.getDisk().openFile("P/1100", OpenMode.READ_WRITE)) {
+      alpha.getDisk().deleteRecursively("P");
+      syncAfterDelay();
+      saveText(file, "from beta");
+    }
+    assertEverywhere(Map.of(PATH, "first", "P/1100", "from beta"));
+  }
+
+  @Test
   void displacedFileIsDeletedWhenTheDiskIsNearlyFull() throws IOException {
     openUndetected().close();
     writeAndSync(alpha, PATH, "second");
