@@ -59,6 +59,7 @@ final class FolderStatusReporter {
                 detector.getPoller().getWatchProblem(),
                 detector.getSideFileState().findWorksharingWarning(),
                 findRebuildProblem(),
+                findLostCommitProblem(),
                 orphans.getProblem())
             .flatMap(Optional::stream)
             .toList();
@@ -97,6 +98,13 @@ final class FolderStatusReporter {
   private Stream<BlockedPath> streamBlocked() {
     return Stream.concat(
         scanner.getDetector().getProblems().streamBlocked(), engine.streamBlocked());
+  }
+
+  private Optional<String> findLostCommitProblem() {
+    return context.log().hasLostCommits() && !context.writeAccess().isGranted()
+        ? Optional.of(
+            "the servers have lost changes that this device shows, so other devices lack them; give this device write access to publish them")
+        : Optional.empty();
   }
 
   private Optional<String> findRebuildProblem() {

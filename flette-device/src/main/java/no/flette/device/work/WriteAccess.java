@@ -36,6 +36,10 @@ public final class WriteAccess {
     return generation >= firstGrantedGeneration;
   }
 
+  public boolean isGranted() {
+    return isGranted;
+  }
+
   public void setGranted(boolean canWrite) {
     boolean wasGranted = isGranted;
     isGranted = canWrite;

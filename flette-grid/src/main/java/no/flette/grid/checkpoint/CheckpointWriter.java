@@ -96,13 +96,16 @@ public final class CheckpointWriter {
     notifyChange();
   }
 
-  /** Reports merged {@code dots} that no server has, which makes a checkpoint due at once. */
+  /** Reports all merged {@code dots} that no server has. Any makes a checkpoint due at once. */
   public void notifyLostDots(DotSet dots) {
+    lostDots = dots;
+    if (dots.isEmpty()) {
+      return;
+    }
     LOGGER.warn(
         "folder {}: no reachable server has the commits of {}; a checkpoint must replace them",
         permissions.getFolderId(),
         dots);
-    lostDots = dots;
     if (planTimer != null) {
       planTimer.cancel();
       planTimer = null;
@@ -223,11 +226,16 @@ public final class CheckpointWriter {
         .orElse(writers.size());
   }
 
-  private CheckpointPolicy getPolicy() {
+  /** Returns whether some merged commit is on no server and in no checkpoint. */
+  public boolean hasLostDots() {
     if (!lostDots.isEmpty()) {
       lostDots = lostDots.computeDifference(catalog.getCoveredDots());
     }
-    return lostDots.isEmpty() ? getRegularPolicy() : CheckpointPolicy.IMMEDIATE;
+    return !lostDots.isEmpty();
+  }
+
+  private CheckpointPolicy getPolicy() {
+    return hasLostDots() ? CheckpointPolicy.IMMEDIATE : getRegularPolicy();
   }
 
   private CheckpointPolicy getRegularPolicy() {

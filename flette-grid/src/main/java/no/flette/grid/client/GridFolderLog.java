@@ -193,6 +193,11 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   }
 
   @Override
+  public boolean hasLostCommits() {
+    return checkpointWriter != null && checkpointWriter.hasLostDots();
+  }
+
+  @Override
   public Optional<String> findWriteProblem() {
     return transfer.findWriteProblem();
   }

@@ -88,6 +88,9 @@ public interface FolderLog {
    */
   Optional<String> findWriteProblem();
 
+  /** Returns whether some merged commit is on no server and in no checkpoint. */
+  boolean hasLostCommits();
+
   /**
    * Assigns dots to {@code records} and prepares them as one segment on 10 servers. Nothing is
    * visible yet. Each lane appends to its own replica, and has at most one call in progress. A

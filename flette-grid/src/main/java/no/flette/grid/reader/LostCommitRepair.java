@@ -94,6 +94,8 @@ public final class LostCommitRepair {
           needsCheck |= hasMergedDots && isConfirming;
           if (hasMergedDots && !isConfirming) {
             confirmLoss();
+          } else if (!hasMergedDots) {
+            onLost.accept(DotSet.EMPTY);
           }
           finishCheck();
         },
@@ -120,9 +122,7 @@ public final class LostCommitRepair {
           isConfirming = false;
           DotSet lost =
               absent.intersect(inbox.getKnowledge()).computeDifference(catalog.getCoveredDots());
-          if (!lost.isEmpty()) {
-            onLost.accept(lost);
-          }
+          onLost.accept(lost);
         },
         _ -> {
           isConfirming = false;

@@ -52,6 +52,30 @@ class LostCommitScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void readOnlyDeviceReportsTheLostCommitOfARevokedWriterUntilItMayPublishIt() throws IOException {
+    changeMembership(edit -> edit.grantAccess(beta.getDeviceName(), getFolderId(), false));
+    gamma.getNode().crashNode();
+    SimulatedServer holder = commitToOneServer();
+    waitUntil(() -> containsText(beta, "new"));
+    beta.getNode().crashNode();
+    holder.getNode().wipeDisks();
+    cluster.getWorld().getNetwork().healPartitions();
+    holder.startProcess();
+    runFor(5);
+    changeMembership(edit -> edit.revokeAccess(alpha.getDeviceName(), getFolderId()));
+    beta.startProcess();
+    gamma.startProcess();
+    runFor(60);
+    assertThat(beta.getFolderStatus().problems())
+        .singleElement()
+        .asString()
+        .contains("have lost changes");
+    changeMembership(edit -> edit.grantAccess(beta.getDeviceName(), getFolderId(), true));
+    waitUntil(() -> containsText(gamma, "new"));
+    assertThat(beta.getFolderStatus().problems()).isEmpty();
+  }
+
+  @Test
   void commitWhoseSuccessorSurvivesReachesTheOthers() throws IOException {
     gamma.getNode().crashNode();
     List<SimulatedServer> holders = corruptFirstCommitAfterOneServer();
