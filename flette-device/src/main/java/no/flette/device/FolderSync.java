@@ -79,6 +79,7 @@ final class FolderSync implements Closeable {
     context.log().startMaintenance(new IndexSource());
     scans.scanAll();
     context.writeAccess().startTracking(context.generations(), monitor::flushEvents);
+    engine.getBlockedTargets().startTracking(monitor::flushEvents);
     context.getScheduler().observeFuture(recovered, _ -> {});
     rebuild.startRebuild();
   }
@@ -159,7 +160,6 @@ final class FolderSync implements Closeable {
       rebuild.reportNewRules();
       // Waits must cover the paths that the old rules blocked.
       scans.scanTree("", Lane.BULK, Generations.OLDEST);
-      engine.reportNewRules();
       engine.requestSweep(Generations.OLDEST);
     }
   }

@@ -73,6 +73,7 @@ record FolderWaits(
     return composeCancellable(
         composeCancellable(matched, _ -> context.generations().awaitWork(PUBLICATION)),
         _ -> {
+          engine.reportCompletedWait();
           // At this instant every earlier change is either committed or blocked.
           List<BlockedPath> unsaved = status.listBlocked(BlockedPath.Kind.UNSAVED);
           return composeCancellable(

@@ -164,7 +164,7 @@ final class UnflushedCopies {
     } else if (stat != null
         && stat.type() == FileStat.Type.FILE
         && stat.inode() == copy.inode()
-        && WorkingCopy.getChangeNanos(stat) <= copy.changeNanos()
+        && stat.getLastChangeNanos() <= copy.changeNanos()
         && !hasContent(copy.path(), copy)) {
       try (FileHandle file = fileSystem.openFile(copy.copyPath(), OpenMode.READ)) {
         file.setAttributes(copy.modifiedNanos(), stat.permissions());
@@ -195,7 +195,7 @@ final class UnflushedCopies {
       var record = new DataOutputStream(bytes);
       record.writeUTF(path);
       record.writeLong(stat.inode());
-      record.writeLong(WorkingCopy.getChangeNanos(stat));
+      record.writeLong(stat.getLastChangeNanos());
       record.writeLong(stat.modifiedNanos());
       record.writeLong(content.hash().word0());
       try (FileHandle file = fileSystem.openFile(copyPath + RECORD_SUFFIX, OpenMode.CREATE_NEW)) {

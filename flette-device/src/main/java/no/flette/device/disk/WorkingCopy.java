@@ -45,12 +45,12 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, RootMarker marker)
 
   /** Returns how long after a write a second write can leave the same timestamps. */
   public static Duration getTimestampTick(FileStat stat) {
-    return getChangeNanos(stat) % TimeUnit.SECONDS.toNanos(1) == 0 ? COARSE_TICK : FINE_TICK;
+    return stat.getLastChangeNanos() % TimeUnit.SECONDS.toNanos(1) == 0 ? COARSE_TICK : FINE_TICK;
   }
 
   /** Returns whether the entry changed less than {@code duration} ago. */
   public boolean isRecent(FileStat stat, Duration duration) {
-    return isRecent(getChangeNanos(stat), duration);
+    return isRecent(stat.getLastChangeNanos(), duration);
   }
 
   public boolean isRecent(long timestampNanos, Duration duration) {
@@ -117,11 +117,6 @@ public record WorkingCopy(FileSystem fileSystem, Clock clock, RootMarker marker)
       return Optional.of("the directory is a mount point; share it as a separate folder");
     }
     return Optional.empty();
-  }
-
-  /** Returns the change time, or the modification time where the file system has none. */
-  public static long getChangeNanos(FileStat stat) {
-    return stat.changeNanos() != 0 ? stat.changeNanos() : stat.modifiedNanos();
   }
 
   /**

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
@@ -14,6 +15,8 @@ import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.install.OpenDocuments;
+import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.AsyncLoop;
@@ -72,6 +75,36 @@ public final class ChangeDiscarder {
         .thenApply(_ -> result);
   }
 
+  /** Runs {@link Step.WithdrawSpooled}. */
+  void withdrawSave(PathTask task) {
+    SpooledFile file = Objects.requireNonNull(state.spool().findOldest(task.path));
+    state.table().startStep(task, PathTask.Status.RUNNING);
+    context
+        .getScheduler()
+        .observeFuture(
+            Workers.runAction(context.getScheduler(), task.lane, () -> moveSaveToBackup(file)),
+            _ -> {
+              state.spool().discardFile(file);
+              task.getChange().setHint(new DiskState.Absent(), context.getMonotonicNanos());
+              state.table().finishStep(task);
+            },
+            error -> {
+              task.getChange()
+                  .setResult(
+                      new DiskState.Unreadable(Errors.describeError(error), false),
+                      context.getMonotonicNanos());
+              state.table().finishStep(task);
+            });
+  }
+
+  /** After a crash, the file may be there already. */
+  private void moveSaveToBackup(SpooledFile file) throws IOException {
+    context.workingCopy().verifyRoot();
+    if (context.getFileSystem().statPath(file.spoolPath()) != null) {
+      moveToBackup(file.spoolPath(), PathKeys.joinPath("save-" + file.sequence(), file.path()));
+    }
+  }
+
   private static boolean hasEdit(PathTask task) {
     return task.change != null
         && (task.change.isModified || task.isWaitingFor(WaitCondition.WRITABLE_FOLDER));
@@ -123,9 +156,13 @@ public final class ChangeDiscarder {
             .isPresent()) {
       throw new IOException("the file is open in an application; close it first");
     } else {
-      String backupPath = PathKeys.joinPath(result.backupDirectory(), diskPath);
-      FileOperations.ensureDirectory(fileSystem, PathKeys.getParent(backupPath));
-      fileSystem.renamePath(diskPath, backupPath);
+      moveToBackup(diskPath, diskPath);
     }
+  }
+
+  private void moveToBackup(String diskPath, String relativePath) throws IOException {
+    String backupPath = PathKeys.joinPath(result.backupDirectory(), relativePath);
+    FileOperations.ensureDirectory(context.getFileSystem(), PathKeys.getParent(backupPath));
+    context.getFileSystem().renamePath(diskPath, backupPath);
   }
 }

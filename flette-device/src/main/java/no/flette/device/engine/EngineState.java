@@ -33,7 +33,6 @@ record EngineState(
     DeleteBurst deleteBurst,
     RestoreDetector restoreDetector,
     BlockedTargets blockedTargets,
-    FormerFilters formerFilters,
     RetainedFiles retainedFiles,
     LoadedDocuments loadedDocuments,
     Rebuild rebuild) {

@@ -64,7 +64,7 @@ public final class FolderEngine {
 
   /** Resumes the intents, commits, spooled saves and installs of earlier runs. */
   public void resumeWork() {
-    state.formerFilters().observeRules();
+
     runner.recoverIntents();
     state.outbox().resendCommits();
     renames.resumeMoves();
@@ -91,6 +91,10 @@ public final class FolderEngine {
 
   public RestoreDetector getRestoreDetector() {
     return state.restoreDetector();
+  }
+
+  public BlockedTargets getBlockedTargets() {
+    return state.blockedTargets();
   }
 
   public Commands getCommands() {
@@ -138,15 +142,11 @@ public final class FolderEngine {
       return;
     }
     SaveTrace.DETECTED.recordStage(context, task.path);
+    countChange(task, entry.local(), stat != null);
     LocalChange change = table.requireChange(task, generation);
     change.statBeforeRebuild = oldStat;
     long nowNanos = context.getMonotonicNanos();
     if (stat == null) {
-      if (entry.local() != null
-          && !entry.local().isRemoved()
-          && !(change.getState() instanceof DiskState.Absent)) {
-        state.deleteBurst().recordRemoval(nowNanos);
-      }
       change.setHint(new DiskState.Absent(), nowNanos);
     } else {
       change.size = stat.size();
@@ -172,9 +172,9 @@ public final class FolderEngine {
     state.addDirectory(table.requireTask(path, lane), stat, diskName, generation);
   }
 
-  /** Reports a change of the rules, after the request of its scan. */
-  public void reportNewRules() {
-    state.formerFilters().observeRules();
+  /** Reports a completed wait. No tool that removes the root waits between two files. */
+  public void reportCompletedWait() {
+    state.deleteBurst().getSeries().resetIfPaused(context.getMonotonicNanos());
   }
 
   /** Reports an ignored file or directory that the index lacks. */
@@ -240,9 +240,7 @@ public final class FolderEngine {
 
   /** Reports the paths in {@code directory} whose content the scanner cannot tell. */
   public void setBlockedTargets(String directory, Set<String> paths) {
-    if (state
-        .blockedTargets()
-        .setPaths(directory, paths, context.environment().clock().getWallMillis())) {
+    if (state.blockedTargets().setPaths(directory, paths, state.scans().isSearchingRenames())) {
       retryTasks(task -> task.isWaitingFor(WaitCondition.MOVE_TARGET));
     }
   }
@@ -250,9 +248,10 @@ public final class FolderEngine {
   /** Reports a watch event, which may have closed a file or emptied {@code directory}. */
   public void reportActivity(String directory) {
     table.listHeldTasks(directory).forEach(table::retryTask);
+    state.blockedTargets().reportActivity(directory);
     if (isFull()) {
       // The paused scanner cannot tell whether a removal of the root is still going on.
-      state.deleteBurst().recordRemoval(context.getMonotonicNanos());
+      state.deleteBurst().recordPossibleRemoval(context.getMonotonicNanos());
     }
   }
 
@@ -339,6 +338,18 @@ public final class FolderEngine {
             .filter(task -> task.change == null && task.install.failure != null)
             .toList()) {
       table.requestInstall(task.path, task.lane, task.installGeneration);
+    }
+  }
+
+  private void countChange(PathTask task, @Nullable LocalFile file, boolean isPresent) {
+    boolean wasPresent =
+        task.change != null
+            ? !(task.change.getState() instanceof DiskState.Absent)
+            : file != null && !file.isRemoved();
+    if (isPresent && !wasPresent) {
+      state.deleteBurst().getSeries().recordCreation();
+    } else if (!isPresent && wasPresent && file != null && !file.isRemoved()) {
+      state.deleteBurst().recordRemoval(context.getMonotonicNanos(), file.snapshot().stat().size());
     }
   }
 

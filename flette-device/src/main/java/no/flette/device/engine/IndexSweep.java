@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import no.flette.device.index.Entry;
 import no.flette.device.index.IndexCursor;
+import no.flette.device.index.LocalFile;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
 import no.flette.platform.Lane;
@@ -97,12 +98,14 @@ final class IndexSweep {
       runningGeneration = nextGeneration;
       nextGeneration = Generations.NONE;
     }
+    List<Entry> page = cursor.readPage();
     List<Entry> unsettled =
-        cursor.readPage().stream()
+        page.stream()
             .filter(entry -> state.plans().needsTask(entry) && !state.plans().awaitsHash(entry))
             .toList();
     boolean isExhausted = cursor.isExhausted();
     context.index().cacheEntries(unsettled);
+    page.forEach(this::markIfOutOfScope);
     unsettled.forEach(
         entry -> state.table().requestInstall(entry.path(), Lane.BULK, runningGeneration));
     if (isExhausted) {
@@ -111,6 +114,16 @@ final class IndexSweep {
     }
     isScheduled = false;
     scheduleSlice();
+  }
+
+  private void markIfOutOfScope(Entry entry) {
+    LocalFile file = entry.local();
+    if (file != null) {
+      LocalFile marked = context.filter().markIfOutOfScope(entry.path(), file);
+      if (marked.presence() != file.presence()) {
+        context.index().setLocal(entry.path(), marked);
+      }
+    }
   }
 
   private long moveWork(long oldGeneration, long newGeneration) {

@@ -223,7 +223,8 @@ final class PathTable {
   /** Records what the working copy holds at the task's path, and wakes what depends on that. */
   void setRow(PathTask task, @Nullable LocalFile file) {
     LocalFile previous = index.getEntry(task.path).local();
-    index.setLocal(task.path, file);
+    index.setLocal(
+        task.path, file == null ? null : context.filter().markIfOutOfScope(task.path, file));
     setBlockage(task, null);
     task.install.isMatchRejected = false;
     wakeDependents(task.path);

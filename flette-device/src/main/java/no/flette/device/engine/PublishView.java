@@ -85,8 +85,6 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
     return switch (getDiskState()) {
       case DiskState.Present present -> filter.classifyPath(task.path, present.isDirectory());
       case DiskState.Spooled _ -> filter.classifyPath(task.path, false);
-      case DiskState.Absent _ when state.formerFilters().mayHaveVanishedWhileIgnored(entry) ->
-          PathFilter.Verdict.IGNORED;
       default -> filter.classifyEntry(entry);
     };
   }
@@ -200,7 +198,9 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   @Override
   public Duration getDeleteBurstDelay() {
-    return state.deleteBurst().getDelay(state.context().getMonotonicNanos());
+    return state
+        .deleteBurst()
+        .getDelay(task.getChange().getStateStartNanos(), state.context().getMonotonicNanos());
   }
 
   @Override

@@ -11,6 +11,7 @@ import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.publish.CaptureReader;
+import no.flette.device.reconcile.DeleteRules;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.PublishFacts;
@@ -64,6 +65,7 @@ final class ReadSteps {
           state.scans().scanPath("", Lane.INTERACTIVE, context.getGeneration());
           return Collections.nCopies(tasks.size(), new DiskState.RootMissing());
         })
+        .thenCompose(results -> probeMoveTargets(requests).thenApply(_ -> results))
         .thenAccept(results -> {
           // Every rule that was saved before these files applies to them.
           context.filterLoader().verifyRules();
@@ -73,13 +75,23 @@ final class ReadSteps {
         });
   }
 
+  /** No event reports a move into an unreadable directory. */
+  private CompletableFuture<Void> probeMoveTargets(List<CaptureReader.Request> requests) {
+    return requests.stream()
+            .anyMatch(request -> request.local() != null && request.local().isRemoved())
+        ? state.blockedTargets().probePaths()
+        : CompletableFuture.completedFuture(null);
+  }
+
   private Read startRead(PathTask task) {
     task.status = PathTask.Status.RUNNING;
     LocalChange change = task.getChange();
     Entry entry = index.getEntry(task.path);
     PublishFacts facts = new PublishView(state, task, entry);
     SpooledFile spooled =
-        facts.hasSpooledSave() && facts.canWrite() ? state.spool().findOldest(task.path) : null;
+        facts.hasSpooledSave() && facts.canWrite() && !DeleteRules.isWithdrawnEdit(facts)
+            ? state.spool().findOldest(task.path)
+            : null;
     boolean awaitsClose =
         !(facts.getLocalState() instanceof LocalState.Unscanned)
             && state.restoreDetector().mayBePartial(task.path);

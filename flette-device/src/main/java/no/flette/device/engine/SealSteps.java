@@ -12,6 +12,7 @@ import no.flette.core.CommittedSegment;
 import no.flette.core.SegmentMerge;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.LocalFile.Presence;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.publish.Draft;
 import no.flette.device.publish.SealQueue;
@@ -106,12 +107,18 @@ final class SealSteps {
 
     List<String> mergedPaths = new ArrayList<>();
     index.mergeSegment(committed, mergedPaths::add);
+    long generation =
+        drafts.stream()
+            .mapToLong(draft -> getTask(draft).getChange().generation)
+            .min()
+            .orElseThrow();
     drafts.forEach(draft -> recordChange(draft, sealer.createRow(draft, merge)));
     for (String path : sealer.listDeletedAncestors()) {
       // If the directory returns before its own task ends, it needs a new version.
       LocalFile directory = index.getEntry(path).getMain();
       if (directory != null) {
-        table.setRow(path, directory.markUnpublished(directory.base()));
+        table.setRow(
+            table.requestRead(path, lane, generation), directory.markUnpublished(directory.base()));
       }
     }
     mergedPaths.forEach(path -> state.requestIfUnsettled(path, lane));
@@ -129,12 +136,10 @@ final class SealSteps {
       state.spool().removeFromQueue(spooled);
       state.retainedFiles().recordPublication(draft);
     }
-    // The removal may have followed the spooled save, and preceded an exclusion.
-    LocalFile previous = index.getEntry(task.path).local();
     table.setRow(
         task,
-        spooled != null && file != null && previous != null && previous.isRemoved()
-            ? file.markRemoved(previous.removedMillis())
+        spooled != null && spooled.displacedBase() == null && file != null
+            ? inheritPresence(file, index.getEntry(task.path).local())
             : file);
     state.restoreDetector().observeEdit(task.path);
     state.endChange(task);
@@ -142,6 +147,16 @@ final class SealSteps {
       table.requireChange(task, generation);
     }
     table.finishStep(task);
+  }
+
+  /** A removal may have followed the spooled save, and preceded an exclusion or a grant. */
+  private static LocalFile inheritPresence(LocalFile file, @Nullable LocalFile previous) {
+    if (previous == null) {
+      return file.withPresence(Presence.UNSHARED);
+    }
+    LocalFile row =
+        file.withPresence(previous.base().isEmpty() ? Presence.UNSHARED : previous.presence());
+    return previous.isRemoved() ? row.markRemoved(previous.removedMillis()) : row;
   }
 
   private static List<SpooledFile> listSpooled(List<Draft> drafts) {

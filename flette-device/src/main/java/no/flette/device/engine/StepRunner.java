@@ -69,8 +69,7 @@ final class StepRunner {
             new CatchUp(context),
             new DeleteBurst(),
             new RestoreDetector(context, rebuild),
-            new BlockedTargets(context.index().getJournal()),
-            new FormerFilters(context),
+            new BlockedTargets(context),
             new RetainedFiles(context, table, spool),
             new LoadedDocuments(context, table),
             rebuild);
@@ -224,6 +223,7 @@ final class StepRunner {
         state.spool().discardFile(file);
         queueRead(task);
       }
+      case Step.WithdrawSpooled _ -> new ChangeDiscarder(state).withdrawSave(task);
       case Step.Upload _ -> publications.addUpload(task);
       case Step.Seal _ -> seals.addChange(task);
       case Step.Match match -> probes.verifyMatch(task, match);

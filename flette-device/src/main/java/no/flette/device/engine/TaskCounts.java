@@ -1,11 +1,13 @@
 package no.flette.device.engine;
 
+import static no.flette.device.work.Generations.Kind.DETECTION;
 import static no.flette.device.work.Generations.Kind.EXAMINATION;
 import static no.flette.device.work.Generations.Kind.INSTALLATION;
 import static no.flette.device.work.Generations.Kind.PUBLICATION;
 
 import java.util.List;
 import no.flette.core.SharedBudget;
+import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.Outcome;
 import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
@@ -46,8 +48,9 @@ final class TaskCounts {
   }
 
   /** One task's generations, and its groups as a bit set. */
-  record Share(long examination, long publication, long installation, int groups) {
-    static final Share NONE = new Share(Generations.NONE, Generations.NONE, Generations.NONE, 0);
+  record Share(long detection, long examination, long publication, long installation, int groups) {
+    static final Share NONE =
+        new Share(Generations.NONE, Generations.NONE, Generations.NONE, Generations.NONE, 0);
 
     boolean isIn(Group group) {
       return (groups >> group.getIndex() & 1) != 0;
@@ -88,6 +91,7 @@ final class TaskCounts {
   void setShare(PathTask task, Share share) {
     Share previous = task.share;
     task.share = share;
+    generations.moveWork(DETECTION, previous.detection(), share.detection());
     generations.moveWork(EXAMINATION, previous.examination(), share.examination());
     generations.moveWork(PUBLICATION, previous.publication(), share.publication());
     generations.moveWork(INSTALLATION, previous.installation(), share.installation());
@@ -107,7 +111,10 @@ final class TaskCounts {
     for (int index = 0; index < GROUPS.size(); index++) {
       groups |= (belongsTo(task, GROUPS.get(index)) ? 1 : 0) << index;
     }
+    boolean isUndecidedRemoval =
+        task.isReady && task.change != null && task.change.getState() instanceof DiskState.Absent;
     return new Share(
+        Math.min(task.rescanGeneration, isUndecidedRemoval ? changeGeneration : Generations.NONE),
         Math.min(task.rescanGeneration, getAwaited(task, EXAMINATION, changeGeneration)),
         Math.min(task.rescanGeneration, getAwaited(task, PUBLICATION, changeGeneration)),
         getAwaited(task, INSTALLATION, task.installGeneration),

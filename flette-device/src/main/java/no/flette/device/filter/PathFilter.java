@@ -10,6 +10,7 @@ import no.flette.core.IgnoreRules.Tier;
 import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.LocalFile.Presence;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
@@ -87,8 +88,7 @@ public final class PathFilter {
   public Verdict classifyEntry(Entry entry) {
     LocalFile local = entry.local();
     if (local != null) {
-      return classifyPath(
-          local.copy() == null ? entry.path() : local.copy().ownerPath(), local.isDirectory());
+      return classifyFile(entry.path(), local);
     }
     return classifyPath(
         entry.path(), entry.childCount() > 0 || entry.hasLiveDirectory() || !entry.hasLiveFile());
@@ -102,6 +102,15 @@ public final class PathFilter {
     return !selection.isAll()
         && classifyEntry(entry) == Verdict.UNSELECTED
         && (areIncludesMatched || selection.excludesPath(entry.path()));
+  }
+
+  /** Returns the row to store for {@code file}. Only a read at a synced path clears the mark. */
+  public LocalFile markIfOutOfScope(String path, LocalFile file) {
+    return file.presence() == Presence.IN_SCOPE
+            && !file.isRemoved()
+            && classifyFile(path, file) != Verdict.SYNCED
+        ? file.withPresence(Presence.OUT_OF_SCOPE)
+        : file;
   }
 
   /** Returns whether a default rule matches the last name of {@code path}, and no negation does. */
@@ -160,6 +169,10 @@ public final class PathFilter {
     return areIncludesMatched == other.areIncludesMatched
         && selection.equals(other.selection)
         && Set.copyOf(ignoreFiles).equals(Set.copyOf(other.ignoreFiles));
+  }
+
+  private Verdict classifyFile(String path, LocalFile file) {
+    return classifyPath(file.copy() == null ? path : file.copy().ownerPath(), file.isDirectory());
   }
 
   private boolean isInIgnoredDirectory(String path) {

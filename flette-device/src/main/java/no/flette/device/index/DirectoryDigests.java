@@ -74,7 +74,10 @@ public final class DirectoryDigests {
     }
     String diskName = Objects.requireNonNullElse(local.diskName(), PathKeys.getName(path));
     long hash = hashChild(diskName, local.snapshot().stat());
-    return local.isUnpublished() || local.isRemoved() || local.snapshot().isRacy()
+    return local.isUnpublished()
+            || local.isRemoved()
+            || local.presence() != LocalFile.Presence.IN_SCOPE
+            || local.snapshot().isRacy()
         ? mixField(hash, 1)
         : hash;
   }

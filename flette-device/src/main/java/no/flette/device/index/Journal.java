@@ -1,6 +1,5 @@
 package no.flette.device.index;
 
-import java.nio.ByteBuffer;
 import java.util.List;
 import no.flette.device.proto.OutboxCommitProto;
 import no.flette.platform.store.KeyValueStore;
@@ -10,15 +9,6 @@ import no.flette.platform.store.KeyValueStore;
  * index rebuild could not read.
  */
 public final class Journal {
-  /**
-   * A path that the listing of {@code directory} has shown as blocked since {@code sinceMillis}.
-   */
-  public record BlockedEntry(String directory, String path, long sinceMillis) {
-    private byte[] getKey() {
-      return Table.BLOCKED_ENTRIES.getKey(directory + '\0' + path);
-    }
-  }
-
   private final KeyValueStore store;
   private final Transactions transactions;
 
@@ -137,7 +127,7 @@ public final class Journal {
   }
 
   public void putBlockedEntry(BlockedEntry entry) {
-    putRow(entry.getKey(), ByteBuffer.allocate(Long.BYTES).putLong(entry.sinceMillis()).array());
+    putRow(entry.getKey(), entry.encodeValue());
   }
 
   public void removeBlockedEntry(BlockedEntry entry) {
@@ -146,10 +136,7 @@ public final class Journal {
 
   public List<BlockedEntry> listBlockedEntries() {
     return Table.BLOCKED_ENTRIES.scanAll(store).stream()
-        .map(row -> {
-          String[] paths = Table.readText(row.key(), 1).split("\0", 2);
-          return new BlockedEntry(paths[0], paths[1], ByteBuffer.wrap(row.value()).getLong());
-        })
+        .map(row -> BlockedEntry.decodeRow(row.key(), row.value()))
         .toList();
   }
 

@@ -32,7 +32,8 @@ public record LocalFile(
     @Nullable String diskName,
     boolean isUnpublished,
     long removedMillis,
-    DotSet chosenBase) {
+    DotSet chosenBase,
+    Presence presence) {
   public LocalFile(
       @Nullable Copy copy,
       DotSet base,
@@ -40,7 +41,18 @@ public record LocalFile(
       Snapshot snapshot,
       @Nullable String diskName,
       boolean isUnpublished) {
-    this(copy, base, version, snapshot, diskName, isUnpublished, 0, DotSet.EMPTY);
+    this(
+        copy, base, version, snapshot, diskName, isUnpublished, 0, DotSet.EMPTY, Presence.IN_SCOPE);
+  }
+
+  /** How the file was last known to be present, which decides what its absence means (I10). */
+  public enum Presence {
+    /** At a path that this device synced. */
+    IN_SCOPE,
+    /** At an ignored or unselected path, where a removal concerns only this device. */
+    OUT_OF_SCOPE,
+    /** Before any version of it was published. Its versions have all come from the spool. */
+    UNSHARED
   }
 
   /** A conflict copy or an incoming copy of {@code ownerPath}. */
@@ -139,18 +151,34 @@ public record LocalFile(
 
   public LocalFile withSnapshot(Snapshot newSnapshot) {
     return new LocalFile(
-        copy, base, version, newSnapshot, diskName, isUnpublished, removedMillis, chosenBase);
+        copy,
+        base,
+        version,
+        newSnapshot,
+        diskName,
+        isUnpublished,
+        removedMillis,
+        chosenBase,
+        presence);
   }
 
   public LocalFile withDiskName(@Nullable String newDiskName) {
     return new LocalFile(
-        copy, base, version, snapshot, newDiskName, isUnpublished, removedMillis, chosenBase);
+        copy,
+        base,
+        version,
+        snapshot,
+        newDiskName,
+        isUnpublished,
+        removedMillis,
+        chosenBase,
+        presence);
   }
 
   /** Returns this file as the pending replacement of all of {@code newBase}. */
   public LocalFile markUnpublished(DotSet newBase) {
     return new LocalFile(
-        null, newBase, version, snapshot, diskName, true, removedMillis, chosenBase);
+        null, newBase, version, snapshot, diskName, true, removedMillis, chosenBase, presence);
   }
 
   /** Returns this file after its move. A copy moves only together with its owner's directory. */
@@ -168,7 +196,8 @@ public record LocalFile(
         diskName,
         isUnpublished,
         removedMillis,
-        chosenBase);
+        chosenBase,
+        presence);
   }
 
   public boolean isRemoved() {
@@ -181,7 +210,28 @@ public record LocalFile(
 
   public LocalFile markRemoved(long wallMillis, DotSet ownerBase) {
     return new LocalFile(
-        copy, base, version, snapshot, diskName, isUnpublished, Math.max(1, wallMillis), ownerBase);
+        copy,
+        base,
+        version,
+        snapshot,
+        diskName,
+        isUnpublished,
+        Math.max(1, wallMillis),
+        ownerBase,
+        presence);
+  }
+
+  public LocalFile withPresence(Presence newPresence) {
+    return new LocalFile(
+        copy,
+        base,
+        version,
+        snapshot,
+        diskName,
+        isUnpublished,
+        removedMillis,
+        chosenBase,
+        newPresence);
   }
 
   public LocalFile markPresent() {

@@ -7,6 +7,7 @@ import no.flette.core.DotSet;
 import no.flette.core.Item;
 import no.flette.core.Permissions;
 import no.flette.core.Version;
+import no.flette.device.index.LocalFile.Presence;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.DotSetProto;
@@ -26,6 +27,8 @@ final class LocalFileRows {
   private static final int IS_COPY = 1 << 5;
   private static final int IS_INCOMING = 1 << 6;
   private static final int IS_REMOVED = 1 << 7;
+  private static final int IS_OUT_OF_SCOPE = 1 << 8;
+  private static final int IS_UNSHARED = 1 << 9;
 
   // The flags of a snapshot, above the index of its type.
   private static final int IS_EXECUTABLE = 1 << 2;
@@ -62,6 +65,8 @@ final class LocalFileRows {
             | (showsLiveVersion ? SHOWS_LIVE_VERSION : version != null ? HAS_VERSION : 0)
             | (local.isUnpublished() ? IS_UNPUBLISHED : 0)
             | (local.isRemoved() ? IS_REMOVED : 0)
+            | (local.presence() == Presence.OUT_OF_SCOPE ? IS_OUT_OF_SCOPE : 0)
+            | (local.presence() == Presence.UNSHARED ? IS_UNSHARED : 0)
             | (local.diskName() != null ? HAS_DISK_NAME : 0)
             | (copy == null ? 0 : copy.isIncoming() ? IS_COPY | IS_INCOMING : IS_COPY));
     if (!showsLiveVersion) {
@@ -110,7 +115,10 @@ final class LocalFileRows {
         (flags & IS_REMOVED) != 0 ? row.readNumber() : 0,
         (flags & IS_REMOVED) != 0
             ? WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes()))
-            : DotSet.EMPTY);
+            : DotSet.EMPTY,
+        (flags & IS_OUT_OF_SCOPE) != 0
+            ? Presence.OUT_OF_SCOPE
+            : (flags & IS_UNSHARED) != 0 ? Presence.UNSHARED : Presence.IN_SCOPE);
   }
 
   /** Stores the size, the modification time and the hash relative to those of {@code version}. */

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.LocalFile;
+import no.flette.device.index.LocalFile.Presence;
 import no.flette.device.work.BlockedPath;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +32,13 @@ public final class DeleteRules {
     if (file == null) {
       return facts.isFresh() ? new Step.UpdateRow(null) : new Step.Observe();
     }
-    if (!file.isRemoved() && facts.getVerdict() == PathFilter.Verdict.SYNCED) {
+    if (!file.isRemoved()
+        && file.presence() != Presence.OUT_OF_SCOPE
+        && facts.getVerdict() == PathFilter.Verdict.SYNCED) {
       return new Step.MarkRemoved();
     }
     // The row is the base of the spooled save.
-    if (facts.hasSpooledPredecessor() && facts.isSpooledBaseKnown()) {
+    if (facts.hasSpooledPredecessor() && facts.isSpooledBaseKnown() && !isWithdrawnEdit(facts)) {
       return PublishRules.decideQueued(facts);
     }
     Duration settleDelay = SETTLE_DELAY.minus(facts.getDiskStateAge());
@@ -51,6 +54,9 @@ public final class DeleteRules {
     // The read follows every wait, and verifies the root marker.
     if (!facts.isFresh()) {
       return new Step.Observe();
+    }
+    if (isWithdrawnEdit(facts)) {
+      return new Step.WithdrawSpooled();
     }
     return isDelete ? decidePublication(facts, file) : new Step.UpdateRow(null);
   }
@@ -76,16 +82,27 @@ public final class DeleteRules {
     };
   }
 
+  /**
+   * Returns whether the spool has edits of a shared file that was removed without write access. No
+   * delete would follow them, so they would replace the file everywhere.
+   */
+  public static boolean isWithdrawnEdit(PublishFacts facts) {
+    if (!(facts.getDiskState() instanceof DiskState.Absent)
+        || !facts.hasSpooledPredecessor()
+        || facts.mayDelete()) {
+      return false;
+    }
+    LocalFile file = facts.getLocalState().file();
+    return file != null && !file.base().isEmpty() && file.presence() != Presence.UNSHARED;
+  }
+
   /** Any other absent file is forgotten, and downloaded again if this device syncs its path. */
   private static boolean isUserDelete(PublishFacts facts, LocalFile file) {
     return !file.base().isEmpty()
-        && facts.mayDelete()
         && !facts.isRemovedByRestore()
-        && switch (facts.getVerdict()) {
-          case SYNCED -> true;
-          case UNSELECTED -> file.isRemoved() || facts.findPartner() != null;
-          case IGNORED -> false;
-        };
+        && facts.getVerdict() != PathFilter.Verdict.IGNORED
+        && (file.presence() == Presence.UNSHARED
+            || (facts.mayDelete() && (file.isRemoved() || facts.findPartner() != null)));
   }
 
   /** Waits while the file may have been moved, within the folder or together with its root. */

@@ -66,6 +66,9 @@ public sealed interface Step {
   /** Drops the copy of a new file that a rule has ignored since. */
   record DiscardSpooled(SpooledFile file) implements Step {}
 
+  /** Moves the oldest spooled save to the discarded files. */
+  record WithdrawSpooled() implements Step {}
+
   /** Makes what was just read durable on disk, and stores its content on the servers. */
   record Upload() implements Step {}
 

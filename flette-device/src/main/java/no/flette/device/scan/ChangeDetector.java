@@ -210,6 +210,8 @@ public final class ChangeDetector {
     if (local == null
         || isRespelled
         || local.isRemoved()
+        || (local.presence() != LocalFile.Presence.IN_SCOPE
+            && context.filter().classifyEntry(entry) == PathFilter.Verdict.SYNCED)
         || (local.isUnpublished() && !(engine.getLocalState(entry) instanceof LocalState.Unmatched))
         || !local.snapshot().isCurrent(child.stat())
         || engine.hasChange(path)) {

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import no.flette.core.PathKeys;
-import no.flette.device.disk.WorkingCopy;
 import no.flette.platform.fs.FileStat;
 
 /** The scanned metadata of a bounded number of files: those that changed last. Thread-safe. */
@@ -15,7 +14,7 @@ final class RecentStats {
   /** A file and its metadata. */
   record File(String diskPath, FileStat stat) {
     long getChangeNanos() {
-      return WorkingCopy.getChangeNanos(stat);
+      return stat.getLastChangeNanos();
     }
   }
 
@@ -30,7 +29,7 @@ final class RecentStats {
 
   synchronized void putFile(String diskDirectory, String name, FileStat stat) {
     if (filesByAge.size() == maxFileCount
-        && WorkingCopy.getChangeNanos(stat) < filesByAge.first().getChangeNanos()) {
+        && stat.getLastChangeNanos() < filesByAge.first().getChangeNanos()) {
       return;
     }
     File file = new File(PathKeys.joinPath(diskDirectory, name), stat);

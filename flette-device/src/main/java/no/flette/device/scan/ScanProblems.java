@@ -9,13 +9,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
-import no.flette.device.disk.WorkingCopy;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.filter.PathWarning;
 import no.flette.device.work.BlockedPath;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.fs.DirectoryEntry;
+import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /** The paths that scans found to be unsyncable or unreadable, and their warnings. */
@@ -89,14 +89,15 @@ public final class ScanProblems {
         continue;
       }
       boolean isReadError = entry.stat() == null && isValidName(entry.name());
-      boolean isReported = isReported(path, false);
+      boolean isReported =
+          isReported(path, entry.stat() != null && entry.stat().type() == FileStat.Type.DIRECTORY);
       blocked.add(
           new BlockedPath(
               path,
               reason,
               isReadError && isReported ? BlockedPath.Kind.UNSAVED : BlockedPath.Kind.NOTICE));
       if (isReported
-          && (entry.stat() == null || WorkingCopy.findTypeProblem(entry.stat()).isEmpty())
+          && (entry.stat() == null || entry.stat().type() != FileStat.Type.OTHER)
           && context.index().getEntry(path).local() == null) {
         moveTargets.add(path);
       }

@@ -22,6 +22,9 @@ public final class Generations {
 
   /** What a wait is for. */
   public enum Kind {
+    /** Local changes, until a scan has found them and each removal has its time. */
+    DETECTION,
+
     /** Local changes, until they are read and their next step is known. */
     EXAMINATION,
     /** Local changes, until they are committed. */

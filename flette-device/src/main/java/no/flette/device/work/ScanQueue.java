@@ -208,6 +208,7 @@ public final class ScanQueue {
 
   /** Changes the generation of one unit of work that leads to a scan. */
   public void moveWork(long oldGeneration, long newGeneration) {
+    context.generations().moveWork(Generations.Kind.DETECTION, oldGeneration, newGeneration);
     context.generations().moveWork(Generations.Kind.EXAMINATION, oldGeneration, newGeneration);
     context.generations().moveWork(Generations.Kind.PUBLICATION, oldGeneration, newGeneration);
   }

@@ -96,7 +96,8 @@ class ReconcilerTest {
           removed absent blocked-partner | Wait RENAME_PARTNER UNSAVED
           removed absent blocked-target | Wait MOVE_TARGET UNSAVED
           removed absent no-access | UpdateRow null
-          removed absent no-access has-spool offline | Wait WRITABLE_FOLDER
+          removed absent no-access has-spool offline | WithdrawSpooled
+          removed absent has-spool offline | Wait WRITABLE_FOLDER
           removed absent unselected | Upload
           absent unselected | UpdateRow null
           removed absent ignored | UpdateRow null

@@ -1,5 +1,7 @@
 package no.flette.platform.fs;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -66,7 +68,7 @@ record Descriptor(int number, String path) implements Closeable {
 
   /** Returns null if this directory has no child {@code name}. */
   @Nullable Statx statChild(String name) throws IOException {
-    return Statx.readEntry(number, name, path);
+    return Statx.readEntry(number, name.getBytes(UTF_8), path);
   }
 
   String getChildPath(String name) {

@@ -6,5 +6,11 @@ import org.jspecify.annotations.Nullable;
  * One child of a directory.
  *
  * @param stat null if the name is not valid Unicode or the metadata is unreadable
+ * @param changeNanos as {@link FileStat#getLastChangeNanos}, or 0 if unknown. Linux reports it for
+ *     an invalid name too.
  */
-public record DirectoryEntry(String name, @Nullable FileStat stat) {}
+public record DirectoryEntry(String name, @Nullable FileStat stat, long changeNanos) {
+  public DirectoryEntry(String name, @Nullable FileStat stat) {
+    this(name, stat, stat == null ? 0 : stat.getLastChangeNanos());
+  }
+}

@@ -52,6 +52,11 @@ public record FileStat(
         isMountPoint);
   }
 
+  /** Returns the change time, or the modification time where the file system has none. */
+  public long getLastChangeNanos() {
+    return changeNanos != 0 ? changeNanos : modifiedNanos;
+  }
+
   public FileStat withoutLinks() {
     return linkCount == 1
         ? this

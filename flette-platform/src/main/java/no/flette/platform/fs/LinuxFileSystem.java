@@ -270,14 +270,16 @@ final class LinuxFileSystem implements FileSystem {
   /** Returns null if the entry was deleted after its name was listed. */
   private @Nullable DirectoryEntry readEntry(Descriptor directory, byte[] encodedName) {
     String name = PathRules.decodeUtf8(encodedName);
-    if (name == null) {
-      return new DirectoryEntry(new String(encodedName, UTF_8), null);
-    }
     try {
-      Statx entry = directory.statChild(name);
-      return entry == null ? null : new DirectoryEntry(name, root.toFileStat(entry));
+      Statx entry = Statx.readEntry(directory.number(), encodedName, directory.path());
+      if (entry == null) {
+        return null;
+      }
+      return name == null
+          ? new DirectoryEntry(new String(encodedName, UTF_8), null, entry.changeNanos())
+          : new DirectoryEntry(name, root.toFileStat(entry));
     } catch (IOException _) {
-      return new DirectoryEntry(name, null);
+      return new DirectoryEntry(new String(encodedName, UTF_8), null);
     }
   }
 

@@ -28,10 +28,15 @@ final class NativeBuffers {
 
     /** Stores {@code text} as a C string and returns its address. */
     long putString(String text) throws FileSystemException {
-      byte[] encoded = text.getBytes(UTF_8);
+      return putString(text.getBytes(UTF_8));
+    }
+
+    long putString(byte[] encoded) throws FileSystemException {
       if (encoded.length >= bytes.capacity()) {
         throw new FileSystemException(
-            text, null, encoded.length + " bytes exceed the limit of " + (bytes.capacity() - 1));
+            new String(encoded, UTF_8),
+            null,
+            encoded.length + " bytes exceed the limit of " + (bytes.capacity() - 1));
       }
       bytes.put(0, encoded).put(encoded.length, (byte) 0);
       return address;

@@ -1,5 +1,7 @@
 package no.flette.platform.fs;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -32,13 +34,13 @@ record Statx(
   private static final long MAX_SECONDS = Long.MAX_VALUE / 1_000_000_000 - 1;
 
   static Statx readDescriptor(Descriptor descriptor) throws IOException {
-    descriptor.checkResult(callStatx(descriptor.number(), "", AT_EMPTY_PATH));
+    descriptor.checkResult(callStatx(descriptor.number(), new byte[0], AT_EMPTY_PATH));
     return decodeResult();
   }
 
   /** Returns the entry at an absolute path, or null. Follows links in all but the last name. */
   static @Nullable Statx readPath(String path) throws IOException {
-    long result = callStatx(Descriptor.AT_FDCWD, path, AT_SYMLINK_NOFOLLOW);
+    long result = callStatx(Descriptor.AT_FDCWD, path.getBytes(UTF_8), AT_SYMLINK_NOFOLLOW);
     if (Errno.isAbsent(result)) {
       return null;
     }
@@ -46,14 +48,14 @@ record Statx(
     return decodeResult();
   }
 
-  static @Nullable Statx readEntry(int directory, String name, String directoryPath)
+  static @Nullable Statx readEntry(int directory, byte[] name, String directoryPath)
       throws IOException {
     long result = callStatx(directory, name, AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT);
     if (Errno.isAbsent(result) || result == -Errno.ENAMETOOLONG) {
       return null;
     }
     if (result < 0) {
-      throw Errno.createException(result, directoryPath + "/" + name, null);
+      throw Errno.createException(result, directoryPath + "/" + new String(name, UTF_8), null);
     }
     return decodeResult();
   }
@@ -74,7 +76,7 @@ record Statx(
         linkCount);
   }
 
-  private static long callStatx(int directory, String name, int flags) throws IOException {
+  private static long callStatx(int directory, byte[] name, int flags) throws IOException {
     NativeBuffers buffers = NativeBuffers.getForThread();
     long nameAddress = buffers.firstPath.putString(name);
     return Syscall.STATX.invoke(

@@ -115,9 +115,13 @@ abstract class HostFileSystemContract extends FileSystemContract {
 
   @Test
   @DisabledOnOs({OS.WINDOWS, OS.MAC})
-  void invalidUtf8NameIsListedWithoutMetadata() throws Exception {
+  void invalidUtf8NameIsListedWithOnlyItsChangeTime() throws Exception {
     runShell("touch \"$(printf 'a\\377')\"");
-    assertThat(fileSystem.listDirectory("")).containsExactly(new DirectoryEntry("a\ufffd", null));
+    runShell("ln a* link");
+    long changeNanos = fileSystem.statPath("link").changeNanos();
+    assertThat(fileSystem.listDirectory(""))
+        .hasSize(2)
+        .startsWith(new DirectoryEntry("a\ufffd", null, changeNanos));
   }
 
   void runShell(String command) throws Exception {

@@ -139,6 +139,55 @@ class BlockedMoveScenarioTest extends BaseScenarioTest {
     assertEverywhere(beta.readAllTexts());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "LINUX, Bridge, Archive/Bridge, false",
+    "LINUX, Bridge/plan, Archive/plan, false",
+    "LINUX, Bridge, Archive/2026/Bridge, false",
+    "LINUX, Bridge, Archive/Bridge, true",
+    "WINDOWS, Bridge, Archive/Bridge, true"
+  })
+  void moveIntoALongUnreadableDirectoryWaitsButOtherDeletesDoNot(
+      FileSystemProfile profile, String source, String target, boolean isStopped)
+      throws IOException {
+    startCluster(1, SERVER_COUNT, profile);
+    createFiles();
+    writeFiles(
+        alpha, Map.of("Archive/2026/index", "index", "earlier", "earlier", "later", "later"));
+    beta.getDisk().makeUnreadable("Archive");
+    runFor(60);
+    beta.getDisk().deleteFile("earlier");
+    waitUntil(() -> !containsText(alpha, "earlier"));
+    if (isStopped) {
+      beta.getNode().crashNode();
+    }
+    moveAsOtherUser(source, target);
+    runFor(60);
+    cluster.startAll();
+    assertNothingIsDeleted();
+    beta.getDisk().deleteFile("later");
+    waitUntil(() -> !containsText(alpha, "later"));
+    beta.getDisk().makeAllReadable();
+    assertEverywhere(beta.readAllTexts());
+  }
+
+  @Test
+  void offlineDeleteBetweenTwoMovesIntoAnUnwatchedDirectoryDoesNotWait() throws IOException {
+    writeAndSync(alpha, "unrelated", "unrelated");
+    beta.getDisk().makeUnreadable("Archive");
+    beta.restartProcess();
+    setPaused(beta, true);
+    runFor(60);
+    moveAsOtherUser("Bridge/plan", "Archive/plan");
+    runFor(60);
+    beta.getDisk().deleteFile("unrelated");
+    runFor(60);
+    moveAsOtherUser("Bridge/CAD", "Archive/CAD");
+    setPaused(beta, false);
+    waitUntil(() -> !containsText(alpha, "unrelated"));
+    assertNothingIsDeleted();
+  }
+
   @Test
   void moveToAReservedNameWaitsUntilTheFilesAreRemoved() throws IOException {
     beta.getDisk().renamePath("Bridge", ".Flette");
@@ -146,6 +195,18 @@ class BlockedMoveScenarioTest extends BaseScenarioTest {
     assertThat(beta.getFolderStatus().blocked()).extracting(BlockedPath::path).contains(".Flette");
     beta.getDisk().deleteRecursively(".Flette");
     assertEverywhere(Map.of("Archive/old", "old"));
+  }
+
+  @Test
+  void moveIntoAMountPointWaitsUntilThatIsIgnored() throws IOException {
+    beta.getDisk().createDirectory("Volume");
+    beta.getDisk().setMountPoint("Volume", true);
+    runFor(60);
+    beta.writeText("Volume/plan", "plan");
+    beta.getDisk().deleteFile("Bridge/plan");
+    assertNothingIsDeleted();
+    beta.writeText(".fletteignore", "/Volume/");
+    waitUntil(() -> !containsText(alpha, "plan"));
   }
 
   @Test
@@ -172,6 +233,13 @@ class BlockedMoveScenarioTest extends BaseScenarioTest {
     beta.getDisk().makeAllReadable();
     beta.writeText(".fletteignore", "");
     assertEverywhere(beta.readAllTexts());
+  }
+
+  /** No simulated time passes, so the daemon never finds the archive readable. */
+  private void moveAsOtherUser(String source, String target) throws IOException {
+    beta.getDisk().makeAllReadable();
+    beta.getDisk().renamePath(source, target);
+    beta.getDisk().makeUnreadable("Archive");
   }
 
   private void excludeArchive() throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import no.flette.testkit.simulator.SimulatedDevice;
@@ -17,13 +18,30 @@ class UnintendedDeleteScenarioTest extends BaseScenarioTest {
   private static final int FILE_COUNT = 120;
 
   @ParameterizedTest
-  @ValueSource(ints = {10, 40})
+  @ValueSource(ints = {10, 40, 100, 900})
   void removalOfTheRootDeletesNothing(int intervalMillis) throws IOException {
     Map<String, String> files = createProjects();
     deleteFiles(files, intervalMillis);
     beta.getDisk().deleteRecursively(".flette");
     runFor(60);
     assertThat(alpha.readAllTexts()).hasSize(FILE_COUNT);
+  }
+
+  @Test
+  void removalOfTheRootWithLongGapsDeletesOnlyTwoFiles() throws IOException {
+    deleteFiles(createProjects(), 5000);
+    beta.getDisk().deleteRecursively(".flette");
+    runFor(60);
+    assertThat(alpha.readAllTexts()).hasSize(FILE_COUNT - 2);
+  }
+
+  @Test
+  void filesThatAreCreatedAndRemovedInTurnDelayNoDelete() throws IOException {
+    for (String path : createProjects().keySet()) {
+      beta.writeText(path + ".new", "new");
+      deleteFiles(Map.of(path, ""), 500);
+    }
+    assertThat(alpha.readAllTexts()).hasSizeLessThan(FILE_COUNT + 5);
   }
 
   @Test
@@ -164,6 +182,28 @@ class UnintendedDeleteScenarioTest extends BaseScenarioTest {
     cluster.startAll();
     syncAfterDelay();
     files.put(".fletteignore", "");
+    assertEverywhere(files);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesRemovedJustBeforeTheRestartThatSyncsThemAreDownloadedAgain(boolean isIgnored)
+      throws IOException {
+    Map<String, String> files = createProjects();
+    writeAndSync(beta, ".fletteignore", isIgnored ? "project*/" : "");
+    restartWithSelection(beta, isIgnored ? List.of() : List.of("mistyped"), List.of());
+    syncAfterDelay();
+    beta.getNode().crashNode();
+    beta.getDisk().deleteRecursively("project0");
+    beta.getDisk().deleteFile("project1/1");
+    beta.writeText(".fletteignore", "");
+    restartWithSelection(beta, List.of(), List.of());
+    files.put(".fletteignore", "");
+    assertEverywhere(files);
+    for (String path : List.of("project0/0", "project1/5")) {
+      beta.getDisk().deleteFile(path);
+      files.remove(path);
+    }
     assertEverywhere(files);
   }
 

@@ -1,0 +1,68 @@
+package no.flette.testkit.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import no.flette.device.history.HistoryApi.HistoryEntry;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A save that is spooled and then removed appears on no other device. */
+class RemovedSaveScenarioTest extends BaseHistoryScenarioTest {
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void removedNewFileAppearsNowhere(boolean isExcluded, boolean isCrashed) throws IOException {
+    writeAndSync(alpha, "P/shared", "shared");
+    grantAlphaAccess(isExcluded);
+    setPaused(alpha, true);
+    for (String text : List.of("first", "second")) {
+      alpha.writeText("P/New/removed", text);
+      alpha.writeText("P/kept", text);
+      runFor(5);
+    }
+    alpha.getDisk().deleteRecursively("P/New");
+    runFor(5);
+    restartWithSelection(alpha, List.of(), isExcluded ? List.of("P") : List.of());
+    grantAlphaAccess(true);
+    setPaused(alpha, false);
+    if (isCrashed) {
+      crashAlphaAtNextCommit();
+      cluster.startAll();
+    }
+    syncAfterDelay();
+    assertThat(beta.listEntries()).containsOnlyKeys("P", "P/shared", "P/kept");
+    assertThat(beta.readAllTexts()).isEqualTo(Map.of("P/shared", "shared", "P/kept", "second"));
+    List<HistoryEntry> versions = listVersions(beta, "P/New/removed");
+    assertThat(versions).hasSize(3);
+    assertThat(readVersion(beta, versions.get(1))).asString(UTF_8).isEqualTo("second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editThatIsRemovedWithoutWriteAccessIsOnlyKeptLocally(boolean isStopped) throws IOException {
+    writeAndSync(alpha, "plan", "shared");
+    grantAlphaAccess(false);
+    alpha.writeText("plan", "withdrawn");
+    runFor(5);
+    if (isStopped) {
+      alpha.getNode().crashNode();
+    }
+    alpha.getDisk().deleteFile("plan");
+    runFor(5);
+    grantAlphaAccess(true);
+    cluster.startAll();
+    assertEverywhere(Map.of("plan", "shared"));
+    assertThat(alpha.getDisk().listRecursively().keySet())
+        .filteredOn(path -> path.matches("\\.flette/discarded/.*/plan"))
+        .map(alpha::readText)
+        .containsExactly("withdrawn");
+  }
+
+  private void grantAlphaAccess(boolean canWrite) throws IOException {
+    changeMembership(edit -> edit.grantAccess(alpha.getDeviceName(), getFolderId(), canWrite));
+  }
+}
