@@ -95,7 +95,6 @@ public final class MoveRules {
       String root = PathKeys.getAncestor(file.getPath(), FileState.getMove(location).depth());
       if (!deleted.isEmpty()
           && !root.isEmpty()
-          && !isResolvedConflict(folder, file, location.author())
           && folder.listFiles(root).stream()
               .anyMatch(other -> wasDeletedDuringRename(other, location.author()))) {
         dots = dots.computeUnion(deleted);
@@ -105,12 +104,15 @@ public final class MoveRules {
   }
 
   /**
-   * Returns whether the delete of {@code file} only chose between two files that had moved to its
-   * path.
+   * Returns whether the delete of {@code file} may have been a choice between two files that moved
+   * to its path.
    */
-  private static boolean isResolvedConflict(FolderState folder, FileState file, String mover) {
+  public static boolean mayBeResolvedConflict(FolderState folder, FileState file) {
     return folder.listFiles(file.getPath()).stream()
-        .filter(other -> !other.id().equals(file.id()) && other.isMovedBy(mover))
+        .filter(other ->
+            !other.id().equals(file.id())
+                && file.listLocations().stream()
+                    .anyMatch(location -> other.isMovedBy(location.author())))
         .flatMap(other -> other.listContentVersions().stream())
         .anyMatch(content -> content.lineage().originalDot() == null);
   }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import no.flette.core.PathKeys;
+import no.flette.device.disk.BootClock;
 import no.flette.device.disk.DiscardedFiles;
 import no.flette.device.disk.LockNames;
 import no.flette.device.disk.PrivateArea;
@@ -192,7 +193,7 @@ final class Folder implements Closeable {
             new FilterLoader(
                 environment.scheduler(), workingCopy.fileSystem(), index, content, selection),
             privateArea,
-            new LockNames(environment.clock()),
+            new LockNames(BootClock.loadClock(environment, index.getMetadata())),
             shared.locklessTypes(),
             writeAccess,
             shared.grid().openLog(access.id()),

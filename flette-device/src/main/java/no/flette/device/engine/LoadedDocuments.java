@@ -60,7 +60,7 @@ public final class LoadedDocuments implements Closeable {
         context
             .getFileSystem()
             .createReadMonitor(context.getScheduler(), types::matchesPath, this::handleEvent);
-    long bootMillis = context.environment().clock().getBootWallMillis();
+    long bootMillis = context.index().getMetadata().getBootMillis();
     for (LoadedDocument document : journal.listLoaded()) {
       if (document.readMillis() < bootMillis || !types.matchesPath(document.path())) {
         journal.removeLoaded(document.path());

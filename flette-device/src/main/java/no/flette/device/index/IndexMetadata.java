@@ -26,6 +26,8 @@ public final class IndexMetadata {
   private boolean isHashing = true;
   private boolean isRootIntact;
   private long rebuildStartMillis;
+  private long bootMillis;
+  private long uptimeMillis;
 
   IndexMetadata(KeyValueStore store, Transactions transactions) throws IOException {
     this.store = store;
@@ -46,6 +48,8 @@ public final class IndexMetadata {
       isHashing = metadata.getIsHashing();
       isRootIntact = metadata.getIsRootIntact();
       rebuildStartMillis = metadata.getRebuildStartMillis();
+      bootMillis = metadata.getBootMillis();
+      uptimeMillis = metadata.getUptimeMillis();
       shownLogSize = metadata.getShownLogSize();
       COUNTERS.forEach(
           counter -> counts.put(counter, metadata.getCountersOrDefault(counter.name(), 0)));
@@ -119,6 +123,21 @@ public final class IndexMetadata {
     transactions.markDirty();
   }
 
+  public long getBootMillis() {
+    return bootMillis;
+  }
+
+  /** Returns 0 before the first {@link #setBootTime}. */
+  public long getUptimeMillis() {
+    return uptimeMillis;
+  }
+
+  public void setBootTime(long newBootMillis, long newUptimeMillis) {
+    bootMillis = newBootMillis;
+    uptimeMillis = newUptimeMillis;
+    transactions.markDirty();
+  }
+
   public void finishHashing() {
     isHashing = false;
     transactions.markDirty();
@@ -162,6 +181,8 @@ public final class IndexMetadata {
             .setChangeCount(changeCount)
             .setIsRootIntact(isRootIntact)
             .setRebuildStartMillis(rebuildStartMillis)
+            .setBootMillis(bootMillis)
+            .setUptimeMillis(uptimeMillis)
             .setShownLogSize(shownLogSize);
     if (rootIdentity != null) {
       metadata.setRootIdentity(

@@ -63,12 +63,16 @@ public record MergedMoves(FolderIndex index) {
                 file, path, removed.base(), root -> root.equals(path) || isRemoved(root)));
   }
 
-  /** Returns the orphan that the main file at {@code path} shows, if its delete loses to a move. */
+  /**
+   * Returns the orphan that the main file at {@code path} shows, if its delete loses to a move.
+   * Omits the cases that only the history can decide.
+   */
   public @Nullable FileState findFileToRepublish(String path) {
     FileState file = findShownFile(path);
     LocalFile main = index.getEntry(path).getMain();
     return file != null
             && file.isOrphan()
+            && !MoveRules.mayBeResolvedConflict(index, file)
             && main != null
             && main.version() != null
             && MoveRules.getDotsToRepublish(index, file).containsDot(main.version().dot())

@@ -94,9 +94,11 @@ public final class RenameProbe {
     }
     boolean hasSameInode = after.inode() != 0 && after.inode() == before.inode();
     long birthNanos = hasSameInode ? fileSystem.readBirthNanos(targetDiskPath) : 0;
-    if (birthNanos != 0) {
+    // A lower change time shows a step of the clock, which makes the birth time meaningless.
+    if (birthNanos != 0 && after.changeNanos() >= before.changeNanos()) {
       // File systems give the number of a deleted inode to the next new one.
-      return birthNanos <= before.changeNanos();
+      return birthNanos <= before.changeNanos()
+          || (!source.children().isEmpty() && hasSameChildren(source, targetDiskPath));
     }
     return isDirectory && hasSameChildren(source, targetDiskPath);
   }

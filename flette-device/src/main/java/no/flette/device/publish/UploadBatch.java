@@ -77,14 +77,24 @@ public final class UploadBatch {
   private final CompletableFuture<Void> synced;
   private final List<CompletableFuture<List<Result>>> results = new ArrayList<>();
 
-  private UploadBatch(FolderContext context, Priority priority, Set<String> pathsToSync) {
+  private UploadBatch(
+      FolderContext context, Priority priority, List<Source> sources, Set<String> pathsToSync) {
     this.context = context;
     this.priority = priority;
     // The change count has a worker of its own, so that a save waits for no further fsync.
     this.synced =
         CompletableFuture.allOf(
-            startSync(() -> context.getFileSystem().syncPaths(pathsToSync)),
+            startSync(() -> syncSources(sources, pathsToSync)),
             startSync(() -> context.workingCopy().syncChanges(List.of())));
+  }
+
+  private void syncSources(List<Source> sources, Set<String> pathsToSync) throws IOException {
+    context.getFileSystem().syncPaths(pathsToSync);
+    for (Source source : sources) {
+      if (source.content() != null && !source.getContent().isDirectory()) {
+        FileChangedException.requirePresent(context.getFileSystem(), source.diskPath());
+      }
+    }
   }
 
   private CompletableFuture<Void> startSync(Workers.Action sync) {
@@ -94,6 +104,8 @@ public final class UploadBatch {
         () -> {
           try {
             sync.run();
+          } catch (FileChangedException e) {
+            throw e;
           } catch (IOException e) {
             // The type tells a failure of the disk from one of the grid.
             throw (IOException)
@@ -113,7 +125,7 @@ public final class UploadBatch {
       List<Source> sources,
       Set<String> pathsToSync,
       boolean isRetry) {
-    UploadBatch batch = new UploadBatch(context, priority, pathsToSync);
+    UploadBatch batch = new UploadBatch(context, priority, sources, pathsToSync);
     List<Source> withoutContent = new ArrayList<>();
     List<Source> smallFiles = new ArrayList<>();
     Map<ServerSet, List<Source>> reusesByHolders = new LinkedHashMap<>();

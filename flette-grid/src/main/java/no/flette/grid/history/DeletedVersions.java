@@ -1,6 +1,7 @@
 package no.flette.grid.history;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,16 +14,19 @@ import no.flette.core.LogRecord;
 import no.flette.core.SegmentMerge;
 import no.flette.core.Version;
 
-/** Finds given dead versions in the history, unless an edit has replaced them. */
+/** Finds given dead versions in the history, if a delete and no edit has replaced them. */
 public final class DeletedVersions implements LogSearch.Visitor {
   private final RetainedHistory history;
   private final Map<FileId, DotSet> dotsById;
   private final Map<Dot, Version> versionsByDot = new LinkedHashMap<>();
+  private final Map<String, DotSet> dotsByHomePath = new HashMap<>();
   private DotSet editedDots = DotSet.EMPTY;
+  private DotSet deletedDots = DotSet.EMPTY;
 
   private DeletedVersions(RetainedHistory history, Map<FileId, DotSet> dotsById) {
     this.history = history;
     this.dotsById = dotsById;
+    dotsById.forEach((id, dots) -> dotsByHomePath.merge(id.homePath(), dots, DotSet::computeUnion));
   }
 
   /**
@@ -50,17 +54,37 @@ public final class DeletedVersions implements LogSearch.Visitor {
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
       LogRecord record = records.get(index);
+      DotSet dots = dotsByHomePath.get(record.path());
+      if (dots == null || !record.usesContext()) {
+        continue;
+      }
+      DotSet known = committed.segment().context().computeUnion(record.extraContext());
+      DotSet replaced = dots.intersect(known).computeDifference(record.survivors());
       Version version = merge.getVersion(index);
-      DotSet dots = version == null ? null : dotsById.get(version.getFileId(record.path()));
-      if (version != null && dots != null && !version.isAttribute()) {
+      if (version != null) {
         addVersion(record.path(), version);
-        if (version.lineage().originalDot() == null) {
-          DotSet known = committed.segment().context().computeUnion(record.extraContext());
-          editedDots =
-              editedDots.computeUnion(dots.intersect(known).computeDifference(record.survivors()));
-        }
+      }
+      if (version == null
+          ? !isResolution(record, records)
+          : record.lineage().creationDot() == null) {
+        deletedDots = deletedDots.computeUnion(replaced);
+      } else if (version != null && record.lineage().originalDot() == null) {
+        editedDots =
+            editedDots.computeUnion(
+                replaced.intersect(
+                    dotsById.getOrDefault(version.getFileId(record.path()), DotSet.EMPTY)));
       }
     }
+  }
+
+  /** A resolution edits one of the files at a path, and deletes the others. */
+  private static boolean isResolution(LogRecord delete, List<LogRecord> records) {
+    return records.stream()
+        .anyMatch(record ->
+            record.item() != null
+                && record.usesContext()
+                && record.lineage().creationDot() != null
+                && record.getWrittenPath().equals(delete.getWrittenPath()));
   }
 
   private CompletableFuture<List<Version>> readVersions() {
@@ -69,7 +93,9 @@ public final class DeletedVersions implements LogSearch.Visitor {
             entry -> entry.state().live().forEach(version -> addVersion(entry.path(), version)))
         .thenCompose(_ -> history.searchSegments(this))
         .thenCompose(_ -> {
-          versionsByDot.keySet().removeIf(editedDots::containsDot);
+          versionsByDot
+              .keySet()
+              .removeIf(dot -> editedDots.containsDot(dot) || !deletedDots.containsDot(dot));
           return history.listProblems().isEmpty()
               ? CompletableFuture.completedFuture(List.copyOf(versionsByDot.values()))
               : CompletableFuture.failedFuture(

@@ -11,12 +11,15 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
+import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.WatcherFaults;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rename that cannot be published as a move still reaches every device. */
 class RenameRecoveryScenarioTest extends BaseScenarioTest {
@@ -149,5 +152,29 @@ class RenameRecoveryScenarioTest extends BaseScenarioTest {
         });
     cluster.getWorld().runFor(Duration.ofMillis(100));
     disk.setWatcherFaults(WatcherFaults.NONE);
+  }
+
+  /** The seed decides which unsynced writes the power loss drops. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void saveIsSyncedAlthoughItsDirectoryIsRenamedAfterTheRead(int seed) throws IOException {
+    startCluster(seed, 10, FileSystemProfile.LINUX);
+    writeAndSync(alpha, "old/plan.dwg", "first");
+    runFor(3);
+    alpha
+        .getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == OperationHook.Operation.SYNC && path.startsWith("old")) {
+            alpha.getNode().setOperationHook(OperationHook.NONE);
+            alpha.getDisk().renamePath("old", "new");
+          }
+        });
+    alpha.writeText("old/plan.dwg", "second");
+    runFor(4);
+    alpha.awaitAcknowledged();
+    alpha.getNode().losePower();
+    alpha.startProcess();
+
+    assertEverywhere(Map.of("new/plan.dwg", "second"));
   }
 }

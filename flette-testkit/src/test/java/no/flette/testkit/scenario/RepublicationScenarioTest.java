@@ -47,6 +47,44 @@ class RepublicationScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void renamedFileSurvivesADeleteBesideAConflictingCreation() throws IOException {
+    writeAndSync(alpha, "D/other", "other");
+    setPaused(gamma, true);
+    gamma.writeText("D/p.dwg", "from gamma");
+    alpha.writeText("D/p.dwg", "from alpha");
+    runFor(3);
+    setPaused(beta, true);
+    beta.getDisk().deleteFile("D/p.dwg");
+    setPaused(gamma, false);
+    runFor(3);
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("D/p.dwg", "q.dwg");
+    alpha.getDisk().deleteFile("D/other");
+    setPaused(beta, false);
+    runFor(6);
+    setPaused(alpha, false);
+
+    assertConflictEverywhere("q.dwg", "from alpha", "from gamma");
+  }
+
+  @Test
+  void resolutionFollowsARename() throws IOException {
+    setPaused(beta, true);
+    beta.writeText("p.dwg", "from beta");
+    alpha.writeText("p.dwg", "from alpha");
+    runFor(3);
+    setPaused(beta, false);
+    syncAfterDelay();
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("p.dwg", "q.dwg");
+    resolveConflict(beta, "p.dwg", "p.dwg");
+    runFor(6);
+    setPaused(alpha, false);
+
+    assertEverywhere(Map.of("q.dwg", "from beta"));
+  }
+
+  @Test
   void restartAfterAMoveDoesNotUndoALaterMove() throws IOException {
     writeAndSync(alpha, "a.dwg", "text");
     alpha.getDisk().renamePath("a.dwg", "b.dwg");
