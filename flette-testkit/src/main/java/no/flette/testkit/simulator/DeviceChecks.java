@@ -199,7 +199,8 @@ final class DeviceChecks {
             workstation.name,
             write ->
                 write.completedSequence < callSequence
-                    && !(write.isRepeatable && withheldPaths.contains(write.path))
+                    && !((write.isRepeatable || write.precedesIndex)
+                        && withheldPaths.contains(write.path))
                     && !workstation.wasOpenSince(write.path, callSequence)
                     && !context.ignoreActions.mayBeIgnored(write.path)
                     && unreadable.stream()

@@ -57,6 +57,9 @@ final class Write {
   /** Whether a restored or cloned device may publish the write a second time. */
   boolean isRepeatable;
 
+  /** Whether it was made before the daemon had created its present index. */
+  boolean precedesIndex;
+
   Write(long sequence, long timeNanos, String machine, String path, int contentId) {
     this.sequence = sequence;
     completedSequence = sequence;
