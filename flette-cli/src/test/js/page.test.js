@@ -453,6 +453,18 @@ test("a mass delete is in the status and the metrics until it is dismissed", asy
   assert.doesNotMatch(runOnDevice("d000", "status"), /deleted/);
 });
 
+test("an undo leaves out a file that was deleted 10 s earlier", async () => {
+  const otherPage = await browser.newPage();
+  otherPage.setDefaultTimeout(TIMEOUT_SECONDS * 1000);
+  await otherPage.goto(runOnDevice("d001", "ui", "--no-browser").trim());
+  await otherPage.getByRole("button", { name: "Undo delete" }).click();
+  await otherPage.getByRole("button", { name: "Restore 149 files" }).click();
+  await otherPage.getByText("Foto: restored 150 items").waitFor();
+  await otherPage.close();
+  assert.equal(fs.readdirSync(getPath("d001", "Foto")).length, 149);
+  assert.ok(!fs.existsSync(getPath("d001", "Foto/100.jpg")));
+});
+
 test("a search finds existing and deleted files, and leads to a restore", async () => {
   await openTab("Files");
   await page.getByLabel("Search in all folders").fill("pdf søk");
@@ -514,11 +526,13 @@ test("a large transfer shows its progress, rate and time left", async () => {
   const configFile = path.join(cluster, "devices", "d000", "device.conf");
   const config = fs.readFileSync(configFile, "utf8");
   await openTab("Overview");
-  fs.writeFileSync(configFile, `${config}\ndownload_limit = 10 Mbit/s\n`);
+  fs.writeFileSync(configFile, `${config}\ndownload_limit = 10 Mbit/s\nupload_limit = 10 Mbit/s\n`);
   runOnDevice("d000", "reload");
   fs.writeFileSync(getPath("d001", "Skole/Modell.rvt"), randomBytes(60_000_000));
   await page.getByText(/Downloading .* of 60 MB · .*B\/s · .* left/).waitFor();
   assert.match(runOnDevice("d000", "status"), /Modell.rvt: .* of 57.2 MiB, .*\/s, .* left/);
+  fs.writeFileSync(getPath("d000", "Skole/Skann.e57"), randomBytes(30_000_000));
+  await page.getByText(/Uploading .* of 30 MB · .*B\/s · .* left/).waitFor();
   await saveScreenshot("transfer");
   fs.writeFileSync(configFile, config);
   runOnDevice("d000", "reload");
