@@ -225,15 +225,6 @@ The limit of 16 MiB/s accounts for 8.8 s of the larger repair. A server that dro
 On `a4beb55`, with tmpfs and a load average of 46, Chromium showed the overview, a page of conflicts or a page of a directory in a
 median of 161 to 226 ms, and at most 259 ms (7 loads each).
 
-`SearchBenchmark` generates an index with 20 files per directory and 10% more deleted. Medians of 21 requests, at a load average of 14 to 31:
-
-| Files | 20,000 | 2 million |
-|---|---|---|
-| Search of all existing names | 17 ms | 570 ms |
-| Search of all deleted names | 5 ms | 66 ms |
-| Directory sizes | 2 ms | 7 ms |
-| First query ever, which fills a persistent cache | 0.2 s | 25 s |
-
 ## History and restore
 
 12 server processes on one shared 32-core Linux machine, with a load average of 60 to 180 from other work. Each row lists

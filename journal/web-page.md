@@ -57,7 +57,7 @@ All three need every name of a subtree, and the index has them only in 2 million
 | A trigram index | Several rows per name; the index has about 50 bytes per file to spare. |
 
 These were judged, not built. Chosen: `Catalog`, a cache in the index. A change deletes the rows of its ancestors without
-reading, and a device that never opens Files has no rows. The cost is one slow first query; docs/performance.md has the times.
+reading. docs/performance.md has the times.
 
 - Slices of 4 steps were about 2 small directories. Beside a sweep, at a load average of 98, the first query exceeded 60 s.
   Slices now count rows. The next run also had less load and no sweep, so this change was not measured by itself.
@@ -65,8 +65,21 @@ reading, and a device that never opens Files has no rows. The cost is one slow f
   margin below 300 bytes, so names now omit what they share with the row's last name. That takes 11 bytes per file at
   20,000 generated names, which are more alike than real ones, and a search 0.57 s.
 
+At first only queries filled the cache, so the first search of 2 million files took 24 to 27 s. A folder with at least 5,000 files
+now fills it from a timer.
+
+| When the timer runs | Result |
+|---|---|
+| Only after a device's first query | Not built: that query is the slow one. |
+| 30 s after any change | First search in 0.67 and 0.74 s. It would compete with the saves of a busy folder twice a minute. |
+| After 30 s without a change, and at least every 5 minutes | 0.72 and 0.82 s. Chosen. |
+
+The index grew from 224 to 230 bytes per file, but only the second figure follows a compaction. Two samples right after a fill had 413 and
+458, probably during that compaction. The peak RSS of a run with a fill was 440 to 790 MiB, against 356 and 442 MiB with the fill in a query
+of the old code; the idle RSS was 153 and 162 MiB. A search before the fill has ended still waits for it: 14 and 17 s. The effect on saves was not measured.
+
 The index keeps no tombstones, and reading a large log takes 20 s. A device therefore copies the deletes of each segment that
-it merges, and reads the segments that a checkpoint skipped at the first search.
+it merges, and reads the segments that a checkpoint skipped at the first search. The page shows the local matches before that read.
 
 ## Resolving with one click
 

@@ -32,6 +32,18 @@ Any open handle fails an exclusive open, and a large upload held one for minutes
 of every large file. An oplock on a lasting handle needs a thread that answers its break. Instead the file is open only
 during each read, with an oplock that the close releases. Wine grants no oplocks, so only the first half has run.
 
+## Symbolic links
+
+Windows fixes a link's type, file or directory, at its creation. The JDK chooses by resolving the target beside the link, which fails in the
+staging directory. Flette calls `CreateSymbolicLinkW` itself, and resolves the target from the final path, in the index and on the disk.
+Recording the type in the log would also cover a target that is published after its link, but needs a format change. Wine creates no
+links, so only the choice of the type is tested.
+
+## Signing
+
+Application control on Windows, and the privacy checks of macOS, identify a program by its signature. An unsigned bundle could not be
+tried without a Mac and was not built. Instead the errors name these causes, and the manual has the steps.
+
 ## Watchers
 
 The directory-watcher library reported a new directory only through a visitor that Flette had disabled, and on macOS it kept
