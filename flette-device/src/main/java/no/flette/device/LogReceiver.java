@@ -49,6 +49,7 @@ final class LogReceiver implements FolderLog.Listener {
     }
     boolean isSave = !committed.isImport();
     boolean isUrgent = isSave && (isLive || engine.hasSpareInteractiveCapacity());
+    engine.getRestoreDetector().observeSegment(committed);
     replay.addSegment(segment, isLive);
     if (!isSave && !isLive && postponed.tryPostpone(segment)) {
       index.mergeSegment(committed, _ -> {});

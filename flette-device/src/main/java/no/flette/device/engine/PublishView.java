@@ -117,7 +117,7 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   @Override
   public Duration getRestoreDelay() {
-    return state.restoreDetector().getDelay(task);
+    return state.restoreDetector().getDelay(task, state.catchUp());
   }
 
   @Override

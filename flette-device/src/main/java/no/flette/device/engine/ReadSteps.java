@@ -166,6 +166,12 @@ final class ReadSteps {
   }
 
   private DiskState checkSpooled(SpooledFile spooled, DiskState result) {
+    if (state.restoreDetector().awaitsLog(spooled.snapshot().stat(), state.catchUp())) {
+      return new DiskState.Unsettled(RestoreDetector.LOG_POLL_INTERVAL);
+    } else if (state.restoreDetector().isPublished(spooled)) {
+      state.spool().discardFile(spooled);
+      return new DiskState.Suspected();
+    }
     if (result instanceof DiskState.Present present
         && (present.hash() == null
             || present.hash().equals(spooled.snapshot().hash())

@@ -1,5 +1,8 @@
 package no.flette.device.engine;
 
+import no.flette.device.index.SpooledFile;
+import no.flette.core.CommittedSegment;
+import no.flette.device.recovery.ForgottenSaves;
 import java.time.Duration;
 import no.flette.core.Dot;
 import no.flette.device.index.Entry;
@@ -27,12 +30,14 @@ public final class RestoreDetector {
   /** A larger difference from the change time shows that a tool has set the modification time. */
   private static final long MAX_TIMESTAMP_LAG_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
+  static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration REPLAY_POLL_INTERVAL = Duration.ofSeconds(5);
 
   private final FolderContext context;
   private final Rebuild rebuild;
   private final FormerContents formerContents;
   private final RestoredBackup backup;
+  private final ForgottenSaves forgottenSaves;
   private @Nullable RestoreBurst burst;
   private long lastBackupFileNanos = Long.MIN_VALUE;
 
@@ -41,6 +46,7 @@ public final class RestoreDetector {
     this.rebuild = rebuild;
     this.formerContents = new FormerContents(context);
     this.backup = new RestoredBackup(context);
+    this.forgottenSaves = new ForgottenSaves(context);
     context.index().addLocalObserver(this::observeRow);
   }
 
@@ -49,13 +55,27 @@ public final class RestoreDetector {
     backup.expectFiles(manifest);
   }
 
+  /** Notes a segment that is about to be merged. */
+  public void observeSegment(CommittedSegment committed) {
+    forgottenSaves.addSegment(committed);
+  }
+
   /** Blocking. */
   public void close() {
     formerContents.writeBeforeClose();
   }
 
   boolean needsHash(String path) {
-    return backup.isExpected(path);
+    return backup.isExpected(path) || forgottenSaves.containsPath(path);
+  }
+
+  /** Returns whether a save must wait for the log, because an earlier run may have published it. */
+  boolean awaitsLog(FileStat stat, CatchUp catchUp) {
+    return catchUp.isRunning() && forgottenSaves.predatesRun(stat);
+  }
+
+  boolean isPublished(SpooledFile spooled) {
+    return forgottenSaves.findDot(spooled.path(), spooled.snapshot().stat(), spooled.snapshot().hash()) != null;
   }
 
   /** Returns whether an open file at {@code path} may be half restored, however long it is idle. */
@@ -95,7 +115,7 @@ public final class RestoreDetector {
   }
 
   /** Returns how long the task's change must wait until it is read again; zero if it need not. */
-  Duration getDelay(PathTask task) {
+  Duration getDelay(PathTask task, CatchUp catchUp) {
     LocalChange change = task.getChange();
     RestoreBurst active = findActiveBurst();
     long nowNanos = context.getMonotonicNanos();
@@ -106,7 +126,9 @@ public final class RestoreDetector {
         endNanos = Math.max(endNanos, change.startNanos + RestoreBurst.STALL_NANOS);
       }
     } else if (rebuild.replay().isRunning() && findBackupDot(task, present) != null) {
-      return POLL_INTERVAL;
+      return REPLAY_POLL_INTERVAL;
+    } else if (awaitsLog(present.stat(), catchUp)) {
+      return LOG_POLL_INTERVAL;
     } else if (change.restoreBurst != null) {
       endNanos = change.restoreBurst.getEndNanos();
     } else if (active != null) {
@@ -126,6 +148,9 @@ public final class RestoreDetector {
 
   @Nullable LocalFile findRestoredFile(PathTask task, Entry entry, DiskState.Present present) {
     Dot dot = findBackupDot(task, present);
+    if (dot == null && task.getChange().renamedFrom == null) {
+      dot = forgottenSaves.findDot(task.path, present.stat(), present.hash());
+    }
     Step.Match match =
         dot == null
             ? null

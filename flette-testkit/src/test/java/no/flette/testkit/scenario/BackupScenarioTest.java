@@ -122,6 +122,29 @@ class BackupScenarioTest extends BaseScenarioTest {
     restoredStateRevivesNothing(false);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void imageOfTheWholeDeviceRepeatsNoSave(boolean isSpooled) throws IOException {
+    beta.setIsolated(true);
+    runFor(60);
+    beta.writeText("plan", "offline edit");
+    beta.writeText("drafts/large", "x".repeat(2 << 20));
+    runFor(isSpooled ? 5 : 0);
+    beta.getNode().crashNode();
+    nodeImage = beta.getNode().takeSnapshot();
+    beta.setIsolated(false);
+    beta.startProcess();
+    cluster.awaitSynced();
+    alpha.getDisk().deleteRecursively("drafts");
+    writeAndSync(alpha, "plan", "version 2");
+
+    beta.getNode().restoreSnapshot(nodeImage);
+    beta.startProcess();
+
+    assertEverywhere(CURRENT);
+    assertThat(alpha.listEntries()).doesNotContainKey("drafts");
+  }
+
   @Test
   void touchOfThePrivateFilesIsNoRestore() throws IOException {
     beta.getNode().crashNode();

@@ -1,0 +1,73 @@
+package no.flette.device.recovery;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import no.flette.core.CommittedSegment;
+import no.flette.core.Dot;
+import no.flette.core.Hash;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.device.disk.WorkingCopy;
+import no.flette.device.index.Snapshot;
+import no.flette.device.work.FolderContext;
+import no.flette.platform.fs.FileStat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The versions that this device published, and that its index learns of from the log. After a
+ * rollback of both index and working copy, only they show that a queued save is published already.
+ * Confined to the event loop.
+ */
+public final class ForgottenSaves {
+  private static final int MAX_PATH_COUNT = 100_000;
+
+  /** Covers the time that the queued saves may wait for a scan or for write access. */
+  private static final Duration LIFETIME = Duration.ofHours(1);
+
+  private final FolderContext context;
+  private final long startNanos;
+  private Map<String, Map<Hash, Dot>> dotsByPath = new HashMap<>();
+
+  public ForgottenSaves(FolderContext context) {
+    this.context = context;
+    this.startNanos = TimeUnit.MILLISECONDS.toNanos(context.environment().clock().getWallMillis());
+  }
+
+  /** Notes a segment that is about to be merged. */
+  public void addSegment(CommittedSegment committed) {
+    if (!committed.author().equals(context.deviceName())
+        || context.index().getMetadata().isRebuilding()
+        || context.index().getKnowledge().containsAll(committed.segment().getDots())) {
+      return;
+    }
+    if (dotsByPath.isEmpty()) {
+      context.getScheduler().scheduleTask(LIFETIME, () -> dotsByPath = new HashMap<>());
+    }
+    List<LogRecord> records = committed.segment().records();
+    for (int index = 0; index < records.size() && dotsByPath.size() < MAX_PATH_COUNT; index++) {
+      Item item = records.get(index).item();
+      if (item != null && !(item instanceof Item.Attribute)) {
+        dotsByPath
+            .computeIfAbsent(records.get(index).getWrittenPath(), _ -> HashMap.newHashMap(1))
+            .put(Snapshot.getHash(item), committed.segment().getDot(index));
+      }
+    }
+  }
+
+  /** Returns whether the file was written before this run, and so can be part of a rollback. */
+  public boolean predatesRun(FileStat stat) {
+    return stat.getLastChangeNanos() < startNanos;
+  }
+
+  public boolean containsPath(String path) {
+    return dotsByPath.containsKey(path);
+  }
+
+  /** Returns the version as which an earlier run published this file, if it did. */
+  public @Nullable Dot findDot(String path, FileStat stat, @Nullable Hash hash) {
+    return hash != null && predatesRun(stat) ? dotsByPath.getOrDefault(path, Map.of()).get(hash) : null;
+  }
+}
