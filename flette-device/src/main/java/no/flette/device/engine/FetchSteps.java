@@ -152,18 +152,22 @@ final class FetchSteps {
     List<String> files =
         batch.stream().map(fetch -> ((FileStager.Staged) fetch.result()).privatePath()).toList();
     List<String> directories = files.stream().map(PathKeys::getParent).distinct().toList();
-    Stream<List<String>> groups =
+    List<Workers.Action> syncs = new ArrayList<>();
+    for (List<String> paths :
         lane == Lane.INTERACTIVE
-            ? Stream.of(files, directories)
-            : Stream.of(Stream.concat(files.stream(), directories.stream()).toList());
+            ? List.of(files, directories)
+            : List.of(Stream.concat(files.stream(), directories.stream()).toList())) {
+      syncs.add(() -> context.getFileSystem().syncPaths(paths));
+    }
+    // Recovery takes a new path as installed if its staged file is gone, as it is after a rollback.
+    if (batch.stream()
+        .anyMatch(fetch -> context.index().getEntry(fetch.task().path).local() == null)) {
+      syncs.add(() -> context.workingCopy().syncChanges(List.of()));
+    }
     return FolderContext.recoverFromFailure(
         Futures.awaitAll(
-                groups
-                    .map(paths ->
-                        Workers.runAction(
-                            context.getScheduler(),
-                            lane,
-                            () -> context.getFileSystem().syncPaths(paths)))
+                syncs.stream()
+                    .map(sync -> Workers.runAction(context.getScheduler(), lane, sync))
                     .toList())
             .thenRun(() -> batch.forEach(fetch -> finishFetch(fetch.task(), fetch.result()))),
         error -> {

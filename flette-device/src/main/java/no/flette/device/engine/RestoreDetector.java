@@ -1,17 +1,20 @@
 package no.flette.device.engine;
 
-import no.flette.device.index.SpooledFile;
-import no.flette.core.CommittedSegment;
-import no.flette.device.recovery.ForgottenSaves;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
+import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.Snapshot;
+import no.flette.device.index.SpooledFile;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.reconcile.Step;
+import no.flette.device.recovery.ForgottenSaves;
 import no.flette.device.recovery.FormerContents;
 import no.flette.device.recovery.RestoreBurst;
 import no.flette.device.recovery.RestoreBurst.Sign;
@@ -31,6 +34,8 @@ public final class RestoreDetector {
   private static final long MAX_TIMESTAMP_LAG_NANOS = Duration.ofSeconds(2).toNanos();
 
   static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(250);
+  private static final int MAX_USED_DIRECTORY_COUNT = 1024;
+  private static final long DIRECTORY_POLL_NANOS = Duration.ofMillis(500).toNanos();
   private static final Duration REPLAY_POLL_INTERVAL = Duration.ofSeconds(5);
 
   private final FolderContext context;
@@ -38,6 +43,10 @@ public final class RestoreDetector {
   private final FormerContents formerContents;
   private final RestoredBackup backup;
   private final ForgottenSaves forgottenSaves;
+
+  /** The directories above recent saves. Others must not see such a save without its directory. */
+  private final Set<String> usedDirectories = new HashSet<>();
+
   private @Nullable RestoreBurst burst;
   private long lastBackupFileNanos = Long.MIN_VALUE;
 
@@ -75,7 +84,9 @@ public final class RestoreDetector {
   }
 
   boolean isPublished(SpooledFile spooled) {
-    return forgottenSaves.findDot(spooled.path(), spooled.snapshot().stat(), spooled.snapshot().hash()) != null;
+    return forgottenSaves.findDot(
+            spooled.path(), spooled.snapshot().stat(), spooled.snapshot().hash())
+        != null;
   }
 
   /** Returns whether an open file at {@code path} may be half restored, however long it is idle. */
@@ -99,6 +110,10 @@ public final class RestoreDetector {
       burst = active;
       change.restoreBurst = sign == Sign.REWRITTEN ? null : active;
       lastBackupFileNanos = sign == Sign.FROM_BACKUP ? nowNanos : lastBackupFileNanos;
+    } else if (state instanceof DiskState.Present
+        && change.restoreBurst == null
+        && (indexed == null || indexed.hasUnknownBase())) {
+      addUsedDirectories(task.path);
     }
     if (active != null && state instanceof DiskState.OpenForWriting(FileStat stat)) {
       boolean isTruncated = indexed != null && stat.size() < indexed.snapshot().stat().size();
@@ -130,7 +145,9 @@ public final class RestoreDetector {
     } else if (awaitsLog(present.stat(), catchUp)) {
       return LOG_POLL_INTERVAL;
     } else if (change.restoreBurst != null) {
-      endNanos = change.restoreBurst.getEndNanos();
+      endNanos = usedDirectories.contains(task.path) ? nowNanos : change.restoreBurst.getEndNanos();
+      endNanos =
+          present.isDirectory() ? Math.min(endNanos, nowNanos + DIRECTORY_POLL_NANOS) : endNanos;
     } else if (active != null) {
       FileStat stat = present.stat();
       endNanos =
@@ -163,9 +180,22 @@ public final class RestoreDetector {
     return match == null ? null : match.file();
   }
 
+  private void addUsedDirectories(String path) {
+    if (usedDirectories.size() > MAX_USED_DIRECTORY_COUNT) {
+      usedDirectories.clear();
+    }
+    String directory = PathKeys.getParent(path);
+    while (!directory.isEmpty() && usedDirectories.add(directory)) {
+      directory = PathKeys.getParent(directory);
+    }
+  }
+
   private void observeRow(Entry before, Entry after) {
     LocalFile file = after.local();
     formerContents.recordChange(after.path(), before.local(), file);
+    if (file == null) {
+      usedDirectories.remove(after.path());
+    }
     // A new directory is indexed before it is read.
     if (file != null
         && !(file.isDirectory() && file.hasUnknownBase())

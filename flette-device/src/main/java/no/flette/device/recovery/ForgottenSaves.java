@@ -10,7 +10,6 @@ import no.flette.core.Dot;
 import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
-import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.Snapshot;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.fs.FileStat;
@@ -68,6 +67,8 @@ public final class ForgottenSaves {
 
   /** Returns the version as which an earlier run published this file, if it did. */
   public @Nullable Dot findDot(String path, FileStat stat, @Nullable Hash hash) {
-    return hash != null && predatesRun(stat) ? dotsByPath.getOrDefault(path, Map.of()).get(hash) : null;
+    return hash != null && predatesRun(stat)
+        ? dotsByPath.getOrDefault(path, Map.of()).get(hash)
+        : null;
   }
 }

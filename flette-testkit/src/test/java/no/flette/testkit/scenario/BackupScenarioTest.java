@@ -12,6 +12,7 @@ import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.OperationHook;
+import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.SimulatedDisk;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedCluster;
@@ -143,6 +144,17 @@ class BackupScenarioTest extends BaseScenarioTest {
 
     assertEverywhere(CURRENT);
     assertThat(alpha.listEntries()).doesNotContainKey("drafts");
+  }
+
+  @Test
+  void snapshotFromBeforeAnInterruptedInstallDeletesNothing() throws IOException {
+    diskImage = beta.getDisk().takeSnapshot();
+    crashBefore(beta, Operation.RENAME, path -> path.startsWith(".flette/files/"));
+    alpha.writeText("later", "later");
+    waitUntil(() -> !beta.isRunning());
+    restoreWorkingCopy(Restore.ROLLBACK);
+    beta.startProcess();
+    assertEverywhere(Map.of("plan", "version 2", "new", "new", "same", "same", "later", "later"));
   }
 
   @Test

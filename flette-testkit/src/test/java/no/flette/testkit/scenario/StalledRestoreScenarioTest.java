@@ -98,6 +98,16 @@ class StalledRestoreScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void formerDirectoryWithANewFileIsNotDelayed() throws IOException {
+    restorePaths("same");
+    beta.getDisk().createDirectories("old");
+    runFor(5);
+    beta.writeText("old/own", "own");
+    runFor(1);
+    assertThat(beta.getFolderStatus().queuedCount()).isZero();
+  }
+
+  @Test
   void filesWithoutThePrivateDirectoryAreEdits() throws IOException {
     restorePaths("plan", "model", "old/", "same");
     runFor(35);
