@@ -10,8 +10,7 @@ fix has confirmed them. Any change of the device's I/O changes which seeds fail:
 | 668, 7398, 8840, 8902 | P2 | A deleted version returns at a rename's target. In 668 the path was both a file and a directory. |
 | 8777 | P2 | An entry that is deleted just before its parent's rename moves with it. |
 | 4017 | P2 | `LocalChange.chosenBase` is not stored. After a restart, a copy's removal republishes a save that was deleted elsewhere. |
-| 235, 1837, 5334 | I10 | The shown-version log omits files with an unpublished move, because a rebuild would remove them. Their conflict copies are then published as files. |
-| 1898, 3608, 5288, 6590, 7835 | I10, P2, P3 | Not examined. |
+| 3608, 5288, 6590, 7835 | I10, P2, P3 | Not examined. |
 
 Without inode numbers, equal files in two scripted races can be paired as a rename. That failure is the script's, since
 nothing distinguishes them (seed 17469 on 264703e).

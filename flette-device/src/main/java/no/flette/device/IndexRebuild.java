@@ -46,7 +46,7 @@ final class IndexRebuild {
   private static final Duration HASHING_POLL_INTERVAL = Duration.ofMillis(100);
 
   private static final Duration UNREADABLE_POLL_INTERVAL = Duration.ofSeconds(2);
-  private static final int PAGE_ENTRY_COUNT = 256;
+  
 
   private final FolderContext context;
   private final Scheduler scheduler;
@@ -54,11 +54,11 @@ final class IndexRebuild {
   private final Rebuild rebuild;
   private final FolderEngine engine;
   private final ScanQueue scans;
-  private final LogSearch search;
+  private final MatchProposer proposer;
   private final Supplier<List<BlockedPath>> listUnsaved;
   private final ShownVersionLog shownLog;
   private final CompletableFuture<Void> rebuilt = new CompletableFuture<>();
-  private final List<CompletableFuture<Void>> proposals = new ArrayList<>();
+  
   private CompletableFuture<Void> lastRound = new CompletableFuture<>();
 
   IndexRebuild(
@@ -74,7 +74,7 @@ final class IndexRebuild {
     this.rebuild = rebuild;
     this.engine = engine;
     this.scans = scans;
-    this.search = search;
+    this.proposer = new MatchProposer(context, rebuild, engine, search);
     this.listUnsaved = listUnsaved;
     this.shownLog = new ShownVersionLog(context);
   }
@@ -95,7 +95,6 @@ final class IndexRebuild {
       scheduler.observeFuture(
           loaded.thenCompose(_ -> context.log().awaitBarrier()), _ -> finishReplay());
       scheduler.observeFuture(loaded, _ -> schedulePartialView());
-
     } else {
       rebuilt.complete(null);
     }
@@ -158,106 +157,19 @@ final class IndexRebuild {
     // A file that kept its path from being installed may have vanished before its scan.
     engine.requestSweep(Generations.OLDEST);
     boolean isEmpty =
-        !needsSearch()
+        !proposer.needsSearch()
             && (index.getCount(Counter.PUBLISHED) == 0 || !index.getMetadata().isRebuilding());
-    return (isEmpty ? CompletableFuture.<Void>completedFuture(null) : matchFiles())
+    return (isEmpty ? CompletableFuture.<Void>completedFuture(null) : proposer.matchFiles())
         .thenCompose(_ -> finishRoots(roots));
   }
 
-  private CompletableFuture<Void> matchFiles() {
-    LostChanges lostChanges =
-        new LostChanges(
-            index,
-            hasLostChanges() ? rebuild.matcher().getShownVersions() : ShownVersionTable.EMPTY);
-    HistorySearch history =
-        new HistorySearch(context, search, this::needsSearch, this::proposeMatches, lostChanges);
-    return context
-        .log()
-        .awaitBarrier()
-        .thenCompose(_ ->
-            visitIndex(entry -> proposeMatch(entry.path(), rebuild.matcher().findMatch(entry))))
-        .thenCompose(_ -> history.visitVersions())
-        .thenCompose(startMillis ->
-            awaitProposals()
-                .thenCompose(_ -> recoverChanges(lostChanges))
-                .thenCompose(_ -> visitIndex(entry -> withholdFile(entry, startMillis))));
-  }
-
-  private CompletableFuture<Void> recoverChanges(LostChanges changes) {
-    if (!hasLostChanges()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return visitIndex(
-            entry -> {
-              if (engine.getLocalState(entry) instanceof LocalState.Unmatched(LocalFile file)) {
-                changes.addUnmatchedFile(entry.path(), file.snapshot());
-              }
-            })
-        .thenCompose(_ -> {
-          changes.visitMoves(engine::addMove, this::proposeMatches);
-          return visitIndex(entry -> {
-            LocalFile removed = changes.findRemovedFile(entry);
-            if (removed != null) {
-              engine.addRemoval(entry, removed);
-            }
-          });
-        })
-        .thenCompose(_ -> awaitProposals());
-  }
-
-  private void withholdFile(Entry entry, long historyStartMillis) {
-    if (rebuild.matcher().mustWithhold(entry, historyStartMillis)) {
-      // Its directories may have been deleted with it.
-      for (String path = entry.path(); !path.isEmpty(); path = PathKeys.getParent(path)) {
-        LocalFile row = index.getEntry(path).local();
-        if (row != null && row.hasUnknownBase()) {
-          proposeMatch(path, new Step.Match(row.withoutVersion(), true));
-        }
-      }
-    }
-  }
-
-  /** Each page waits for the proposals of the previous one, which bounds the engine's tasks. */
-  private CompletableFuture<Void> visitIndex(Consumer<Entry> visitor) {
-    return new IndexCursor(index, PAGE_ENTRY_COUNT)
-        .visitEntries(
-            nextPage ->
-                scheduler.observeFuture(awaitProposals(), _ -> scheduler.executeDeferred(nextPage)),
-            this::needsSearch,
-            visitor);
-  }
-
-  private boolean needsSearch() {
-    return index.getCount(Counter.UNPUBLISHED) > 0 || hasLostChanges();
-  }
-
-  private boolean hasLostChanges() {
-    return rebuild.replay().hasHiddenDots();
-  }
-
-  private void proposeMatches(String path, Version version) {
-    rebuild.matcher().findMatches(path, version, this::proposeMatch);
-  }
-
-  private void proposeMatch(String path, Step.@Nullable Match match) {
-    if (match != null && rebuild.scope().getPhase(path) != RebuildPhase.DONE) {
-      proposals.add(engine.proposeMatch(path, match));
-    }
-  }
-
-  private CompletableFuture<Void> awaitProposals() {
-    CompletableFuture<Void> decided = Futures.awaitAll(List.copyOf(proposals));
-    proposals.clear();
-    return decided;
-  }
-
   private CompletableFuture<Void> finishRoots(List<String> roots) {
-    if (needsSearch()) {
+    if (proposer.needsSearch()) {
       // The deletes that have waited may be halves of renames.
       scans.startRenameSearch();
       scans.scanTree("", Lane.BULK, Generations.OLDEST);
     }
-    if (hasLostChanges()) {
+    if (proposer.hasLostChanges()) {
       rebuild.replay().setHiddenDots(DotSet.EMPTY);
       engine.requestSweep(Generations.OLDEST);
     }

@@ -34,7 +34,8 @@ public final class LostChanges {
   private final Map<Dot, FileId> idsByDot = new LinkedHashMap<>();
   private final Map<FileId, FileMove> movesById = new LinkedHashMap<>();
   private final Map<String, FileMove> directoryMovesByTarget = new HashMap<>();
-  private final Set<Hash> removedHashes = new HashSet<>();
+  private final Map<String, String> directoryTargetsBySource = new HashMap<>();
+ private final Set<Hash> removedHashes = new HashSet<>();
 
   public LostChanges(FolderIndex index, ShownVersionTable records) {
     this.index = index;
@@ -79,6 +80,7 @@ public final class LostChanges {
     movesById.put(id, move);
     if (snapshot.isDirectory()) {
       directoryMovesByTarget.put(target, move);
+ directoryTargetsBySource.put(source, target);
     }
   }
 
@@ -99,6 +101,16 @@ public final class LostChanges {
                 .changePath(id.homePath(), move.targetPath()));
       }
     });
+  }
+
+  public boolean hasDirectoryMoves() {
+    return !directoryTargetsBySource.isEmpty();
+  }
+
+  /** Returns the path that {@code path} has after the renames of its directories. */
+  public String mapPath(String path) {
+    String source = PathKeys.findAncestor(path, directoryTargetsBySource::containsKey);
+    return source == null ? path : PathKeys.replacePrefix(path, source, Objects.requireNonNull(directoryTargetsBySource.get(source)));
   }
 
   /** The third pass, parents first: returns the row of a file that the user has removed. */

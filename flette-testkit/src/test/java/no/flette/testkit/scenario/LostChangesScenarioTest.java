@@ -38,7 +38,22 @@ class LostChangesScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void deletesArePublishedAndLoseToConcurrentEdits() throws IOException {
+  void versionThatArrivedInTheRenamedDirectoryWithoutARecordIsMatched() throws IOException {
+    writeFiles(alpha, Map.of("old/kept", "1", "old/deleted", "2"));
+    setPaused(gamma, true);
+    gamma.getDisk().renamePath("old", "new");
+    loseIndex();
+    alpha.writeText("old/deleted", "3");
+    alpha.awaitAcknowledged();
+    gamma.writeText("new/deleted", "3");
+    alpha.getDisk().deleteFile("old/deleted");
+    alpha.awaitAcknowledged();
+    startGamma();
+
+    assertEverywhere(Map.of("new/kept", "1"));
+  }
+
+  @Test void deletesArePublishedAndLoseToConcurrentEdits() throws IOException {
     createConflict("d/plan.dwg");
     writeFiles(alpha, Map.of("d/e/file", "1", "edited", "2", "put back", "3"));
     setPaused(gamma, true);

@@ -1,5 +1,7 @@
 package no.flette.testkit.scenario;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -139,6 +141,52 @@ class LostIndexScenarioTest extends BaseScenarioTest {
     assertThat(alpha.readAllTexts()).containsOnlyKeys("d/locked", "d/stale", "d/new");
     beta.getDisk().makeAllReadable();
     assertEverywhere(Map.of("d/locked", "updated", "d/stale", "updated", "d/new", "new"));
+  }
+
+  @Test
+  void directoryThatIsIgnoredAndUnreadableIsMatchedLater() throws IOException {
+    writeAndSync(alpha, "d/file", "first");
+    beta.getNode().wipeStores();
+    beta.getDisk().makeUnreadable("d");
+    alpha.writeText("d/file", "second");
+    alpha.awaitAcknowledged();
+    alpha.writeText(".fletteignore", "/d\n");
+    alpha.awaitAcknowledged();
+    beta.getDisk().createDirectories("deep" + "/e".repeat(200));
+    beta.startProcess();
+    runFor(20);
+
+    beta.getDisk().makeAllReadable();
+    alpha.getDisk().deleteFile(".fletteignore");
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("d/file", "second"));
+  }
+
+  @Test
+  void outdatedFilesAreHashedBeforeCurrentOnes() throws IOException {
+    for (int index = 0; index < 400; index++) {
+      alpha.writeText("a/" + index / 10 + "/" + index, "1");
+    }
+    writeFiles(alpha, Map.of("z/y/edited", "2", "z/y/x/deleted", "3"));
+    runFor(5);
+    beta.getNode().wipeStores();
+    alpha.writeText("z/y/edited", "4");
+    alpha.getDisk().deleteFile("z/y/x/deleted");
+    runFor(200);
+    Set<String> openedPaths = new LinkedHashSet<>();
+    beta.getNode().setOperationHook((operation, _, path) -> {
+      if (operation == Operation.OPEN && path.matches("[az]/.*")) {
+        openedPaths.add(path);
+      }
+    });
+    beta.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(100), Duration.ofMillis(100)));
+    beta.startProcess();
+    beta.awaitSynced();
+
+    assertThat(openedPaths).hasSize(402);
+    assertThat(openedPaths.stream().limit(200)).contains("z/y/edited", "z/y/x/deleted");
+    assertThat(beta.readAllTexts()).containsEntry("z/y/edited", "4").hasSize(401);
   }
 
   private void finishAdoptionWithout(String unreadablePath) throws IOException {

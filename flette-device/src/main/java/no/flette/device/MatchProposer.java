@@ -1,0 +1,146 @@
+package no.flette.device;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import no.flette.core.PathKeys;
+import no.flette.core.Version;
+import no.flette.device.engine.FolderEngine;
+import no.flette.device.index.Counter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.IndexCursor;
+import no.flette.device.index.LocalFile;
+import no.flette.device.rebuild.HistorySearch;
+import no.flette.device.rebuild.Rebuild;
+import no.flette.device.reconcile.LocalState;
+import no.flette.device.reconcile.RebuildPhase;
+import no.flette.device.recovery.LostChanges;
+import no.flette.device.recovery.ShownVersionTable;
+import no.flette.device.work.FolderContext;
+import no.flette.grid.history.LogSearch;
+import no.flette.platform.Futures;
+import no.flette.platform.Scheduler;
+import org.jspecify.annotations.Nullable;
+import no.flette.device.reconcile.Step;
+
+/** Proposes to the engine the matches that only the whole log can supply. */
+final class MatchProposer {
+  private static final int PAGE_ENTRY_COUNT = 256;
+
+  private final FolderContext context;
+  private final Scheduler scheduler;
+  private final FolderIndex index;
+  private final Rebuild rebuild;
+  private final FolderEngine engine;
+  private final LogSearch search;
+  private final List<CompletableFuture<Void>> proposals = new ArrayList<>();
+
+  MatchProposer(FolderContext context, Rebuild rebuild, FolderEngine engine, LogSearch search) {
+    this.context = context;
+    this.scheduler = context.getScheduler();
+    this.index = context.index();
+    this.rebuild = rebuild;
+    this.engine = engine;
+    this.search = search;
+  }
+
+  /** Completes once every hashed file is matched, withheld or known to be new. */
+  CompletableFuture<Void> matchFiles() {
+    LostChanges lostChanges =
+        new LostChanges(
+            index,
+            hasLostChanges() ? rebuild.matcher().getShownVersions() : ShownVersionTable.EMPTY);
+    HistorySearch history =
+        new HistorySearch(context, search, this::needsSearch, this::proposeMatches, lostChanges);
+    return context
+        .log()
+        .awaitBarrier()
+        .thenCompose(_ ->
+            visitIndex(entry -> proposeMatch(entry.path(), rebuild.matcher().findMatch(entry))))
+        .thenCompose(_ -> history.visitVersions())
+        .thenCompose(startMillis ->
+            awaitProposals()
+                .thenCompose(_ -> recoverChanges(lostChanges))
+                .thenCompose(_ -> visitIndex(entry -> withholdFile(entry, startMillis))));
+  }
+
+  private CompletableFuture<Void> recoverChanges(LostChanges changes) {
+    if (!hasLostChanges()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return visitIndex(
+            entry -> {
+              if (engine.getLocalState(entry) instanceof LocalState.Unmatched(LocalFile file)) {
+                changes.addUnmatchedFile(entry.path(), file.snapshot());
+              }
+            })
+        .thenCompose(_ -> {
+          changes.visitMoves(engine::addMove, this::proposeMatches);
+          return visitIndex(entry -> {
+            LocalFile removed = changes.findRemovedFile(entry);
+            if (removed != null) {
+              engine.addRemoval(entry, removed); } }); })
+        .thenCompose(_ -> matchInRenamedDirectories(changes))
+        .thenCompose(_ -> awaitProposals());
+  }
+
+  /** Matches the files whose own records of the move were not written. */
+  private CompletableFuture<Long> matchInRenamedDirectories(LostChanges changes) {
+    return new HistorySearch(
+            context,
+            search,
+            () -> changes.hasDirectoryMoves() && index.getCount(Counter.UNPUBLISHED) > 0,
+            (path, version) -> proposeMatches(changes.mapPath(path), version.changePath(path, changes.mapPath(path))),
+            changes)
+        .visitVersions();
+  }
+
+  private void withholdFile(Entry entry, long historyStartMillis) {
+    if (rebuild.matcher().mustWithhold(entry, historyStartMillis)) {
+      // Its directories may have been deleted with it.
+      for (String path = entry.path(); !path.isEmpty(); path = PathKeys.getParent(path)) {
+        LocalFile row = index.getEntry(path).local();
+        if (row != null && row.hasUnknownBase()) {
+          proposeMatch(path, new Step.Match(row.withoutVersion(), true));
+        }
+      }
+    }
+  }
+
+  /** Each page waits for the proposals of the previous one, which bounds the engine's tasks. */
+  private CompletableFuture<Void> visitIndex(Consumer<Entry> visitor) {
+    return new IndexCursor(index, PAGE_ENTRY_COUNT)
+        .visitEntries(
+            nextPage ->
+                scheduler.observeFuture(awaitProposals(), _ -> scheduler.executeDeferred(nextPage)),
+            this::needsSearch,
+            visitor);
+  }
+
+  boolean needsSearch() {
+    return index.getCount(Counter.UNPUBLISHED) > 0 || hasLostChanges();
+  }
+
+  boolean hasLostChanges() {
+    return rebuild.replay().hasHiddenDots();
+  }
+
+  private void proposeMatches(String path, Version version) {
+    rebuild.matcher().findMatches(path, version, this::proposeMatch);
+  }
+
+  private void proposeMatch(String path, Step.@Nullable Match match) {
+    if (match != null && rebuild.scope().getPhase(path) != RebuildPhase.DONE) {
+      proposals.add(engine.proposeMatch(path, match));
+    }
+  }
+
+  private CompletableFuture<Void> awaitProposals() {
+    CompletableFuture<Void> decided = Futures.awaitAll(List.copyOf(proposals));
+    proposals.clear();
+    return decided;
+  }
+
+}
