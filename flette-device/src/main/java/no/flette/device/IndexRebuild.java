@@ -1,27 +1,15 @@
 package no.flette.device;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import no.flette.core.DotSet;
-import no.flette.core.PathKeys;
-import no.flette.core.Version;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.index.Counter;
-import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
-import no.flette.device.index.IndexCursor;
-import no.flette.device.index.LocalFile;
-import no.flette.device.rebuild.HistorySearch;
 import no.flette.device.rebuild.Rebuild;
-import no.flette.device.reconcile.LocalState;
-import no.flette.device.reconcile.RebuildPhase;
-import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
-import no.flette.device.recovery.LostChanges;
 import no.flette.device.recovery.ShownVersionLog;
 import no.flette.device.recovery.ShownVersionTable;
 import no.flette.device.work.BlockedPath;
@@ -30,10 +18,8 @@ import no.flette.device.work.Generations;
 import no.flette.device.work.ScanQueue;
 import no.flette.grid.history.LogSearch;
 import no.flette.platform.AsyncLoop;
-import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the roots of a {@link Rebuild} through their phases. The engine hashes, matches and updates
@@ -46,7 +32,6 @@ final class IndexRebuild {
   private static final Duration HASHING_POLL_INTERVAL = Duration.ofMillis(100);
 
   private static final Duration UNREADABLE_POLL_INTERVAL = Duration.ofSeconds(2);
-  
 
   private final FolderContext context;
   private final Scheduler scheduler;
@@ -58,7 +43,8 @@ final class IndexRebuild {
   private final Supplier<List<BlockedPath>> listUnsaved;
   private final ShownVersionLog shownLog;
   private final CompletableFuture<Void> rebuilt = new CompletableFuture<>();
-  
+
+  private CompletableFuture<Void> nextScan = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> lastRound = new CompletableFuture<>();
 
   IndexRebuild(
@@ -95,6 +81,8 @@ final class IndexRebuild {
       scheduler.observeFuture(
           loaded.thenCompose(_ -> context.log().awaitBarrier()), _ -> finishReplay());
       scheduler.observeFuture(loaded, _ -> schedulePartialView());
+      scans.setPauseCondition(rebuild.hashing()::isMerging);
+      pollHashing();
     } else {
       rebuilt.complete(null);
     }
@@ -137,14 +125,21 @@ final class IndexRebuild {
         .thenCompose(_ -> {
           if (!rebuild.hashing().hasPostponedFiles()) {
             return finishReadRoots().thenApply(_ -> false);
-          } else if (rebuild.hashing().tryStartScan()) {
-            scans.scanTree("", Lane.BULK, Generations.OLDEST);
-            return CompletableFuture.completedFuture(true);
           }
-          CompletableFuture<Boolean> polled = new CompletableFuture<>();
-          scheduler.scheduleTask(HASHING_POLL_INTERVAL, () -> polled.complete(true));
-          return polled;
+          nextScan = new CompletableFuture<>();
+          return nextScan.thenApply(_ -> true);
         });
+  }
+
+  private void pollHashing() {
+    if (!nextScan.isDone() && rebuild.hashing().tryStartScan()) {
+      scans.scanTree("", Lane.BULK, Generations.OLDEST);
+      nextScan.complete(null);
+    }
+    scans.scheduleConsumer();
+    if (index.getMetadata().isHashing()) {
+      scheduler.scheduleTask(HASHING_POLL_INTERVAL, this::pollHashing);
+    }
   }
 
   private CompletableFuture<Void> finishReadRoots() {

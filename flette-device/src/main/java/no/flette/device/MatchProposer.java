@@ -16,6 +16,7 @@ import no.flette.device.rebuild.HistorySearch;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.RebuildPhase;
+import no.flette.device.reconcile.Step;
 import no.flette.device.recovery.LostChanges;
 import no.flette.device.recovery.ShownVersionTable;
 import no.flette.device.work.FolderContext;
@@ -23,7 +24,6 @@ import no.flette.grid.history.LogSearch;
 import no.flette.platform.Futures;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
-import no.flette.device.reconcile.Step;
 
 /** Proposes to the engine the matches that only the whole log can supply. */
 final class MatchProposer {
@@ -81,7 +81,10 @@ final class MatchProposer {
           return visitIndex(entry -> {
             LocalFile removed = changes.findRemovedFile(entry);
             if (removed != null) {
-              engine.addRemoval(entry, removed); } }); })
+              engine.addRemoval(entry, removed);
+            }
+          });
+        })
         .thenCompose(_ -> matchInRenamedDirectories(changes))
         .thenCompose(_ -> awaitProposals());
   }
@@ -92,7 +95,9 @@ final class MatchProposer {
             context,
             search,
             () -> changes.hasDirectoryMoves() && index.getCount(Counter.UNPUBLISHED) > 0,
-            (path, version) -> proposeMatches(changes.mapPath(path), version.changePath(path, changes.mapPath(path))),
+            (path, version) ->
+                proposeMatches(
+                    changes.mapPath(path), version.changePath(path, changes.mapPath(path))),
             changes)
         .visitVersions();
   }
@@ -142,5 +147,4 @@ final class MatchProposer {
     proposals.clear();
     return decided;
   }
-
 }

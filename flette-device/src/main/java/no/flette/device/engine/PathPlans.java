@@ -37,6 +37,9 @@ final class PathPlans {
 
   /** Returns whether the working copy may differ from what this device is to show. */
   boolean needsTask(Entry indexed) {
+    if (rebuild.matcher().wasCurrent(indexed)) {
+      return false;
+    }
     Entry entry = hideFilteredChildren(indexed);
     return switch (context.filter().classifyEntry(entry)) {
       case SYNCED ->

@@ -11,6 +11,7 @@ import no.flette.core.DotSet;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
@@ -39,6 +40,20 @@ public final class FileMatcher {
     shownVersions = table;
     replay.setHiddenDots(
         index.getMetadata().isRootIntact() ? table.getChangedDots() : DotSet.EMPTY);
+  }
+
+  /** Returns whether the file that the hashing has yet to reach had the live version. */
+  public boolean wasCurrent(Entry entry) {
+    return entry.local() == null
+        && index.getMetadata().isHashing()
+        && index.getMetadata().isRootIntact()
+        && entry.hasLiveFile()
+        && entry.getLive().size() == 1
+        && entry.childCount() == 0
+        && entry.copyPaths().isEmpty()
+        && entry.placement().sourcePaths().isEmpty()
+        && !entry.path().equals(PathFilter.IGNORE_FILE_PATH)
+        && shownVersions.wasShowing(entry.path(), entry.getLive().getFirst().dot());
   }
 
   /** Compares the file of {@code entry} with the live versions, and with what it last showed. */

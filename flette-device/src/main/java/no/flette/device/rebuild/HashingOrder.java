@@ -76,6 +76,11 @@ public final class HashingOrder {
     return true;
   }
 
+  /** Returns whether a scan would only postpone every file. */
+  public boolean isMerging() {
+    return index.getMetadata().isHashing() && (replay.isRunning() || index.isMergingCheckpoint());
+  }
+
   /** Counts an install, or the probe that precedes it. */
   public void countInstall() {
     long nowNanos = clock.getMonotonicNanos();
@@ -89,9 +94,5 @@ public final class HashingOrder {
 
   private boolean isInstalling() {
     return clock.getMonotonicNanos() - busyUntilNanos < 0;
-  }
-
-  private boolean isMerging() {
-    return replay.isRunning() || index.isMergingCheckpoint();
   }
 }

@@ -35,7 +35,7 @@ public final class LostChanges {
   private final Map<FileId, FileMove> movesById = new LinkedHashMap<>();
   private final Map<String, FileMove> directoryMovesByTarget = new HashMap<>();
   private final Map<String, String> directoryTargetsBySource = new HashMap<>();
- private final Set<Hash> removedHashes = new HashSet<>();
+  private final Set<Hash> removedHashes = new HashSet<>();
 
   public LostChanges(FolderIndex index, ShownVersionTable records) {
     this.index = index;
@@ -80,7 +80,7 @@ public final class LostChanges {
     movesById.put(id, move);
     if (snapshot.isDirectory()) {
       directoryMovesByTarget.put(target, move);
- directoryTargetsBySource.put(source, target);
+      directoryTargetsBySource.put(source, target);
     }
   }
 
@@ -110,7 +110,10 @@ public final class LostChanges {
   /** Returns the path that {@code path} has after the renames of its directories. */
   public String mapPath(String path) {
     String source = PathKeys.findAncestor(path, directoryTargetsBySource::containsKey);
-    return source == null ? path : PathKeys.replacePrefix(path, source, Objects.requireNonNull(directoryTargetsBySource.get(source)));
+    return source == null
+        ? path
+        : PathKeys.replacePrefix(
+            path, source, Objects.requireNonNull(directoryTargetsBySource.get(source)));
   }
 
   /** The third pass, parents first: returns the row of a file that the user has removed. */

@@ -171,6 +171,12 @@ public final class ShownVersionTable {
     return findSlot(ShownVersion.hashPath(path));
   }
 
+  /** Returns whether {@code path} last showed {@code dot}, without checking the content. */
+  public boolean wasShowing(String path, Dot dot) {
+    int offset = findOffset(path);
+    return offset != 0 && dot.equals(ShownVersion.readUncheckedDot(bytes, offset, true));
+  }
+
   private int findOffset(String path) {
     return bytes.capacity() == 0 ? 0 : offsets[findSlot(path)];
   }

@@ -101,6 +101,9 @@ public final class ScanProblems {
           && context.index().getEntry(path).local() == null) {
         moveTargets.add(path);
       }
+      if (isReadError && !isReported) {
+        engine.reportIgnored(path);
+      }
       if (isReadError) {
         poller.startPolling(directory);
       }
@@ -110,6 +113,9 @@ public final class ScanProblems {
 
   void recordListingFailure(String directory, String reason) {
     boolean isReported = isReported(directory, true);
+    if (!isReported) {
+      engine.reportIgnored(directory);
+    }
     replaceBlocked(
         directory,
         List.of(

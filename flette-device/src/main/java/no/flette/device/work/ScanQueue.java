@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
@@ -51,6 +52,7 @@ public final class ScanQueue {
   private int interactiveBatchCount;
   private int bulkBatchCount;
   private boolean isSearchingRenames;
+  private BooleanSupplier isPaused = () -> false;
 
   public ScanQueue(FolderContext context) {
     this.context = context;
@@ -59,6 +61,14 @@ public final class ScanQueue {
   /** Sets the task that takes batches. */
   public void setConsumer(Runnable newConsumer) {
     consumer = newConsumer;
+  }
+
+  /**
+   * Pauses the bulk listings while {@code condition} holds. Its owner ends the pause with {@link
+   * #scheduleConsumer}.
+   */
+  public void setPauseCondition(BooleanSupplier condition) {
+    isPaused = condition;
   }
 
   public void scheduleConsumer() {
@@ -165,6 +175,7 @@ public final class ScanQueue {
     if (lane == Lane.INTERACTIVE && interactiveBatchCount == 0) {
       drainRequests(interactive, batch, MAX_BATCH_DIRECTORY_COUNT);
     } else if (lane == Lane.BULK
+        && !isPaused.getAsBoolean()
         && bulkBatchCount < MAX_BULK_BATCH_COUNT
         && (overtakesMissingTrees || missingDirectories.isEmpty())) {
       drainRequests(indexedDirectories, batch, MAX_BATCH_DIRECTORY_COUNT);

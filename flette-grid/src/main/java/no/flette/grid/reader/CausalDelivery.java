@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -55,12 +54,16 @@ final class CausalDelivery {
 
   private static final Duration STALL_CHECK_INTERVAL = Duration.ofMillis(500);
 
+  /** Covers the merge of a checkpoint with a million entries, and leaves time for P5. */
+  private static final Duration MAX_CHECKPOINT_WAIT = Duration.ofSeconds(20);
+
   /** A decoded segment and the callback that merges it. */
   static final class Item {
     private final DotSet dots;
     private final Priority priority;
     private final Runnable merge;
     private DotSet missingDots;
+    private long startNanos;
 
     Item(DotSet dots, DotSet context, Priority priority, Runnable merge) {
       this.dots = dots;
@@ -77,7 +80,7 @@ final class CausalDelivery {
 
   // Each waiting item is indexed under one missing dot, so a merge examines only its dependents.
   private final NavigableMap<Dot, Set<Item>> itemsByAwaitedDot = new TreeMap<>();
-  private final Map<Item, Long> backlogWaitStartNanos = new LinkedHashMap<>();
+  private final Set<Item> waitingBacklog = new LinkedHashSet<>();
   private final Queue<Item> readyBacklog = new ArrayDeque<>();
 
   /** The dots that the items of each priority no longer wait for. */
@@ -85,6 +88,7 @@ final class CausalDelivery {
 
   private boolean isStallCheckScheduled;
   private boolean hasBacklogProgress;
+  private long contextDeadlineNanos;
 
   /** Creates a queue that reports the dots that it stops waiting for to {@code onGap}. */
   CausalDelivery(Environment environment, Supplier<DotSet> knowledge, Consumer<DotSet> onGap) {
@@ -92,16 +96,25 @@ final class CausalDelivery {
     this.scheduler = environment.scheduler();
     this.knowledge = knowledge;
     this.onGap = onGap;
+    this.contextDeadlineNanos = environment.clock().getMonotonicNanos();
+  }
+
+  /** Makes all items but saves wait longer, for a checkpoint and for the log that follows it. */
+  void setAwaitingCheckpoint(boolean isAwaiting) {
+    contextDeadlineNanos =
+        environment.clock().getMonotonicNanos()
+            + (isAwaiting ? MAX_CHECKPOINT_WAIT : Priority.BACKLOG.timeout).toNanos();
   }
 
   void addItem(Item item) {
+    item.startNanos = environment.clock().getMonotonicNanos();
     if (enqueueOrIndex(item)) {
       return;
     }
     if (item.priority != Priority.BACKLOG) {
       scheduler.scheduleTask(item.priority.timeout, () -> expireUrgent(item));
     } else {
-      backlogWaitStartNanos.put(item, environment.clock().getMonotonicNanos());
+      waitingBacklog.add(item);
       scheduleStallCheck();
     }
   }
@@ -113,7 +126,7 @@ final class CausalDelivery {
       itemsByAwaitedDot.computeIfAbsent(getAwaitedDot(item), _ -> new LinkedHashSet<>()).add(item);
       return false;
     }
-    backlogWaitStartNanos.remove(item);
+    waitingBacklog.remove(item);
     switch (item.priority) {
       case SAVE -> scheduler.execute(() -> deliverItem(item));
       case URGENT -> scheduler.executeDeferred(() -> deliverItem(item));
@@ -179,15 +192,24 @@ final class CausalDelivery {
 
   private void expireUrgent(Item item) {
     DotSet gap = item.missingDots;
-    if (!gap.isEmpty()) {
+    if (!gap.isEmpty() && awaitsCheckpoint(item)) {
+      scheduler.scheduleTask(item.priority.timeout, () -> expireUrgent(item));
+    } else if (!gap.isEmpty()) {
       skipDots(gap, item.priority);
       scheduler.scheduleTask(
           GAP_REPORT_DELAY, () -> onGap.accept(gap.computeDifference(knowledge.get())));
     }
   }
 
+  private boolean awaitsCheckpoint(Item item) {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    return item.priority != Priority.SAVE
+        && nowNanos - contextDeadlineNanos < 0
+        && nowNanos - item.startNanos < MAX_CHECKPOINT_WAIT.toNanos();
+  }
+
   private void scheduleStallCheck() {
-    if (!isStallCheckScheduled && !backlogWaitStartNanos.isEmpty()) {
+    if (!isStallCheckScheduled && !waitingBacklog.isEmpty()) {
       isStallCheckScheduled = true;
       hasBacklogProgress = false;
       scheduler.scheduleTask(STALL_CHECK_INTERVAL, this::checkStall);
@@ -203,9 +225,10 @@ final class CausalDelivery {
     boolean isStalled = !hasBacklogProgress && readyBacklog.isEmpty();
     long nowNanos = environment.clock().getMonotonicNanos();
     DotSet overdue = DotSet.EMPTY;
-    for (Map.Entry<Item, Long> waiting : backlogWaitStartNanos.entrySet()) {
-      if (isStalled || nowNanos - waiting.getValue() >= Priority.BACKLOG.timeout.toNanos()) {
-        overdue = overdue.computeUnion(waiting.getKey().missingDots);
+    for (Item item : waitingBacklog) {
+      if (!awaitsCheckpoint(item)
+          && (isStalled || nowNanos - item.startNanos >= Priority.BACKLOG.timeout.toNanos())) {
+        overdue = overdue.computeUnion(item.missingDots);
       }
     }
     // The queued items keep their order, because their dots are still awaited.
@@ -222,7 +245,7 @@ final class CausalDelivery {
 
   private DotSet collectBacklogDots() {
     return DotSet.ofIntervals(
-        Stream.concat(backlogWaitStartNanos.keySet().stream(), readyBacklog.stream())
+        Stream.concat(waitingBacklog.stream(), readyBacklog.stream())
             .flatMap(item -> item.dots.listIntervals().stream())
             .toList());
   }

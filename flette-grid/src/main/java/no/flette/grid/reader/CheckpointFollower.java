@@ -55,6 +55,10 @@ public final class CheckpointFollower {
   private int attemptCount;
   private int supersededFailureCount;
   private boolean hasFailed;
+
+  /** Whether the last attempt failed with the present connections and keys. */
+  private boolean isFailureCurrent;
+
   private boolean isStallCheckScheduled;
 
   public CheckpointFollower(
@@ -112,6 +116,7 @@ public final class CheckpointFollower {
 
   /** Retries early, because a new connection or a new key may make the pages readable. */
   public void expediteRetry() {
+    isFailureCurrent = false;
     if (hasFailed && !isMerging) {
       retryTimer.expediteRetry();
     }
@@ -184,7 +189,8 @@ public final class CheckpointFollower {
    */
   private void observeMerge(CompletableFuture<DotSet> mergedVector) {
     isMerging = true;
-    setBacklogPaused(!hasFailed);
+    setBacklogPaused(!expectsFailure());
+    isFailureCurrent = true;
     scheduler.observeFuture(
         mergedVector,
         vector -> {
@@ -208,6 +214,11 @@ public final class CheckpointFollower {
         });
   }
 
+  /** A failure during a partition says nothing about the checkpoint. */
+  private boolean expectsFailure() {
+    return hasFailed && isFailureCurrent;
+  }
+
   private void setBacklogPaused(boolean isPaused) {
     inbox.setAwaitingCheckpoint(isPaused);
     feeds.get().updateBacklogPause();
@@ -215,7 +226,7 @@ public final class CheckpointFollower {
 
   /** Only a base is confirmed by every server, so a newer checkpoint may never become readable. */
   private CompletableFuture<ParsedCheckpoint> chooseSource(ParsedCheckpoint checkpoint) {
-    if (!hasFailed) {
+    if (!expectsFailure()) {
       return CompletableFuture.completedFuture(checkpoint);
     }
     return baseCheckpoints

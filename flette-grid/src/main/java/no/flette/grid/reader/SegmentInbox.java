@@ -133,6 +133,9 @@ public final class SegmentInbox implements SegmentLoader.Listener {
 
   /** While a checkpoint is awaited, segments are still merged, but no waiter completes. */
   void setAwaitingCheckpoint(boolean isAwaitingCheckpoint) {
+    if (isAwaitingCheckpoint != this.isAwaitingCheckpoint) {
+      delivery.setAwaitingCheckpoint(isAwaitingCheckpoint);
+    }
     this.isAwaitingCheckpoint = isAwaitingCheckpoint;
     completeWaiters();
   }

@@ -53,7 +53,8 @@ class LostChangesScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("new/kept", "1"));
   }
 
-  @Test void deletesArePublishedAndLoseToConcurrentEdits() throws IOException {
+  @Test
+  void deletesArePublishedAndLoseToConcurrentEdits() throws IOException {
     createConflict("d/plan.dwg");
     writeFiles(alpha, Map.of("d/e/file", "1", "edited", "2", "put back", "3"));
     setPaused(gamma, true);

@@ -1,14 +1,14 @@
 package no.flette.testkit.scenario;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
@@ -175,11 +175,12 @@ class LostIndexScenarioTest extends BaseScenarioTest {
     alpha.getDisk().deleteFile("z/y/x/deleted");
     runFor(200);
     Set<String> openedPaths = new LinkedHashSet<>();
-    beta.getNode().setOperationHook((operation, _, path) -> {
-      if (operation == Operation.OPEN && path.matches("[az]/.*")) {
-        openedPaths.add(path);
-      }
-    });
+    beta.getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == Operation.OPEN && path.matches("[az]/.*")) {
+            openedPaths.add(path);
+          }
+        });
     beta.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(100), Duration.ofMillis(100)));
     beta.startProcess();
     beta.awaitSynced();
