@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 public final class ChunkDecoder {
   private record CachedCipher(PackId packId, int keyEpoch, ChunkCipher cipher) {}
 
+  /** Writes the concatenated fragments, of {@code length} bytes each, to {@code framed}. */
+  private interface FragmentWriter {
+    void writeFragments(int length) throws CorruptChunkException;
+  }
+
   private final FolderKeys keys;
   private @Nullable CachedCipher cachedCipher;
   private byte[] framed = new byte[0];
@@ -32,14 +37,49 @@ public final class ChunkDecoder {
    * @throws IOException if this device lacks the key of the chunk's epoch
    */
   public byte[] decodeChunk(ChunkRef chunk, List<ShareSlice> shares) throws IOException {
+    return decodeFragments(
+        chunk,
+        length -> {
+          for (ShareSlice share : shares) {
+            if (share.maxLength() < length) {
+              throw new CorruptChunkException(
+                  "truncated share from server " + share.serverNumber());
+            }
+          }
+          ReedSolomon.decodeShares(shares, length, framed);
+        });
+  }
+
+  /**
+   * Like {@link #decodeChunk}.
+   *
+   * @param stripes the results of {@link ReedSolomon#decodeShares} for consecutive ranges that
+   *     partition the chunk's range
+   */
+  public byte[] decodeStripes(ChunkRef chunk, List<byte[]> stripes) throws IOException {
+    return decodeFragments(
+        chunk,
+        length -> {
+          int offset = 0;
+          for (byte[] stripe : stripes) {
+            int width = stripe.length / ReedSolomon.FRAGMENT_COUNT;
+            for (int index = 0; index < ReedSolomon.FRAGMENT_COUNT; index++) {
+              System.arraycopy(stripe, index * width, framed, index * length + offset, width);
+            }
+            offset += width;
+          }
+        });
+  }
+
+  private byte[] decodeFragments(ChunkRef chunk, FragmentWriter writer) throws IOException {
     PackRange range = chunk.range();
     try {
-      checkLengths(chunk, shares);
+      checkLengths(chunk);
       int framedLength = ReedSolomon.FRAGMENT_COUNT * range.length();
       if (framed.length < framedLength) {
         framed = new byte[framedLength];
       }
-      ReedSolomon.decodeShares(shares, range.length(), framed);
+      writer.writeFragments(range.length());
       byte[] payload =
           getCipher(range.packId(), chunk.keyEpoch())
               .decryptChunk(range.offset(), framed, framedLength);
@@ -59,8 +99,7 @@ public final class ChunkDecoder {
     }
   }
 
-  private static void checkLengths(ChunkRef chunk, List<ShareSlice> shares)
-      throws CorruptChunkException {
+  private static void checkLengths(ChunkRef chunk) throws CorruptChunkException {
     int length = chunk.range().length();
     if (chunk.size() < 1
         || chunk.size() > Content.MAX_CHUNK_BYTES
@@ -68,11 +107,6 @@ public final class ChunkDecoder {
         || length > ChunkCipher.computeShareLength(chunk.size())) {
       throw new CorruptChunkException(
           "invalid plaintext size " + chunk.size() + " or share length " + length);
-    }
-    for (ShareSlice share : shares) {
-      if (share.maxLength() < length) {
-        throw new CorruptChunkException("truncated share from server " + share.serverNumber());
-      }
     }
   }
 

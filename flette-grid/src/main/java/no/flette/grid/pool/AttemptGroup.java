@@ -93,6 +93,7 @@ public final class AttemptGroup {
 
   private final ServerPool pool;
   private final Environment environment;
+  private final Lane lane;
   private final Direction direction;
   private final long minTimeoutNanos;
   private final Runnable onOverdue;
@@ -108,6 +109,7 @@ public final class AttemptGroup {
   private boolean isClosed;
 
   public AttemptGroup(ServerPool pool, Lane lane, Direction direction, Runnable onOverdue) {
+    this.lane = lane;
     this.direction = direction;
     this.pool = pool;
     this.groupNumber = pool.assignGroupNumber();
@@ -115,6 +117,11 @@ public final class AttemptGroup {
     this.minTimeoutNanos =
         (lane == Lane.INTERACTIVE ? INTERACTIVE_MIN_TIMEOUT : BULK_MIN_TIMEOUT).toNanos();
     this.onOverdue = onOverdue;
+  }
+
+  /** Runs {@code start} when the link has room, so that it chooses servers by their load then. */
+  public void runWhenScheduled(TransferOrder order, Runnable start) {
+    pool.getScheduler(direction).reservePosition(order, groupNumber, start);
   }
 
   /** Registers an attempt. The caller passes its result to {@link #observeResult}. */
@@ -272,10 +279,12 @@ public final class AttemptGroup {
         && ageNanos >= minTimeoutNanos + factor * maxLatencyNanos;
   }
 
-  /** An unanswered probe proves nothing while it may be queued behind this operation's upload. */
+  /** An unanswered probe proves nothing while it may be queued behind this device's shares. */
   private long computeMinFailureAgeNanos() {
     if (direction == Direction.DOWNLOAD) {
-      return minTimeoutNanos / 2;
+      return Math.max(
+          minTimeoutNanos / 2,
+          lane == Lane.BULK ? pool.getScheduler(direction).getLongLatencyNanos() : 0);
     }
     return successCount == 0 ? MAX_UPLOAD_QUEUE_DELAY.toNanos() : computeProbeAgeNanos();
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -46,6 +47,9 @@ public final class ServerPool {
 
   /** Longer than the delay between two connection attempts of a link. */
   private static final Duration CONNECTING_PERIOD = Duration.ofSeconds(4);
+
+  /** A server with a request this old is no better for a read than one that was recently late. */
+  private static final Duration BUSY_REQUEST_AGE = Duration.ofMillis(250);
 
   private static final Duration MIN_PROBE_INTERVAL = Duration.ofMillis(250);
   private static final Duration MIN_PROBE_TIMEOUT = Duration.ofMillis(40);
@@ -213,10 +217,16 @@ public final class ServerPool {
     List<GridServer> ranked = new ArrayList<>(listReachableServers());
     // One draw from the secure generator seeds the shuffle.
     Collections.shuffle(ranked, new SplittableRandom(environment.random().nextLong()));
+    // The age of a request changes during the sort.
+    Set<GridServer> busy =
+        ranked.stream()
+            .filter(server -> server.getPendingNanos() > BUSY_REQUEST_AGE.toNanos())
+            .collect(Collectors.toSet());
     ranked.sort(
         Comparator.comparing((GridServer server) -> server.getHealth().isUnresponsive(nowNanos))
-            .thenComparing(server -> server.getHealth().isSlow(nowNanos))
-            .thenComparingInt(server -> server.countPendingRequests(lane)));
+            .thenComparing(server -> server.getHealth().isSlow(nowNanos) || busy.contains(server))
+            .thenComparingInt(
+                server -> server.countPendingRequests(lane) + downloads.countStalledJobs(server)));
     return ranked;
   }
 

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import no.flette.grid.coding.ContentChunker;
+import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.proto.Response;
 import no.flette.grid.rpc.RpcChannel;
 import no.flette.platform.Environment;
@@ -51,13 +52,19 @@ public final class TransferScheduler {
 
   private record Route(Destination destination, Lane lane) {}
 
-  private static final class Job {
+  private sealed interface Entry {}
+
+  /** The position of a group that has not chosen its servers yet. */
+  private record Reservation(Runnable submitJobs) implements Entry {}
+
+  private static final class Job implements Entry {
     final CompletableFuture<Response> result = new CompletableFuture<>();
     final Route route;
     final TransferOrder order;
     final long group;
     final int byteCount;
     SliceSender sender;
+
     int sentBytes;
     int answeredBytes;
 
@@ -73,7 +80,7 @@ public final class TransferScheduler {
   private final Environment environment;
   private final Direction direction;
   private final BooleanSupplier isDuplexBusy;
-  private final FairQueue<Job> queue = new FairQueue<>();
+  private final FairQueue<Entry> queue = new FairQueue<>();
   private final Map<Long, List<Job>> jobsByGroup = new HashMap<>();
 
   /** Has one element per slice that timed out. These routes get no slice until they answer. */
@@ -85,6 +92,7 @@ public final class TransferScheduler {
   private long interactiveFlightBytes;
   private long pacedUntilNanos = Long.MIN_VALUE;
   private boolean isPacing;
+  private boolean isFilling;
   private long recentSaveEndNanos = Long.MIN_VALUE;
 
   /** {@code isDuplexBusy} returns whether requests wait in both directions. */
@@ -99,10 +107,31 @@ public final class TransferScheduler {
     return controller.getWindowBytes();
   }
 
+  /** Returns the size of a request that leaves room for others in the window. */
+  public int getSliceBytes() {
+    return controller.getSliceBytes();
+  }
+
+  /** Returns the number of jobs that wait for an overdue answer from {@code destination}. */
+  int countStalledJobs(Destination destination) {
+    int count = 0;
+    for (Job job : stalledJobs) {
+      count += job.route.destination().equals(destination) ? 1 : 0;
+    }
+    return count;
+  }
+
+  long getLongLatencyNanos() {
+    return controller.getLongLatencyNanos();
+  }
+
   /** Returns how much content should succeed or fail as a unit, so that a failure loses little. */
   public int getUnitBytes() {
     // A pack costs index rows on 10 servers, and a write only a system call.
-    long unitBytes = direction == Direction.UPLOAD ? 2 * getWindowBytes() : getWindowBytes() / 2;
+    long unitBytes =
+        direction == Direction.UPLOAD
+            ? 2 * getWindowBytes()
+            : (long) ReedSolomon.FRAGMENT_COUNT * getSliceBytes();
     return (int) Math.min(unitBytes, ContentChunker.BLOCK_BYTES);
   }
 
@@ -134,9 +163,16 @@ public final class TransferScheduler {
       Destination destination, TransferOrder order, long group, int byteCount, SliceSender sender) {
     Job job = new Job(new Route(destination, order.getLane()), order, group, byteCount, sender);
     jobsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(job);
+
     enqueueJob(job);
     fillWindow();
     return job.result;
+  }
+
+  /** Runs {@code submitJobs} when the first bulk job of {@code group} could be sent. */
+  void reservePosition(TransferOrder order, long group, Runnable submitJobs) {
+    queue.addValue(new Reservation(submitJobs), order, group, 0);
+    fillWindow();
   }
 
   /** Ends {@code group}. Its unsent jobs fail, and no unanswered request retains their bytes. */
@@ -166,22 +202,27 @@ public final class TransferScheduler {
   }
 
   /** A small save waits for no bulk response, and its download for nothing. */
-  private boolean canSend(Job job) {
-    return job.route.lane() == Lane.BULK
-        ? !isPacing && (flightBytes < getWindowBytes() || flightBytes == interactiveFlightBytes)
-        : interactiveFlightBytes < getWindowBytes() || direction == Direction.DOWNLOAD;
+  private boolean canSend(Entry entry) {
+    return entry instanceof Job job && job.route.lane() == Lane.INTERACTIVE
+        ? interactiveFlightBytes < getWindowBytes() || direction == Direction.DOWNLOAD
+        : !isPacing && (flightBytes < getWindowBytes() || flightBytes == interactiveFlightBytes);
   }
 
   private void fillWindow() {
+    if (isFilling) {
+      return;
+    }
+    isFilling = true;
     queue.drainValues(
         this::canSend,
-        job -> {
-          if (stalledRoutes.contains(job.route)) {
-            stalledJobs.add(job);
-          } else {
-            new Slice(job).sendSlice();
+        entry -> {
+          switch (entry) {
+            case Reservation reservation -> reservation.submitJobs().run();
+            case Job job when stalledRoutes.contains(job.route) -> stalledJobs.add(job);
+            case Job job -> new Slice(job).sendSlice();
           }
         });
+    isFilling = false;
   }
 
   /** Slices that start together would end together, and then leave the link idle. */
@@ -205,6 +246,7 @@ public final class TransferScheduler {
     private final Job job;
     private final int length;
     private boolean hasTimedOut;
+    private boolean hadStalledRoute;
 
     Slice(Job job) {
       this.job = job;
@@ -212,7 +254,9 @@ public final class TransferScheduler {
     }
 
     void sendSlice() {
+
       countFlightBytes(length);
+      hadStalledRoute = !stalledRoutes.isEmpty();
       long startFlightBytes = flightBytes;
       long startNanos = environment.clock().getMonotonicNanos();
       Scheduler scheduler = environment.scheduler();
@@ -244,6 +288,10 @@ public final class TransferScheduler {
       if (job.route.lane() == Lane.INTERACTIVE && flightBytes > interactiveFlightBytes) {
         return;
       }
+      // A server that lacks the shares answers at once, whatever the link's rate.
+      if (response.hasShares() && response.getSerializedSize() < length) {
+        return;
+      }
       long roundTripNanos = job.route.destination().getMinRoundTripNanos();
       long unrelatedNanos = RpcChannel.getServiceNanos(response);
       if (isDuplexBusy.getAsBoolean()) {
@@ -255,7 +303,13 @@ public final class TransferScheduler {
       }
       controller.addSample(
           new LinkController.Sample(
-              length, startFlightBytes, latencyNanos, unrelatedNanos, roundTripNanos),
+              job.route.destination(),
+              length,
+              startFlightBytes,
+              hadStalledRoute,
+              latencyNanos,
+              unrelatedNanos,
+              roundTripNanos),
           isSaturated() && 2 * flightBytes >= getWindowBytes(),
           job.route.destination().isRemote()
               && environment.clock().getMonotonicNanos() < recentSaveEndNanos);

@@ -6,8 +6,11 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import no.flette.core.ChunkRef;
 import no.flette.core.PackRange;
 import no.flette.grid.FolderId;
@@ -28,6 +31,7 @@ import no.flette.grid.proto.GetShares;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Share;
 import no.flette.grid.transfer.ShareDecoding.ReceivedShare;
+import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +41,11 @@ import org.jspecify.annotations.Nullable;
  * from every other server.
  */
 final class ChunkFetch {
-  /** The progress of one chunk. */
+  /** The progress of one chunk, or of a stripe: a part of its range. */
   static final class Target {
     private final ChunkRead read;
-    private final CompletableFuture<byte[]> plaintext = new CompletableFuture<>();
+    private final PackRange range;
+    private final CompletableFuture<byte[]> result = new CompletableFuture<>();
     private final BitSet askedNumbers = new BitSet();
     private final List<Attempt> attempts = new ArrayList<>(FRAGMENT_COUNT);
     private final List<ReceivedShare> shares = new ArrayList<>(FRAGMENT_COUNT);
@@ -49,19 +54,43 @@ final class ChunkFetch {
     private boolean isCoalescible = true;
     private @Nullable IOException lastFailure;
 
+    /**
+     * Creates the target of a stripe, whose result is that of {@link ShareDecoding#decodeStripe}.
+     */
+    Target(ChunkRead read, PackRange stripe) {
+      this.read = read;
+      this.range = stripe;
+    }
+
     /** Creates a target that starts with {@code knownShares}, from distinct servers. */
     Target(ChunkRead read, List<ReceivedShare> knownShares) {
-      this.read = read;
+      this(read, read.chunk().range());
       shares.addAll(knownShares);
       knownShares.forEach(share -> askedNumbers.set(share.serverNumber()));
     }
 
-    PackRange getRange() {
-      return read.chunk().range();
+    ChunkRead getRead() {
+      return read;
     }
 
-    CompletableFuture<byte[]> getPlaintext() {
-      return plaintext;
+    boolean hasShares() {
+      return !shares.isEmpty();
+    }
+
+    PackRange getRange() {
+      return range;
+    }
+
+    CompletableFuture<byte[]> getResult() {
+      return result;
+    }
+
+    /** May run on a worker. */
+    private ItemResult<byte[]> decodeShares(ShareDecoding decoding, ChunkDecoder decoder) {
+      return ItemResult.captureResult(() ->
+          range.equals(read.chunk().range())
+              ? decoding.decodeShares(decoder)
+              : decoding.decodeStripe());
     }
 
     private int countMissingShares() {
@@ -88,6 +117,11 @@ final class ChunkFetch {
   private final List<Target> openTargets;
   private final AttemptGroup attempts;
 
+  /**
+   * An unanswered request outlives the fetch and its memory permit, so it must retain no target.
+   */
+  private final Map<Attempt, List<Span>> spansByAttempt = new HashMap<>();
+
   /** Creates a fetch of {@code targets}, which are ordered by pack and offset. */
   ChunkFetch(
       ServerPool pool,
@@ -104,9 +138,17 @@ final class ChunkFetch {
     this.attempts = new AttemptGroup(pool, order.getLane(), Direction.DOWNLOAD, this::advanceFetch);
   }
 
+  void startFetch() {
+    if (order.getLane() == Lane.BULK && openTargets.stream().anyMatch(Target::needsRequest)) {
+      attempts.runWhenScheduled(order, this::advanceFetch);
+    } else {
+      advanceFetch();
+    }
+  }
+
   /** Starts every request and decoding that the current state calls for. */
-  void advanceFetch() {
-    openTargets.removeIf(target -> target.plaintext.isDone());
+  private void advanceFetch() {
+    openTargets.removeIf(target -> target.result.isDone());
     decodeTargets(
         openTargets.stream()
             .filter(target -> !target.isDecoding && target.countMissingShares() <= 0)
@@ -116,8 +158,10 @@ final class ChunkFetch {
         openTargets.stream()
             .filter(target -> !target.isDecoding && target.attempts.isEmpty())
             .toList();
-    exhausted.forEach(target -> target.plaintext.completeExceptionally(describeFailure(target)));
+    exhausted.forEach(target -> target.result.completeExceptionally(describeFailure(target)));
     if (exhausted.size() == openTargets.size()) {
+      openTargets.clear();
+      spansByAttempt.clear();
       attempts.close();
     }
   }
@@ -159,6 +203,7 @@ final class ChunkFetch {
       target.attempts.add(attempt);
     }
     List<Span> spans = coalesceTargets(targets);
+    spansByAttempt.put(attempt, spans);
     GetShares.Builder getShares = GetShares.newBuilder();
     spans.forEach(span -> getShares.addRanges(WireTypes.toProto(span.range())));
     Request request =
@@ -172,17 +217,8 @@ final class ChunkFetch {
         attempt,
         attempt.scheduleTransfer(
             order, byteCount, (_, _) -> server.sendRequest(order.getLane(), request)),
-        response -> {
-          List<Share> shares = response.getShares().getSharesList();
-          for (int index = 0; index < Math.min(spans.size(), shares.size()); index++) {
-            acceptShare(server.getNumber(), spans.get(index), shares.get(index));
-          }
-          finishRequest(attempt, targets);
-        },
-        error -> {
-          targets.forEach(target -> target.lastFailure = error);
-          finishRequest(attempt, targets);
-        });
+        response -> finishRequest(attempt, response.getShares().getSharesList(), null),
+        error -> finishRequest(attempt, List.of(), error));
   }
 
   private static List<Span> coalesceTargets(List<Target> targets) {
@@ -218,11 +254,21 @@ final class ChunkFetch {
     }
   }
 
-  private void finishRequest(Attempt attempt, List<Target> targets) {
-    targets.forEach(target -> target.attempts.remove(attempt));
-    if (!attempts.isClosed()) {
-      advanceFetch();
+  private void finishRequest(Attempt attempt, List<Share> shares, @Nullable IOException error) {
+    List<Span> spans = spansByAttempt.remove(attempt);
+    if (spans == null) {
+      return;
     }
+    for (int index = 0; index < spans.size(); index++) {
+      if (index < shares.size()) {
+        acceptShare(attempt.getServer().getNumber(), spans.get(index), shares.get(index));
+      }
+      for (Target target : spans.get(index).targets()) {
+        target.attempts.remove(attempt);
+        target.lastFailure = error == null ? target.lastFailure : error;
+      }
+    }
+    advanceFetch();
   }
 
   private void decodeTargets(List<Target> targets) {
@@ -238,7 +284,9 @@ final class ChunkFetch {
     long byteCount = decodings.stream().mapToLong(ShareDecoding::estimateDecodedBytes).sum();
     scheduler.observeFuture(
         scheduler.runComputation(
-            order.getLane(), byteCount, () -> decodeAll(decodings, new ChunkDecoder(keys))),
+            order.getLane(),
+            byteCount,
+            () -> decodeAll(targets, decodings, new ChunkDecoder(keys))),
         outcomes -> {
           for (int index = 0; index < targets.size(); index++) {
             finishDecoding(targets.get(index), decodings.get(index), outcomes.get(index));
@@ -248,9 +296,9 @@ final class ChunkFetch {
   }
 
   private static List<ItemResult<byte[]>> decodeAll(
-      List<ShareDecoding> decodings, ChunkDecoder decoder) {
-    return decodings.stream()
-        .map(decoding -> ItemResult.captureResult(() -> decoding.decodeShares(decoder)))
+      List<Target> targets, List<ShareDecoding> decodings, ChunkDecoder decoder) {
+    return IntStream.range(0, targets.size())
+        .mapToObj(index -> targets.get(index).decodeShares(decodings.get(index), decoder))
         .toList();
   }
 
@@ -258,12 +306,12 @@ final class ChunkFetch {
       Target target, ShareDecoding decoding, ItemResult<byte[]> outcome) {
     target.isDecoding = false;
     switch (outcome) {
-      case ItemResult.Success(byte[] plaintext) -> target.plaintext.complete(plaintext);
+      case ItemResult.Success(byte[] bytes) -> target.result.complete(bytes);
       case ItemResult.Failure(CorruptChunkException mismatch) -> {
         target.rejectedCount = decoding.shares().size();
         target.lastFailure = mismatch;
       }
-      case ItemResult.Failure(IOException error) -> target.plaintext.completeExceptionally(error);
+      case ItemResult.Failure(IOException error) -> target.result.completeExceptionally(error);
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.Objects;
 import no.flette.core.ChunkRef;
 import no.flette.grid.coding.ChunkDecoder;
 import no.flette.grid.coding.CorruptChunkException;
+import no.flette.grid.coding.ReedSolomon;
 import no.flette.grid.coding.ShareSlice;
 import no.flette.grid.format.ShareMessages;
 
@@ -31,10 +32,7 @@ public record ShareDecoding(ChunkRef chunk, List<ReceivedShare> shares, int reje
    * @throws CorruptChunkException if no combination decodes
    */
   public byte[] decodeShares(ChunkDecoder decoder) throws IOException {
-    List<ShareSlice> slices =
-        shares.stream()
-            .map(share -> ShareMessages.createSlice(share.serverNumber(), share.data()))
-            .toList();
+    List<ShareSlice> slices = listSlices();
     CorruptChunkException lastMismatch = null;
     for (int third = Math.max(2, rejectedCount); third < slices.size(); third++) {
       for (int second = 1; second < third; second++) {
@@ -49,5 +47,17 @@ public record ShareDecoding(ChunkRef chunk, List<ReceivedShare> shares, int reje
       }
     }
     throw Objects.requireNonNull(lastMismatch);
+  }
+
+  /** Returns the unverified fragments of {@code shares} that cover only a stripe of the chunk. */
+  byte[] decodeStripe() {
+    return ReedSolomon.decodeShares(
+        listSlices().subList(0, ReedSolomon.FRAGMENT_COUNT), shares.getFirst().data().size());
+  }
+
+  private List<ShareSlice> listSlices() {
+    return shares.stream()
+        .map(share -> ShareMessages.createSlice(share.serverNumber(), share.data()))
+        .toList();
   }
 }

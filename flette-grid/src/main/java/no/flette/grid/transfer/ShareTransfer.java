@@ -38,7 +38,6 @@ import no.flette.grid.pool.ServerPool;
 import no.flette.grid.pool.TransferOrder;
 import no.flette.grid.pool.TransferScheduler;
 import no.flette.grid.proto.Share;
-import no.flette.grid.transfer.ChunkFetch.Target;
 import no.flette.grid.trust.FolderPermissions;
 import no.flette.platform.Environment;
 import no.flette.platform.Errors;
@@ -50,10 +49,6 @@ public final class ShareTransfer implements ChunkStore {
   // Batches of one placement group can be sealed together, so groups change rarely.
   private static final Duration GROUP_DURATION = Duration.ofMinutes(1);
   private static final long MAX_GROUP_SHARE_BYTES = 256L << 20;
-
-  private static final int MAX_FETCH_SHARE_BYTES = 1 << 20;
-  private static final int MAX_FETCH_CHUNK_COUNT = 512;
-  private static final int MIN_FETCH_REQUESTS_PER_WINDOW = 8;
 
   private static final int MIN_FAST_WINDOW_BYTES = 4 * PackUpload.MAX_DEFERRED_SHARE_BYTES;
   private static final int SLOW_LINK_DEFERRED_SHARE_BYTES = 32 << 10;
@@ -207,25 +202,7 @@ public final class ShareTransfer implements ChunkStore {
 
   private List<CompletableFuture<byte[]>> fetchChunks(
       TransferOrder order, FolderKeys keys, List<ChunkRead> reads) {
-    List<Target> targets =
-        reads.stream()
-            .map(read -> new Target(read, announcedShares.listShares(read.chunk().range())))
-            .toList();
-    // A retry must not start from the same shares, which may be the cause of the failure.
-    targets.forEach(target -> announcedShares.removePack(target.getRange().packId()));
-    List<Target> sorted = new ArrayList<>(targets);
-    sorted.sort(Comparator.comparing(Target::getRange, PackRanges.ORDER));
-    long windowBytes = pool.getScheduler(Direction.DOWNLOAD).getWindowBytes();
-    int maxRequestBytes =
-        order.getLane() == Lane.BULK
-            ? (int) Math.min(windowBytes / MIN_FETCH_REQUESTS_PER_WINDOW, MAX_FETCH_SHARE_BYTES)
-            : MAX_FETCH_SHARE_BYTES;
-    for (List<Target> batch :
-        Batches.partitionItems(
-            sorted, MAX_FETCH_CHUNK_COUNT, target -> target.getRange().length(), maxRequestBytes)) {
-      new ChunkFetch(pool, folderId, keys, order, batch).advanceFetch();
-    }
-    return targets.stream().map(Target::getPlaintext).toList();
+    return new FetchPlanner(pool, folderId, keys, order).fetchChunks(reads, announcedShares);
   }
 
   /** Returns the concatenated plaintext of {@code chunks}. */

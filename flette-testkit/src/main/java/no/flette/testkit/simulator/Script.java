@@ -15,7 +15,9 @@ enum Script {
   APPEND_CONTINUOUSLY(8),
   INTERRUPT_UPLOAD(3),
   INTERRUPT_DOWNLOAD(3),
+
   LOSE_RANDOM_ROWS(20),
+  INTERRUPT_DOWNLOAD_ON_SLOW_DOWNLINK(3),
   NONE(0);
 
   private final int runsPerThousand;

@@ -123,6 +123,7 @@ public final class Simulation {
       case APPEND_CONTINUOUSLY -> transfers.appendContinuously();
       case INTERRUPT_UPLOAD -> transfers.interruptUpload();
       case INTERRUPT_DOWNLOAD -> transfers.interruptDownload();
+      case INTERRUPT_DOWNLOAD_ON_SLOW_DOWNLINK -> transfers.interruptDownloadOnSlowDownlink();
     }
   }
 

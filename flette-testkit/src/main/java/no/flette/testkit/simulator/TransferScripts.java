@@ -68,8 +68,16 @@ final class TransferScripts {
     interruptTransfer(writer);
   }
 
-  void interruptDownload() throws IOException {
+  void interruptDownloadOnSlowDownlink() throws IOException {
     network.limitDownlink(reader.device.getNode(), CONTENT_BYTES_PER_SECOND);
+    interruptTransfer(reader);
+  }
+
+  void interruptDownload() throws IOException {
+    for (SimulatedServer server : context.cluster.getServers()) {
+      network.limitUplink(
+          server.getNode(), CONTENT_BYTES_PER_SECOND / context.scenario.serverCount());
+    }
     interruptTransfer(reader);
   }
 

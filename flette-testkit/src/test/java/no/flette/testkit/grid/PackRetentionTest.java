@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.List;
+import no.flette.core.ChunkRef;
 import no.flette.core.ServerSet;
 import no.flette.grid.coding.Pack;
 import no.flette.grid.coding.PackBuilder;
+import no.flette.grid.content.ChunkStore;
 import no.flette.grid.pool.ServerPool;
 import no.flette.grid.pool.TransferOrder;
 import no.flette.grid.reader.SegmentLoader;
@@ -16,15 +19,22 @@ import no.flette.grid.trust.FolderPermissions;
 import no.flette.platform.Lane;
 import no.flette.testkit.simulator.SimulatedCluster;
 import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A transfer window bounds memory only if a stored pack can be collected. */
+/** A transfer window bounds memory only if transferred bytes can be collected. */
 class PackRetentionTest {
-  @Test
-  void unansweredAttemptDoesNotRetainAStoredPack() throws IOException {
-    SimulatedCluster cluster = TestClient.startServers(11);
+  private static final TransferOrder ORDER = TransferOrder.ofMetadata(Lane.BULK);
+
+  private SimulatedCluster cluster;
+  private ServerPool pool;
+  private ShareTransfer transfer;
+
+  @BeforeEach
+  void connectToServers() throws IOException {
+    cluster = TestClient.startServers(11);
     SimulatedDevice host = cluster.getDevice(0);
-    ServerPool pool =
+    pool =
         new ServerPool(
             host.getEnvironment(),
             host.getNetwork(),
@@ -33,31 +43,58 @@ class PackRetentionTest {
     FolderPermissions permissions =
         new FolderPermissions(
             host.getIdentity(), host.getMembershipStore(), TestClient.getFolderId(cluster));
-    ShareTransfer transfer =
-        new ShareTransfer(pool, permissions, SegmentLoader.createBacklogBudget());
+    transfer = new ShareTransfer(pool, permissions, SegmentLoader.createBacklogBudget());
     pool.startLinks();
     pool.setOnline(true);
     cluster.getWorld().runFor(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void unansweredRequestDoesNotRetainAFetchedChunk() throws IOException {
+    PackBuilder builder = createBuilder();
+    ChunkRef chunk = builder.appendChunk(TestClient.generateBytes(20_000));
+    ServerSet holders = transfer.choosePlacement(ServerSet.EMPTY);
+    cluster.getWorld().awaitResult(transfer.storePack(ORDER, builder.buildPack(), holders));
+    holders.numbers().stream()
+        .skip(3)
+        .forEach(number -> cluster.getServer(number).getNode().setPaused(true));
+
+    WeakReference<byte[]> plaintext =
+        new WeakReference<>(
+            cluster
+                .getWorld()
+                .awaitResult(
+                    transfer
+                        .readChunks(ORDER, List.of(new ChunkStore.ChunkRead(chunk, holders)))
+                        .getFirst()));
+    System.gc();
+
+    assertThat(plaintext.get()).isNull();
+    assertThat(pool.listReachableServers()).hasSize(11);
+  }
+
+  @Test
+  void unansweredAttemptDoesNotRetainAStoredPack() throws IOException {
     ServerSet placement = transfer.choosePlacement(ServerSet.EMPTY);
     int pausedNumber = placement.numbers().getFirst();
     cluster.getServer(pausedNumber).getNode().setPaused(true);
 
-    WeakReference<Pack> pack = storePack(cluster, transfer, placement);
+    WeakReference<Pack> pack = storePack(placement);
     System.gc();
 
     assertThat(pack.get()).isNull();
     assertThat(pool.listReachableServers()).contains(pool.getServer(pausedNumber));
   }
 
-  private static WeakReference<Pack> storePack(
-      SimulatedCluster cluster, ShareTransfer transfer, ServerSet placement) throws IOException {
-    PackBuilder builder =
-        new PackBuilder(cluster.getDevice(0).getEnvironment().random(), transfer.getKeys());
+  private PackBuilder createBuilder() throws IOException {
+    return new PackBuilder(cluster.getDevice(0).getEnvironment().random(), transfer.getKeys());
+  }
+
+  private WeakReference<Pack> storePack(ServerSet placement) throws IOException {
+    PackBuilder builder = createBuilder();
     builder.appendChunk(TestClient.generateBytes(20_000));
     Pack pack = builder.buildPack();
-    cluster
-        .getWorld()
-        .awaitResult(transfer.storePack(TransferOrder.ofMetadata(Lane.BULK), pack, placement));
+    cluster.getWorld().awaitResult(transfer.storePack(ORDER, pack, placement));
     return new WeakReference<>(pack);
   }
 }
