@@ -23,6 +23,11 @@ public final class SharedBudget {
     this.accountReserve = accountReserve;
   }
 
+  /** Returns whether the accounts together have reached the limit. */
+  public boolean isExhausted() {
+    return totalUsage >= totalLimit;
+  }
+
   public Account openAccount() {
     return new Account();
   }
@@ -52,7 +57,7 @@ public final class SharedBudget {
     }
 
     public boolean isExhausted() {
-      return hasUsedReserve() && totalUsage >= totalLimit;
+      return hasUsedReserve() && SharedBudget.this.isExhausted();
     }
 
     /** Returns whether more than half of the reserve or of the total limit is unused. */

@@ -47,10 +47,10 @@ final class TaskCounts {
     }
   }
 
-  /** One task's generations, and its groups as a bit set. */
-  record Share(long detection, long examination, long publication, long installation, int groups) {
+/** One task's generations, its groups as a bit set, and its content in memory. */
+  record Share(long detection, long examination, long publication, long installation, int groups, int unsentBytes) {
     static final Share NONE =
-        new Share(Generations.NONE, Generations.NONE, Generations.NONE, Generations.NONE, 0);
+        new Share(Generations.NONE, Generations.NONE, Generations.NONE, Generations.NONE, 0, 0);
 
     boolean isIn(Group group) {
       return (groups >> group.getIndex() & 1) != 0;
@@ -64,12 +64,14 @@ final class TaskCounts {
   private final SharedBudget.Account changes;
   private final SharedBudget.Account installs;
   private final SharedBudget.Account bulkSteps;
+  private final SharedBudget.Account unsentBytes;
 
   TaskCounts(Generations generations, QueueBudgets budgets) {
     this.generations = generations;
     this.changes = budgets.changes().openAccount();
     this.installs = budgets.tasks().openAccount();
     this.bulkSteps = budgets.bulkJobs().openAccount();
+    this.unsentBytes = budgets.unsentBytes().openAccount();
   }
 
   int getCount(Group group) {
@@ -92,6 +94,7 @@ final class TaskCounts {
     Share previous = task.share;
     task.share = share;
     generations.moveWork(DETECTION, previous.detection(), share.detection());
+    unsentBytes.addUsage(share.unsentBytes() - previous.unsentBytes());
     generations.moveWork(EXAMINATION, previous.examination(), share.examination());
     generations.moveWork(PUBLICATION, previous.publication(), share.publication());
     generations.moveWork(INSTALLATION, previous.installation(), share.installation());
@@ -118,7 +121,8 @@ final class TaskCounts {
         Math.min(task.rescanGeneration, getAwaited(task, EXAMINATION, changeGeneration)),
         Math.min(task.rescanGeneration, getAwaited(task, PUBLICATION, changeGeneration)),
         getAwaited(task, INSTALLATION, task.installGeneration),
-        groups);
+        groups,
+        task.change == null || task.change.draft == null ? 0 : task.change.draft.getUnsentBytes());
   }
 
   /** The tasks of one such group affect waits alike, so that each can stand for the others. */

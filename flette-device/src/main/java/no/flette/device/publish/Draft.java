@@ -2,6 +2,7 @@ package no.flette.device.publish;
 
 import no.flette.core.DotSet;
 import no.flette.core.Item;
+import no.flette.core.ServerSet;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
 import no.flette.grid.content.Upload;
@@ -30,6 +31,11 @@ public record Draft(
   /** Returns the base of a save that an install displaced; null for any other change. */
   public @Nullable DotSet findDisplacedBase() {
     return spooled == null ? null : spooled.displacedBase();
+  }
+
+  /** Returns the size of the content that is only in memory until its segment is prepared. */
+  public int getUnsentBytes() {
+    return upload != null && upload.getHolders().equals(ServerSet.EMPTY) ? (int) getSize() : 0;
   }
 
   long getSize() {

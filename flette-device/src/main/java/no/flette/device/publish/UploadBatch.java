@@ -188,8 +188,13 @@ public final class UploadBatch {
                     Objects.requireNonNull(content.bytes()),
                     Objects.requireNonNull(content.hash())))
             .toList();
+    // A small save leaves its slot with its content still in memory. A large one is stored first.
+    Priority packPriority =
+        priority == Priority.SMALL_SAVE && context.budgets().unsentBytes().isExhausted()
+            ? Priority.LARGE_SAVE
+            : priority;
     Supplier<CompletableFuture<Upload>> upload =
-        () -> context.content().uploadBatch(priority, files);
+        () -> context.content().uploadBatch(packPriority, files);
     if (isRetry) {
       addUpload(sources, false, synced.thenCompose(_ -> upload.get()));
     } else if (priority == Priority.IMPORT) {

@@ -130,7 +130,7 @@ public final class ChangeDetector {
     } else if (stat == null || context.filter().isOmitted(path, stat, entry::local)) {
       compareAbsent(entry, lane, generation);
     } else {
-      comparePresent(entry, new DirectoryListing.Child(stat, null), true, () -> lane, generation);
+      comparePresent(entry, new DirectoryListing.Child(stat, null), true, lane, generation);
     }
   }
 
@@ -162,13 +162,15 @@ public final class ChangeDetector {
     engine.markChanged(entry, null, null, lane, generation);
   }
 
+  /** {@code eventLane} is null if a listing found {@code child}. */
   void comparePresent(
       Entry entry,
       DirectoryListing.Child child,
       boolean isRecursive,
-      Supplier<Lane> getLane,
+      @Nullable Lane eventLane,
       long generation) {
     String path = entry.path();
+    Supplier<Lane> getLane = () -> eventLane == null ? scans.classifyPath(path) : eventLane;
     LocalFile local = entry.local();
     boolean isDirectory = child.stat().type() == FileStat.Type.DIRECTORY;
     if (engine.deferScanDuringSwap(path, generation)) {
@@ -220,6 +222,11 @@ public final class ChangeDetector {
         lane =
             classifier.classifyNewFile(
                 path, child.stat().size(), lane, context.getMonotonicNanos());
+      }
+      if (lane == Lane.INTERACTIVE) {
+        // One save has several events.
+        long size = eventLane != null && engine.hasChange(path) ? 0 : child.stat().size();
+        lane = classifier.limitSaves(size, eventLane == null, context.getMonotonicNanos());
       }
       engine.markChanged(entry, child.stat(), child.diskName(), lane, generation);
     }

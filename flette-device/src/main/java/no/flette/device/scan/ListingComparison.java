@@ -125,8 +125,7 @@ final class ListingComparison {
 
   private void compareChild(Entry entry, Child child) {
 
-    detector.comparePresent(
-        entry, child, isRecursive, () -> scans.classifyPath(entry.path()), request.generation());
+    detector.comparePresent(entry, child, isRecursive, /* eventLane= */ null, request.generation());
   }
 
   private void recordProblems() {

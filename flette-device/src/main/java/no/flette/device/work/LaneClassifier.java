@@ -11,7 +11,8 @@ import no.flette.platform.Lane;
  * Tells an ordinary save from one file of an import, so that the save has priority over the import.
  *
  * <p>Each directory has a token bucket, and a newly discovered tree shares one. Changes are
- * interactive while their bucket has tokens.
+ * interactive while their bucket has tokens. That misses an import into known directories, or one
+ * that continues after a pause or a restart, so the saves of the whole folder are limited too.
  */
 public final class LaneClassifier {
   private static final double BURST_TOKENS = 48;
@@ -20,6 +21,33 @@ public final class LaneClassifier {
   private static final double NEW_BYTES_PER_SECOND = 512 << 10;
   private static final long NEW_TREE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MAX_DIRECTORY_COUNT = 16_384;
+
+  private static final double FOLDER_BURST_BYTES = 16 << 20;
+  private static final int MIN_SAVE_BYTES = 8 << 10;
+
+  /** A leaky bucket. It also counts what it rejects, so a long import gets no steady share. */
+  private static final class FolderLimit {
+    private final double bytesPerSecond;
+    private double levelBytes;
+    private long updateNanos;
+
+    FolderLimit(double bytesPerSecond) {
+      this.bytesPerSecond = bytesPerSecond;
+    }
+
+    boolean admitSave(long size, long nowNanos) {
+      if (levelBytes > 0) {
+        levelBytes = Math.max(0, levelBytes - (nowNanos - updateNanos) * bytesPerSecond / 1e9);
+      }
+      updateNanos = nowNanos;
+      boolean isAdmitted = levelBytes < FOLDER_BURST_BYTES;
+      levelBytes =
+          Math.min(
+              levelBytes + Math.clamp(size, MIN_SAVE_BYTES, Content.MAX_CHUNK_BYTES),
+              FOLDER_BURST_BYTES + Math.max(bytesPerSecond, Content.MAX_CHUNK_BYTES));
+      return isAdmitted;
+    }
+  }
 
   private static final class Bucket {
     double tokens = BURST_TOKENS;
@@ -37,6 +65,12 @@ public final class LaneClassifier {
   }
 
   private final SequencedMap<String, Bucket> bucketsByDirectory = new LinkedHashMap<>();
+  private final FolderLimit reportedSaves = new FolderLimit(16 << 20);
+
+  /**
+   * Listings find a backlog only as fast as it is uploaded, so this is below a slow link's rate.
+   */
+  private final FolderLimit listedSaves = new FolderLimit(128 << 10);
 
   /** Counts one change at {@code path} and returns its lane. */
   Lane classifyPath(String path, long nowNanos) {
@@ -55,7 +89,7 @@ public final class LaneClassifier {
 
   /**
    * Counts the bytes of a new file that {@link #classifyPath} has put in {@code lane}, and returns
-   * its final lane. The count alone would let an import occupy a slow link for a minute.
+   * its lane. The count alone would let an import occupy a slow link for a minute.
    */
   public Lane classifyNewFile(String path, long size, Lane lane, long nowNanos) {
     // A larger file has a priority of its own, and delays no small save.
@@ -68,6 +102,18 @@ public final class LaneClassifier {
     }
     bucket.newBytes += size;
     return Lane.INTERACTIVE;
+  }
+
+  /**
+   * Counts a changed file that is interactive for its directory, and returns its final lane.
+   *
+   * @param isListed whether a listing found the change. Those have their own limit, so that a
+   *     backlog demotes no save that the watcher reports.
+   */
+  public Lane limitSaves(long size, boolean isListed, long nowNanos) {
+    return (isListed ? listedSaves : reportedSaves).admitSave(size, nowNanos)
+        ? Lane.INTERACTIVE
+        : Lane.BULK;
   }
 
   /** Notes a directory that appeared or disappeared as a whole. */

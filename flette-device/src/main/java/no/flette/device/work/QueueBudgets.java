@@ -11,6 +11,7 @@ import no.flette.core.SharedBudget;
  *     finds the others later
  * @param bulkJobs planned installations, which are much larger than tasks
  * @param cachedEntries decoded index rows
+ * @param unsentBytes the content of saves that waits to be sent with their segments
  * @param merges the long merges that bulk installs wait for
  */
 public record QueueBudgets(
@@ -18,6 +19,7 @@ public record QueueBudgets(
     SharedBudget tasks,
     SharedBudget bulkJobs,
     SharedBudget cachedEntries,
+    SharedBudget unsentBytes,
     MergeGate merges) {
   public static QueueBudgets createDefault() {
     return new QueueBudgets(
@@ -25,6 +27,7 @@ public record QueueBudgets(
         new SharedBudget(120_000, 4096),
         new SharedBudget(16_384, 1024),
         new SharedBudget(32_768, 2048),
+        new SharedBudget(8 << 20, 1),
         new MergeGate());
   }
 }

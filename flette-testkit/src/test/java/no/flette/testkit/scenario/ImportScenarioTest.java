@@ -1,0 +1,75 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import no.flette.simulation.OperationHook.Operation;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Many changes that each look like a save to their directory, on an uplink that cannot keep up. */
+class ImportScenarioTest extends BaseScenarioTest {
+  private static final int DIRECTORY_COUNT = 150;
+  private static final int FILE_BYTES = 500_000;
+
+  @BeforeEach
+  void limitUplink() {
+    gamma.getNode().crashNode();
+    cluster.getWorld().getNetwork().limitUplink(alpha.getNode(), 2_500_000);
+  }
+
+  @Test
+  void unsentSavesStayOnDisk() throws IOException {
+    createDirectories();
+    Set<String> readPaths = new HashSet<>();
+    alpha
+        .getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == Operation.READ && path.endsWith(".dwg")) {
+            readPaths.add(path);
+          }
+        });
+
+    writeDrawings(Duration.ofMillis(50));
+
+    assertThat(readPaths.size() * FILE_BYTES).as("bytes read").isBetween(1, 40 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void saveOvertakesAnImportIntoKnownDirectories(boolean isStopped) throws IOException {
+    createDirectories();
+    if (isStopped) {
+      alpha.getNode().crashNode();
+    }
+    writeDrawings(Duration.ofMillis(2));
+    if (isStopped) {
+      alpha.startProcess();
+    }
+    runFor(40);
+
+    alpha.getDisk().writeFile("save.dwg", createRandomBytes(FILE_BYTES, -1));
+    runFor(2);
+
+    assertThat(beta.listEntries()).containsKey("save.dwg").hasSizeLessThan(2 * DIRECTORY_COUNT);
+  }
+
+  private void createDirectories() throws IOException {
+    for (int index = 0; index < DIRECTORY_COUNT; index++) {
+      alpha.getDisk().createDirectory("d" + index);
+    }
+    runFor(15);
+  }
+
+  private void writeDrawings(Duration interval) throws IOException {
+    for (int index = 0; index < DIRECTORY_COUNT; index++) {
+      alpha.getDisk().writeFile("d" + index + "/plan.dwg", createRandomBytes(FILE_BYTES, index));
+      cluster.getWorld().runFor(interval);
+    }
+  }
+}
