@@ -198,7 +198,12 @@ final class Folder implements Closeable {
             writeAccess,
             shared.grid().openLog(access.id()),
             content,
-            new FolderTransfers(environment, workingCopy, privateArea, content),
+            new FolderTransfers(
+                environment,
+                workingCopy,
+                privateArea,
+                content,
+                () -> index.getCount(Counter.UNSETTLED) > 0),
             shared.grid().openNotices(access.id()),
             new Generations(environment.scheduler()),
             shared.budgets());
@@ -222,9 +227,7 @@ final class Folder implements Closeable {
             sync.createRestorations(),
             massDeletes,
             sync.getWaits()::awaitUnblockedSynced);
-    if (index.getCount(Counter.UNSETTLED) + index.getCount(Counter.CONFLICTS) == 0) {
-      context.transfers().getStager().forgetIdleDownloads();
-    }
+
     sync.startSync();
     DiscardedFiles.startExpiry(environment, workingCopy.fileSystem());
     started.complete(sync.getWaits());

@@ -47,8 +47,14 @@ final class TaskCounts {
     }
   }
 
-/** One task's generations, its groups as a bit set, and its content in memory. */
-  record Share(long detection, long examination, long publication, long installation, int groups, int unsentBytes) {
+  /** One task's generations, its groups as a bit set, and its content in memory. */
+  record Share(
+      long detection,
+      long examination,
+      long publication,
+      long installation,
+      int groups,
+      int unsentBytes) {
     static final Share NONE =
         new Share(Generations.NONE, Generations.NONE, Generations.NONE, Generations.NONE, 0, 0);
 

@@ -222,6 +222,10 @@ public final class UploadBatch {
             source.path(),
             source.diskPath(),
             source.getContent().stat(),
+            context.index().getDiskPath(source.path(), source.diskName()),
+            source.spooled() == null
+                ? source.getContent().stat()
+                : source.spooled().snapshot().stat(),
             source.isSettled(),
             source.predecessor(),
             priority);

@@ -175,14 +175,9 @@ public final class FileStager {
         .thenApply(_ -> slots.stream().map(slot -> Objects.requireNonNull(slot.result)).toList());
   }
 
-  /** Stops the downloads for {@code path} and deletes their bytes, once it needs no content. */
+  /** Stops the downloads for {@code path} and abandons their bytes, once it needs no content. */
   public void forgetDownload(String path) {
     downloader.forgetDownload(path);
-  }
-
-  /** Deletes the bytes of all downloads that are not running, once no path needs content. */
-  public void forgetIdleDownloads() {
-    downloader.forgetIdleDownloads();
   }
 
   private static List<Slot> listPending(List<Slot> slots, Predicate<Request> filter) {

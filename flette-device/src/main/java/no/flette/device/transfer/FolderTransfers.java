@@ -1,6 +1,7 @@
 package no.flette.device.transfer;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
@@ -13,14 +14,17 @@ public final class FolderTransfers {
   private final LargeFileDownloader downloader;
   private final FileStager stager;
 
+  /** {@code hasPendingInstalls} returns whether any path of the folder may need a download. */
   public FolderTransfers(
       Environment environment,
       WorkingCopy workingCopy,
       PrivateArea privateArea,
-      FolderContent content) {
+      FolderContent content,
+      BooleanSupplier hasPendingInstalls) {
     DiskReserve reserve = new DiskReserve(workingCopy.fileSystem());
     uploader = new LargeFileUploader(environment, workingCopy, content, reserve);
-    downloader = new LargeFileDownloader(environment, workingCopy, content, reserve);
+    downloader =
+        new LargeFileDownloader(environment, workingCopy, content, reserve, hasPendingInstalls);
     stager =
         new FileStager(
             environment.scheduler(), workingCopy, privateArea, content, reserve, downloader);

@@ -7,11 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import no.flette.core.Version;
 import no.flette.device.disk.OpenFiles;
 import no.flette.device.disk.WorkingCopy;
-import no.flette.device.index.Snapshot;
 import no.flette.grid.Priority;
+import no.flette.grid.content.FileTransfer;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.content.FolderContent.LocalCopy;
 import no.flette.grid.pool.Direction;
@@ -23,6 +24,7 @@ import no.flette.platform.Workers;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.NoSpaceException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,20 +62,23 @@ final class LargeFileDownloader {
   private final FileSystem fileSystem;
   private final FolderContent content;
   private final DiskReserve reserve;
+  private final PartialFiles partialFiles;
   private final SessionFiles files;
 
   LargeFileDownloader(
       Environment environment,
       WorkingCopy workingCopy,
       FolderContent content,
-      DiskReserve reserve) {
+      DiskReserve reserve,
+      BooleanSupplier hasPendingInstalls) {
     this.running = new RunningTransfers(environment.clock(), Direction.DOWNLOAD);
     this.scheduler = environment.scheduler();
     this.workingCopy = workingCopy;
     this.fileSystem = workingCopy.fileSystem();
     this.content = content;
     this.reserve = reserve;
-    this.files = new SessionFiles(environment, workingCopy, "downloads", _ -> {});
+    this.partialFiles = new PartialFiles(environment, workingCopy, hasPendingInstalls);
+    this.files = partialFiles.files;
   }
 
   /**
@@ -81,25 +86,21 @@ final class LargeFileDownloader {
    */
   CompletableFuture<Void> downloadFile(
       Priority priority, FileStager.Request request, String stagedPath) {
-    String key = SessionFiles.computeKey(request.path());
+
     return running.runTransfer(
         request.path(),
         priority,
         request.getSize(),
         transfer ->
-            files.runExclusively(
-                key,
-                () -> {
+            partialFiles.runAttempt(
+                request,
+                (partialPath, renamedPaths) -> {
                   CompletableFuture<Void> staged =
-                      resumeDownload(key, transfer, request, stagedPath);
-                  // After an error of the disk, the partial file may be the cause, or not be what
-                  // it reads as.
+                      resumeDownload(partialPath, renamedPaths, transfer, request, stagedPath);
                   return staged
-                      .handle((_, error) ->
-                          error == null
-                              || Futures.requireIoException(error) instanceof FileSystemException)
-                      .thenCompose(
-                          isEnded -> files.deleteFiles(isEnded ? files.listFiles(key) : List.of()))
+                      .handle(
+                          (_, error) -> Optional.ofNullable(error).map(Futures::requireIoException))
+                      .thenCompose(failure -> deleteUselessFiles(partialPath, failure.orElse(null)))
                       .thenCompose(_ -> staged);
                 }));
   }
@@ -107,36 +108,47 @@ final class LargeFileDownloader {
   void forgetDownload(String path) {
     if (!files.isEmpty()) {
       running.cancelTransfers(path);
-      files.deleteSession(SessionFiles.computeKey(path));
+      partialFiles.abandonSession(SessionFiles.computeKey(path));
     }
   }
 
-  void forgetIdleDownloads() {
-    files.deleteIdleSessions();
+  /** After an error of the disk, the partial file may be the cause, or not be what it reads as. */
+  private CompletableFuture<Void> deleteUselessFiles(
+      String partialPath, @Nullable IOException failure) {
+    if (failure instanceof NoSpaceException) {
+      partialFiles.deleteAbandonedSessions();
+    }
+    boolean isEnded = failure == null || failure instanceof FileSystemException;
+    return files.deleteFiles(
+        isEnded ? files.listFiles(SessionFiles.getKey(partialPath)) : List.of());
   }
 
   private CompletableFuture<Void> resumeDownload(
-      String key,
+      String partialPath,
+      List<String> renamedPaths,
       RunningTransfers.Transfer transfer,
       FileStager.Request request,
       String stagedPath) {
-    String partialPath =
-        files.registerFile(key, Snapshot.getHash(request.version().item()).toString());
+
     List<String> olderPaths =
-        files.listFiles(key).stream().filter(path -> !path.equals(partialPath)).toList();
+        files.listFiles(SessionFiles.getKey(partialPath)).stream()
+            .filter(path -> !path.equals(partialPath))
+            .toList();
+
     return OpenFiles.useFile(
             scheduler,
-            () -> openResources(request, partialPath, olderPaths),
-            open ->
-                content
-                    .downloadFile(
-                        request.version(),
-                        transfer.attachFile(
-                            open.target, (_, byteCount) -> open.claim.useSpace(byteCount)),
-                        open.copies)
-                    // The batch that installs the file then does not wait for this much data.
-                    .thenCompose(
-                        _ -> Workers.runAction(scheduler, Lane.BULK, open.target::syncFile)))
+            () -> openResources(request, partialPath, olderPaths, renamedPaths),
+            open -> {
+              FileTransfer target =
+                  transfer.attachFile(
+                      open.target, (_, byteCount) -> open.claim.useSpace(byteCount));
+              return content
+                  .downloadFile(request.version(), target, open.copies)
+                  // The batch that installs the file then does not wait for this much data.
+                  .thenCompose(_ ->
+                      target.startStep(
+                          () -> Workers.runAction(scheduler, Lane.BULK, open.target::syncFile)));
+            })
         .thenCompose(_ ->
             Workers.runAction(
                 scheduler, Lane.BULK, () -> fileSystem.renamePath(partialPath, stagedPath)));
@@ -144,7 +156,11 @@ final class LargeFileDownloader {
 
   /** Blocking. */
   private Resources openResources(
-      FileStager.Request request, String partialPath, List<String> olderPaths) throws IOException {
+      FileStager.Request request,
+      String partialPath,
+      List<String> olderPaths,
+      List<String> renamedPaths)
+      throws IOException {
     String largestPath = keepLargestFile(olderPaths);
     DiskReserve.Claim claim =
         reserve.claimSpace(
@@ -163,6 +179,7 @@ final class LargeFileDownloader {
     if (largestPath != null) {
       openCopy(largestPath, null).ifPresent(resources.copies::add);
     }
+    renamedPaths.forEach(path -> openCopy(path, null).ifPresent(resources.copies::add));
     return resources;
   }
 

@@ -4,9 +4,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +13,7 @@ import no.flette.core.Version;
 import no.flette.device.disk.OpenFiles;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.Snapshot;
+import no.flette.device.transfer.UploadSessions.Session;
 import no.flette.grid.Priority;
 import no.flette.grid.content.FolderContent;
 import no.flette.grid.content.Upload;
@@ -40,9 +39,11 @@ public final class LargeFileUploader {
   /**
    * One attempt to upload a file.
    *
-   * @param path the path in the index, which identifies the session
+   * @param path the path in the index
    * @param diskPath the file to read, in the working copy or the spool
    * @param stat the state that the capture saw
+   * @param originalDiskPath the file in the working copy, even if {@code diskPath} is in the spool
+   * @param originalStat the state of that file
    * @param isSettled false if the capture did not wait for the file's writers to finish
    * @param predecessor a version whose chunks the file may share
    */
@@ -50,6 +51,8 @@ public final class LargeFileUploader {
       String path,
       String diskPath,
       FileStat stat,
+      String originalDiskPath,
+      FileStat originalStat,
       boolean isSettled,
       @Nullable Version predecessor,
       Priority priority) {}
@@ -68,38 +71,17 @@ public final class LargeFileUploader {
   private static final int MAX_SETTLED_CHANGE_COUNT = 2;
 
   /** A private copy of the state {@code stat}, which was made for {@code request}. */
-  private record Copy(String path, Request request, FileStat stat) {}
-
-  /** What the attempts for one path have left. */
-  private static final class Session {
-    final String key;
-    @Nullable UploadJournal journal;
-    @Nullable Request lastRequest;
-    @Nullable Copy copy;
-    int changeCount;
-
-    Session(String key) {
-      this.key = key;
-    }
-
-    UploadJournal getJournal() {
-      return Objects.requireNonNull(journal);
-    }
-
-    boolean acceptsLaterState(Request request) {
-      return !request.isSettled() || changeCount > MAX_SETTLED_CHANGE_COUNT;
-    }
-  }
+  record Copy(String path, Request request, FileStat stat) {}
 
   final RunningTransfers running;
-  private final Environment environment;
+
   private final Scheduler scheduler;
   private final WorkingCopy workingCopy;
   private final FileSystem fileSystem;
   private final FolderContent content;
   private final DiskReserve reserve;
   private final SessionFiles files;
-  private final Map<String, Session> sessionsByKey = new HashMap<>();
+  private final UploadSessions sessions;
 
   LargeFileUploader(
       Environment environment,
@@ -107,13 +89,14 @@ public final class LargeFileUploader {
       FolderContent content,
       DiskReserve reserve) {
     this.running = new RunningTransfers(environment.clock(), Direction.UPLOAD);
-    this.environment = environment;
+
     this.scheduler = environment.scheduler();
     this.workingCopy = workingCopy;
     this.fileSystem = workingCopy.fileSystem();
     this.content = content;
     this.reserve = reserve;
-    this.files = new SessionFiles(environment, workingCopy, "uploads", sessionsByKey::remove);
+    this.sessions = new UploadSessions(environment, workingCopy);
+    this.files = sessions.files;
   }
 
   /**
@@ -122,66 +105,41 @@ public final class LargeFileUploader {
    * another {@link IOException} if the grid cannot store it.
    */
   public CompletableFuture<Result> uploadFile(Request request) {
-    Session session =
-        sessionsByKey.computeIfAbsent(SessionFiles.computeKey(request.path()), Session::new);
+
     return running.runTransfer(
         request.path(),
         request.priority(),
         request.stat().size(),
         transfer ->
-            files.runExclusively(
-                session.key,
-                () ->
+            sessions.runAttempt(
+                request,
+                session ->
                     prepareSession(session, request)
                         .thenCompose(_ -> new Attempt(session, request, transfer).runAttempt())));
   }
 
-  /** Ends the session of {@code path}, once its change is committed or no longer exists. */
+  /** Ends the uploads of {@code path}, once its change is committed or no longer exists. */
   public void forgetUpload(String path) {
-    if (!files.isEmpty()) {
-      String key = SessionFiles.computeKey(path);
-      running.cancelTransfers(path);
-      sessionsByKey.remove(key);
-      files.deleteSession(key);
-    }
+    running.cancelTransfers(path);
+    sessions.releasePath(path);
   }
 
   private CompletableFuture<Void> prepareSession(Session session, Request request) {
     Request last = session.lastRequest;
     session.lastRequest = request;
     if (last == null) {
-      String path = files.registerFile(session.key, "packs-v1");
-      return scheduler
-          .offloadWork(
-              Lane.BULK, () -> new UploadJournal(environment, files, path, readJournal(path)))
-          .thenAccept(journal -> session.journal = journal);
+      return CompletableFuture.completedFuture(null);
     }
     // A copy may be published only as the successor of the version that it was made after.
     if (!last.diskPath().equals(request.diskPath())
         || !Objects.equals(last.predecessor(), request.predecessor())) {
       session.changeCount = 0;
-      return deleteCopy(session);
+      return sessions.deleteCopy(session);
     }
     if (!last.stat().equals(request.stat())) {
       session.changeCount = Math.max(1, session.changeCount);
     }
     return CompletableFuture.completedFuture(null);
-  }
-
-  private byte[] readJournal(String path) {
-    try {
-      return fileSystem.statPath(path) == null
-          ? new byte[0]
-          : FileOperations.readAll(fileSystem, path);
-    } catch (IOException _) {
-      return new byte[0]; // The chunks are sent again.
-    }
-  }
-
-  private CompletableFuture<Void> deleteCopy(Session session) {
-    List<String> paths = session.copy == null ? List.of() : List.of(session.copy.path());
-    session.copy = null;
-    return files.deleteFiles(paths);
   }
 
   private static Hash getHash(Upload upload) {
@@ -216,7 +174,8 @@ public final class LargeFileUploader {
           file -> {
             ChangingFile source =
                 new ChangingFile(fileSystem, request.diskPath(), file, request.stat());
-            boolean isForced = session.acceptsLaterState(request);
+            boolean isForced =
+                !request.isSettled() || session.changeCount > MAX_SETTLED_CHANGE_COUNT;
             return scheduler
                 .offloadWork(Lane.BULK, () -> isForced || source.isOpenAndUnchanged())
                 .thenCompose(needsTwoReads -> uploadSource(source, needsTwoReads));
@@ -309,7 +268,10 @@ public final class LargeFileUploader {
     }
 
     private CompletableFuture<Result> finishAttempt(Result result) {
-      return session.getJournal().stopWriting().thenCombine(deleteCopy(session), (_, _) -> result);
+      return session
+          .getJournal()
+          .stopWriting()
+          .thenCombine(sessions.deleteCopy(session), (_, _) -> result);
     }
 
     private CompletableFuture<Result> failAttempt(IOException error) {
@@ -321,7 +283,7 @@ public final class LargeFileUploader {
       // Only a failure of the grid leaves the copy usable.
       CompletableFuture<Void> cleaned =
           hasChanged || error instanceof FileSystemException
-              ? deleteCopy(session)
+              ? sessions.deleteCopy(session)
               : CompletableFuture.completedFuture(null);
       return CompletableFuture.allOf(cleaned, session.getJournal().flushPacks())
           .thenCompose(_ ->

@@ -1,6 +1,5 @@
 package no.flette.device.transfer;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +28,7 @@ final class RunningTransfers {
     private long doneBytes;
     private Mark older = new Mark(clock.getMonotonicNanos(), 0);
     private Mark newer = older;
-    private volatile boolean isCancelled;
+    private boolean isCancelled;
 
     private Transfer(String path, Priority priority, long totalBytes) {
       this.path = path;
@@ -39,16 +38,7 @@ final class RunningTransfers {
 
     /** Returns the grid client's view, which ends at its next block after a cancellation. */
     FileTransfer attachFile(FileHandle file, FileTransfer.Guard guard) {
-      return new FileTransfer(
-          file,
-          priority,
-          (position, byteCount) -> {
-            if (isCancelled) {
-              throw new IOException("the transfer of " + path + " is no longer needed");
-            }
-            guard.checkAccess(position, byteCount);
-          },
-          this::addProgress);
+      return new FileTransfer(file, priority, guard, () -> isCancelled, this::addProgress);
     }
 
     private void addProgress(int byteCount) {

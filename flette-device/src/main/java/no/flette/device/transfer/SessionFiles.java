@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
 import no.flette.device.disk.WorkingCopy;
@@ -65,11 +66,43 @@ final class SessionFiles {
     this.loaded = sweepFiles();
   }
 
-  /** Returns the key of the session of the index path {@code path}. */
-  static String computeKey(String path) {
-    return Hash.computeHash(path.getBytes(StandardCharsets.UTF_8))
+  /** Returns a digest of {@code text} for use in file names. */
+  static String computeKey(String text) {
+    return Hash.computeHash(text.getBytes(StandardCharsets.UTF_8))
         .toString()
         .substring(0, KEY_LENGTH);
+  }
+
+  /** Completes when the files of earlier runs are known. */
+  CompletableFuture<Void> awaitLoaded() {
+    return loaded;
+  }
+
+  static String getKey(String path) {
+    return PathKeys.getName(path).substring(0, KEY_LENGTH);
+  }
+
+  static String getSuffix(String path) {
+    return PathKeys.getName(path).substring(KEY_LENGTH + 1);
+  }
+
+  boolean hasSession(String key) {
+    return lastActionsByKey.containsKey(key) || !getNames(key).isEmpty();
+  }
+
+  /** Returns the paths of the files that any session may have. */
+  Stream<String> streamFiles() {
+    return names.stream().map(name -> PathKeys.joinPath(directory, name));
+  }
+
+  /** Renames a file of the session whose action is running to a registered one, or deletes it. */
+  CompletableFuture<Void> moveFile(String sourcePath, String targetPath) {
+    return Futures.ignoreIoFailure(
+            Workers.runAction(
+                environment.scheduler(),
+                Lane.BULK,
+                () -> workingCopy.fileSystem().renamePath(sourcePath, targetPath)))
+        .thenCompose(_ -> deleteFiles(List.of(sourcePath)));
   }
 
   boolean isEmpty() {
@@ -116,24 +149,11 @@ final class SessionFiles {
 
   /** Deletes the files of the session {@code key} after its earlier actions. */
   void deleteSession(String key) {
-    if (!loaded.isDone() || lastActionsByKey.containsKey(key) || !getNames(key).isEmpty()) {
+    if (hasSession(key)) {
       environment
           .scheduler()
           .observeFuture(runExclusively(key, () -> deleteFiles(listFiles(key))), _ -> {});
     }
-  }
-
-  /** Deletes the files of every session without a running action. */
-  void deleteIdleSessions() {
-    environment
-        .scheduler()
-        .observeFuture(
-            loaded,
-            _ ->
-                names.stream()
-                    .map(name -> name.substring(0, KEY_LENGTH))
-                    .toList()
-                    .forEach(this::expireIfIdle));
   }
 
   /** Opens or creates a registered file for reading and writing. Blocking and thread-safe. */

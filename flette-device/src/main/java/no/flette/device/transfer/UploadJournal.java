@@ -18,21 +18,21 @@ import no.flette.platform.fs.FileHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored packs of one path's upload, in memory and in an append-only file. Confined to the
+ * The stored packs of one file's upload, in memory and in an append-only file. Confined to the
  * event loop. docs/formats/device-state.md has the format.
  */
 final class UploadJournal extends UploadSession {
   /** An upload that is shorter than this writes no file. */
-  private static final Duration WRITE_DELAY = Duration.ofMillis(50);
+  private static final Duration FIRST_WRITE_DELAY = Duration.ofMillis(50);
 
   private static final Duration SYNC_INTERVAL = Duration.ofSeconds(2);
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private final Environment environment;
   private final SessionFiles files;
-  private final String path;
 
   private final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
+  private String path;
   private long fileSize;
   private long syncNanos;
   private Scheduler.@Nullable Timer timer;
@@ -52,6 +52,11 @@ final class UploadJournal extends UploadSession {
     }
   }
 
+  /** Follows a rename of the file. No write may be running. */
+  void setPath(String newPath) {
+    path = newPath;
+  }
+
   @Override
   public void addPack(StoredPack pack) {
     super.addPack(pack);
@@ -59,7 +64,9 @@ final class UploadJournal extends UploadSession {
     if (timer == null) {
       Scheduler scheduler = environment.scheduler();
       timer =
-          scheduler.scheduleTask(WRITE_DELAY, () -> scheduler.observeFuture(flushPacks(), _ -> {}));
+          scheduler.scheduleTask(
+              fileSize == 0 ? FIRST_WRITE_DELAY : Duration.ZERO,
+              () -> scheduler.observeFuture(flushPacks(), _ -> {}));
     }
   }
 

@@ -54,7 +54,14 @@ public final class ContentChunker {
    */
   public static Block readBlock(FileHandle file, long size, long position, BufferPool pool)
       throws IOException {
-    int length = (int) Math.min(BLOCK_BYTES, size - position);
+    return readBlock(file, size, position, BLOCK_BYTES, pool);
+  }
+
+  /** Reads at most {@code maxLength} bytes, which must exceed the longest chunk. */
+  public static Block readBlock(
+      FileHandle file, long size, long position, int maxLength, BufferPool pool)
+      throws IOException {
+    int length = (int) Math.min(maxLength, size - position);
     byte[] buffer = pool.acquireBuffer(length);
     if (file.readBytes(position, buffer, 0, length) < length) {
       throw new EOFException("the file became shorter than " + size + " bytes while it was read");

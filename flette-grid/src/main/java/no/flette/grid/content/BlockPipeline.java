@@ -33,21 +33,24 @@ final class BlockPipeline {
     CompletableFuture<StartedBlock> startNextBlock();
   }
 
-  /** One block is prepared while the other is transferred. */
-  private static final int MIN_DEPTH = 2;
-
   private final TransferContext context;
   private final Direction direction;
   private final TransferOrder order;
+  private final PipelineLimits limits;
   private final Source source;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
-  private int depth = MIN_DEPTH;
+  private int depth = PipelineLimits.MIN_DEPTH;
   private int pendingBlockCount;
   private boolean isStarting;
   private @Nullable IOException failure;
 
   private BlockPipeline(
-      TransferContext context, Direction direction, TransferOrder order, Source source) {
+      TransferContext context,
+      Direction direction,
+      TransferOrder order,
+      PipelineLimits limits,
+      Source source) {
+    this.limits = limits;
     this.context = context;
     this.direction = direction;
     this.order = order;
@@ -55,8 +58,12 @@ final class BlockPipeline {
   }
 
   static CompletableFuture<Void> runPipeline(
-      TransferContext context, Direction direction, TransferOrder order, Source source) {
-    BlockPipeline pipeline = new BlockPipeline(context, direction, order, source);
+      TransferContext context,
+      Direction direction,
+      TransferOrder order,
+      PipelineLimits limits,
+      Source source) {
+    BlockPipeline pipeline = new BlockPipeline(context, direction, order, limits, source);
     pipeline.advancePipeline();
     return pipeline.result;
   }
@@ -66,6 +73,7 @@ final class BlockPipeline {
       TransferContext context,
       Direction direction,
       TransferOrder order,
+      PipelineLimits limits,
       List<T> blocks,
       ToIntFunction<T> getSize,
       Function<T, CompletableFuture<?>> transfer) {
@@ -73,6 +81,7 @@ final class BlockPipeline {
         context,
         direction,
         order,
+        limits,
         new Source() {
           private int index;
 
@@ -120,7 +129,10 @@ final class BlockPipeline {
             failure = Objects.requireNonNullElse(failure, Futures.requireIoException(error));
           }
           // Behind a slow link, more blocks would only hold memory that a smaller save may need.
-          depth = context.store().isSaturated(direction) ? MIN_DEPTH : depth + 1;
+          depth =
+              context.store().isSaturated(direction)
+                  ? PipelineLimits.MIN_DEPTH
+                  : Math.min(depth + 1, limits.maxDepth());
           pendingBlockCount--;
           advancePipeline();
           return true;

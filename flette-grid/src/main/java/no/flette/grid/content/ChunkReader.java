@@ -67,6 +67,7 @@ final class ChunkReader {
             context,
             Direction.DOWNLOAD,
             order,
+            PipelineLimits.DEFAULT,
             ChunkLayout.groupElements(
                 reads, pending -> pending.read().chunk().size(), ContentChunker.BLOCK_BYTES),
             Group::size,
@@ -111,14 +112,16 @@ final class ChunkReader {
   /** Applies {@code transfer} to each block of {@code chunks}. */
   CompletableFuture<Void> transferBlocks(
       TransferOrder order,
+      PipelineLimits limits,
       List<ChunkRef> chunks,
       Function<List<Extent>, CompletableFuture<?>> transfer) {
     return BlockPipeline.runPipeline(
         context,
         Direction.DOWNLOAD,
         order,
+        limits,
         ChunkLayout.groupElements(
-            ChunkLayout.listExtents(chunks), Extent::getSize, ContentChunker.BLOCK_BYTES),
+            ChunkLayout.listExtents(chunks), Extent::getSize, limits.blockBytes()),
         Group::size,
         group -> transfer.apply(group.elements()));
   }
@@ -136,6 +139,7 @@ final class ChunkReader {
       TransferOrder order, Content content, byte[] manifest, ServerSet holders) {
     return transferBlocks(
             order,
+            PipelineLimits.DEFAULT,
             content.chunks(),
             extents ->
                 readExtents(order, extents, holders)

@@ -54,8 +54,11 @@ final class FileDownload {
         .thenCompose(_ ->
             reader.transferBlocks(
                 order,
+                PipelineLimits.of(size, stat.resultNow().size() > 0),
                 chunks.resultNow(),
-                extents -> transferBlock(extents, stat.resultNow().size(), sources.resultNow())))
+                extents ->
+                    target.startStep(() ->
+                        transferBlock(extents, stat.resultNow().size(), sources.resultNow()))))
         .whenComplete((_, _) -> writer.close())
         .thenCompose(
             _ -> Workers.runAction(scheduler, Lane.BULK, () -> target.file().truncateFile(size)));

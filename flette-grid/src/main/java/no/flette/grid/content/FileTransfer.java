@@ -1,18 +1,27 @@
 package no.flette.grid.content;
 
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import no.flette.grid.Priority;
 import no.flette.platform.fs.FileHandle;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The local side of one attempt to upload or download a file.
  *
+ * @param isCancelled ends the transfer after its running blocks, whose bytes are kept
  * @param onProgress receives, on the event loop, the size of each part that is transferred or
  *     reused
  */
 public record FileTransfer(
-    FileHandle file, Priority priority, Guard guard, IntConsumer onProgress) {
+    FileHandle file,
+    Priority priority,
+    Guard guard,
+    BooleanSupplier isCancelled,
+    IntConsumer onProgress) {
   /** Runs on a worker after each read of an upload and before each write of a download. */
   public interface Guard {
     /**
@@ -23,6 +32,14 @@ public record FileTransfer(
 
   /** Returns a transfer that nothing observes. */
   public static FileTransfer of(FileHandle file, Priority priority) {
-    return new FileTransfer(file, priority, (_, _) -> {}, _ -> {});
+    return new FileTransfer(file, priority, (_, _) -> {}, () -> false, _ -> {});
+  }
+
+  /** Runs {@code step}, or fails if the transfer is cancelled. */
+  public <T extends @Nullable Object> CompletableFuture<T> startStep(
+      Supplier<CompletableFuture<T>> step) {
+    return isCancelled.getAsBoolean()
+        ? CompletableFuture.failedFuture(new IOException("the transfer is no longer needed"))
+        : step.get();
   }
 }

@@ -89,6 +89,7 @@ final class FileUpload implements BlockPipeline.Source {
   private final FolderKeys keys;
   private final FileTransfer source;
   private final long size;
+  private final PipelineLimits limits;
   private final Map<Hash, ChunkRef> reusableChunks = new HashMap<>();
   private final List<CompletableFuture<List<ChunkRef>>> chunksByBlock = new ArrayList<>();
   private final Set<ServerSet> packHolders = new HashSet<>();
@@ -117,6 +118,7 @@ final class FileUpload implements BlockPipeline.Source {
     this.keys = store.getKeys();
     this.source = source;
     this.size = size;
+    this.limits = PipelineLimits.of(size, !session.listPacks().isEmpty());
     this.preferredHolders = preferredHolders;
     this.placement = store.choosePlacement(preferredHolders);
   }
@@ -126,7 +128,7 @@ final class FileUpload implements BlockPipeline.Source {
     reusable.stream()
         .flatMap(pack -> pack.chunks().stream())
         .forEach(chunk -> reusableChunks.putIfAbsent(chunk.hash(), chunk));
-    return BlockPipeline.runPipeline(context, Direction.UPLOAD, order, this)
+    return BlockPipeline.runPipeline(context, Direction.UPLOAD, order, limits, this)
         .thenCompose(_ -> describeContent(takeStoredChunks()))
         .thenCompose(content ->
             alignHolders(content)
@@ -140,15 +142,14 @@ final class FileUpload implements BlockPipeline.Source {
 
   @Override
   public int getNextBlockSize() {
-    return (int) Math.min(BLOCK_BYTES, size - position);
+    return (int) Math.min(limits.blockBytes(), size - position);
   }
 
   @Override
   public CompletableFuture<StartedBlock> startNextBlock() {
     long start = position;
-    return environment
-        .scheduler()
-        .offloadWork(Lane.BULK, () -> readBlock(start))
+    return source
+        .startStep(() -> environment.scheduler().offloadWork(Lane.BULK, () -> readBlock(start)))
         .thenApply(block -> {
           position = block.endPosition();
           int partBytes =
@@ -161,9 +162,10 @@ final class FileUpload implements BlockPipeline.Source {
   /** Runs on a worker. The guard also runs after a failed read, which it may explain. */
   private Block readBlock(long start) throws IOException {
     try {
-      return ContentChunker.readBlock(source.file(), size, start, context.memory().blockPool);
+      return ContentChunker.readBlock(
+          source.file(), size, start, limits.blockBytes(), context.memory().blockPool);
     } finally {
-      source.guard().checkAccess(start, (int) Math.min(BLOCK_BYTES, size - start));
+      source.guard().checkAccess(start, (int) Math.min(limits.blockBytes(), size - start));
     }
   }
 
@@ -302,6 +304,7 @@ final class FileUpload implements BlockPipeline.Source {
             context,
             Direction.UPLOAD,
             order,
+            PipelineLimits.DEFAULT,
             starts,
             start -> Math.min(BLOCK_BYTES, bytes.length - start),
             start -> storeBlock(() -> encodeManifestBlock(bytes, start), _ -> {}))

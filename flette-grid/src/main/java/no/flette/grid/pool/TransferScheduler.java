@@ -203,7 +203,7 @@ public final class TransferScheduler {
 
   /** A small save waits for no bulk response, and its download for nothing. */
   private boolean canSend(Entry entry) {
-    return entry instanceof Job job && job.route.lane() == Lane.INTERACTIVE
+    return (entry instanceof Job job && job.route.lane() == Lane.INTERACTIVE)
         ? interactiveFlightBytes < getWindowBytes() || direction == Direction.DOWNLOAD
         : !isPacing && (flightBytes < getWindowBytes() || flightBytes == interactiveFlightBytes);
   }

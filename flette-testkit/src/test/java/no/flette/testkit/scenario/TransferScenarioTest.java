@@ -2,6 +2,7 @@ package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -12,6 +13,11 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import no.flette.grid.format.ShareMessages;
+import no.flette.grid.proto.Frame;
+import no.flette.grid.proto.Share;
+import no.flette.grid.proto.Shares;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem.OpenMode;
@@ -22,7 +28,9 @@ import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Large transfers that are interrupted, whose files change, or that compete for a slow link. */
@@ -31,10 +39,47 @@ class TransferScenarioTest extends BaseScenarioTest {
   private static final String PATH = "model.pln";
   private static final byte[] CONTENT = createRandomBytes(32_000_000, 1);
 
+  private static final byte[] RENAMED_CONTENT = Arrays.copyOf(CONTENT, 12_000_000);
+
   enum Interruption {
+    NONE,
     PAUSE,
     DISCONNECT,
     KILL
+  }
+
+  enum Rename {
+    FILE("School/final.pln"),
+    DIRECTORY("College/model.pln");
+
+    static final String SOURCE_PATH = "School/model.pln";
+
+    final String targetPath;
+
+    Rename(String targetPath) {
+      this.targetPath = targetPath;
+    }
+
+    void renameEntry(SimulatedDevice device) throws IOException {
+      if (this == FILE) {
+        device.getDisk().renamePath(SOURCE_PATH, targetPath);
+      } else {
+        device.getDisk().renamePath("School", "College");
+      }
+    }
+  }
+
+  private interface UserAction {
+    void run() throws IOException;
+  }
+
+  static Stream<Arguments> listRenames() {
+    return Stream.of(Interruption.values())
+        .flatMap(interruption ->
+            Stream.of(Rename.values())
+                .flatMap(rename ->
+                    Stream.of(false, true)
+                        .map(isEdit -> Arguments.of(interruption, rename, isEdit))));
   }
 
   @BeforeEach
@@ -43,7 +88,7 @@ class TransferScenarioTest extends BaseScenarioTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"PAUSE", "DISCONNECT", "KILL"})
   void interruptedUploadSendsAndStoresItsBytesOnce(Interruption interruption) throws IOException {
     limitUplink();
     AtomicLong sentBytes = countBytes((sender, _) -> sender.equals(alpha.getNode()));
@@ -61,7 +106,7 @@ class TransferScenarioTest extends BaseScenarioTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"PAUSE", "DISCONNECT", "KILL"})
   void interruptedDownloadReceivesItsBytesOnce(Interruption interruption) throws IOException {
     startSlowDownload();
 
@@ -72,6 +117,102 @@ class TransferScenarioTest extends BaseScenarioTest {
 
     assertArrives(CONTENT);
     assertThat(getReceivedBytes()).isLessThan(CONTENT.length * 11L / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {35_000, 100_000, 400_000, 1_250_000})
+  void downloadUsesTheLinksOfAllSlowHolders(int serverBytesPerSecond) throws IOException {
+    setPaused(beta, true);
+    alpha.getDisk().writeFile(PATH, CONTENT);
+    alpha.awaitAcknowledged();
+    for (SimulatedServer server : cluster.getServers()) {
+      cluster.getWorld().getNetwork().limitUplink(server.getNode(), serverBytesPerSecond);
+    }
+    Duration linkTime = Duration.ofSeconds(CONTENT.length).dividedBy(10L * serverBytesPerSecond);
+    long startNanos = cluster.getWorld().getNanos();
+    setPaused(beta, false);
+
+    cluster.getWorld().runUntil(() -> beta.listEntries().containsKey(PATH), Duration.ofHours(1));
+
+    assertThat(Duration.ofNanos(cluster.getWorld().getNanos() - startNanos))
+        .isLessThan(linkTime.multipliedBy(4).dividedBy(3).plusSeconds(1));
+    assertArrives(CONTENT);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRenames")
+  void renameKeepsTheProgressOfAnUpload(Interruption interruption, Rename rename, boolean isEdit)
+      throws IOException {
+    prepareRename(isEdit);
+    limitUplink();
+    AtomicLong sentBytes = countBytes((sender, _) -> sender.equals(alpha.getNode()));
+    long shareBytes = RENAMED_CONTENT.length * 10L / 3;
+    alpha.getDisk().writeFile(Rename.SOURCE_PATH, RENAMED_CONTENT);
+    waitUntil(() -> sentBytes.get() > shareBytes / 2);
+
+    interruptDevice(alpha, interruption, () -> rename.renameEntry(alpha));
+
+    assertArrivesRenamed(rename, RENAMED_CONTENT);
+    assertThat(sentBytes.get()).isLessThan(shareBytes * 11 / 10);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRenames")
+  void renameKeepsTheProgressOfADownload(Interruption interruption, Rename rename, boolean isEdit)
+      throws IOException {
+    prepareRename(isEdit);
+    cluster.getWorld().getNetwork().limitDownlink(beta.getNode(), LINK_BYTES_PER_SECOND / 4);
+    alpha.getDisk().writeFile(Rename.SOURCE_PATH, RENAMED_CONTENT);
+    waitUntil(() -> getReceivedBytes() > RENAMED_CONTENT.length / 2);
+    byte[] expected = RENAMED_CONTENT.clone();
+
+    interruptDevice(
+        beta,
+        interruption,
+        () -> {
+          rename.renameEntry(alpha);
+          alpha.awaitAcknowledged();
+          if (isEdit) {
+            expected[0]++;
+            alpha.getDisk().writeFile(rename.targetPath, expected);
+            alpha.awaitAcknowledged();
+          }
+        });
+
+    assertArrivesRenamed(rename, expected);
+    assertThat(getReceivedBytes()).isLessThan(RENAMED_CONTENT.length * 11L / 10);
+  }
+
+  @Test
+  void stripedDownloadSurvivesServersThatSendWrongShares() throws IOException {
+    AtomicLong wrongShareCount = new AtomicLong();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .setFrameRewriter((sender, message, bytes) -> {
+          Frame.Builder frame = ((Frame) message).toBuilder();
+          if (!frame.getResponse().hasShares()
+              || cluster.getServers().stream()
+                  .limit(3)
+                  .noneMatch(server -> server.getNode().equals(sender))) {
+            return bytes;
+          }
+          Shares.Builder shares = Shares.newBuilder();
+          for (Share share : frame.getResponse().getShares().getSharesList()) {
+            ByteString zeros = ByteString.copyFrom(new byte[share.getData().size()]);
+            shares.addShares(
+                share.toBuilder().setData(zeros).setCrc32C(ShareMessages.computeChecksum(zeros)));
+            wrongShareCount.incrementAndGet();
+          }
+          return frame
+              .setResponse(frame.getResponse().toBuilder().setShares(shares))
+              .build()
+              .toByteArray();
+        });
+    startSlowDownload();
+
+    assertArrives(CONTENT);
+    assertThat(wrongShareCount).hasPositiveValue();
   }
 
   @Test
@@ -248,21 +389,46 @@ class TransferScenarioTest extends BaseScenarioTest {
     return byteCount;
   }
 
+  private void prepareRename(boolean isEdit) throws IOException {
+    alpha.writeText(isEdit ? Rename.SOURCE_PATH : "School/notes.txt", "first");
+    alpha.awaitAcknowledged();
+    beta.awaitSynced();
+  }
+
+  private void assertArrivesRenamed(Rename rename, byte[] expected) throws IOException {
+    alpha.awaitAcknowledged();
+    beta.awaitSynced();
+    assertThat(Arrays.mismatch(beta.getDisk().readFile(rename.targetPath), expected)).isEqualTo(-1);
+    waitUntil(() -> !beta.listEntries().containsKey(Rename.SOURCE_PATH));
+    waitUntil(() -> listSessionFiles(alpha).isEmpty() && listSessionFiles(beta).isEmpty());
+  }
+
   private void interruptDevice(SimulatedDevice device, Interruption interruption)
       throws IOException {
+    interruptDevice(device, interruption, () -> {});
+  }
+
+  private void interruptDevice(SimulatedDevice device, Interruption interruption, UserAction action)
+      throws IOException {
     switch (interruption) {
+      case NONE -> action.run();
       case PAUSE -> {
         setPaused(device, true);
-        runFor(90);
+        runFor(45);
+        action.run();
+        runFor(45);
         setPaused(device, false);
       }
       case DISCONNECT -> {
         device.setIsolated(true);
-        runFor(90);
+        runFor(45);
+        action.run();
+        runFor(45);
         device.setIsolated(false);
       }
       case KILL -> {
         device.getNode().crashNode();
+        action.run();
         device.startProcess();
       }
     }
