@@ -151,8 +151,12 @@ public final class RecordSealer {
             wallMillis));
   }
 
-  /** Returns the record of the unpublished location of {@code file}, unless it is unnecessary. */
-  public Optional<LogRecord> sealUnpublishedMove(FileState file) {
+  /**
+   * Returns the record of the unpublished location of {@code file}, unless it is unnecessary.
+   *
+   * @param droppedDots the versions that the move must not protect from a delete
+   */
+  public Optional<LogRecord> sealUnpublishedMove(FileState file, DotSet droppedDots) {
     Version location = Objects.requireNonNull(file.findUnpublishedLocation());
     FileMove move = FileMove.ofLocation(file, location);
     FileState published = file.findPublishedState();
@@ -162,7 +166,16 @@ public final class RecordSealer {
             && published.getPath().equals(file.getPath())
             && ((merged != null && !merged.author().equals(location.author()))
                 || move.sourcePath().equals(file.getPath()));
-    return isInPlace ? Optional.empty() : sealMove(file.id(), move, location.timeMillis());
+    return isInPlace
+        ? Optional.empty()
+        : sealMove(
+            file.id(),
+            new FileMove(
+                move.sourcePath(),
+                move.targetPath(),
+                move.depth(),
+                move.shownDots().computeDifference(droppedDots)),
+            location.timeMillis());
   }
 
   /** Returns the record that deletes the attributes of {@code orphan}. */

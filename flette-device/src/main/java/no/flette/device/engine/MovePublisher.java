@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.FileMove;
 import no.flette.core.FileState;
@@ -15,8 +16,11 @@ import no.flette.core.MoveRules;
 import no.flette.core.RecordSealer;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Counter;
+import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
 import no.flette.device.index.MergedMoves;
 import no.flette.device.index.PathSet;
 import no.flette.device.work.Backoff;
@@ -110,7 +114,8 @@ final class MovePublisher {
             .toList();
     RecordSealer sealer = new RecordSealer(index);
     List<LogRecord> records = new ArrayList<>();
-    files.forEach(file -> sealer.sealUnpublishedMove(file).ifPresent(records::add));
+    files.forEach(
+        file -> sealer.sealUnpublishedMove(file, getDroppedDots(file)).ifPresent(records::add));
     for (FileId id : orphanIds) {
       FileState file = index.findFile(id);
       if (file != null && file.isOrphan()) {
@@ -140,6 +145,23 @@ final class MovePublisher {
               .getScheduler()
               .scheduleTask(Backoff.getDelay(failureCount++), () -> finishSegment(List.of()));
         });
+  }
+
+  /** Returns the moved versions whose file is now removed, ignored or replaced by a directory. */
+  private DotSet getDroppedDots(FileState file) {
+    Entry entry = index.getEntry(file.getPath());
+    LocalFile main = entry.getMain();
+    if (main == null) {
+      return DotSet.EMPTY;
+    } else if (main.isRemoved()
+        || context.filter().classifyEntry(entry) == PathFilter.Verdict.IGNORED) {
+      return main.base();
+    }
+    return main.isDirectory() && main.isPublished()
+        ? FileState.getMove(Objects.requireNonNull(file.findUnpublishedLocation()))
+            .shownDots()
+            .computeDifference(new MergedMoves(index).getShownDots(entry.path()))
+        : DotSet.EMPTY;
   }
 
   /** A file that was moved again during the commit keeps its newer unpublished location. */

@@ -162,7 +162,7 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   @Override
   public boolean isCatchingUp() {
-    return state.catchUp().isRunning();
+    return state.catchUp().isRunning() || entry.hasUnpublishedMove();
   }
 
   /** A large rename is searched only by home path, which bounds the cost of a save. */

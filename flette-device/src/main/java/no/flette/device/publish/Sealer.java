@@ -209,10 +209,11 @@ public final class Sealer {
                 .map(index::findFile)
                 .allMatch(state ->
                     state == null
-                        || state
-                            .getDots()
-                            .intersect(state.addRepublishedDots(file.base()))
-                            .isEmpty());
+                        || (state
+                                .getDots()
+                                .intersect(state.addRepublishedDots(file.base()))
+                                .isEmpty()
+                            && state.listLocations().equals(state.listUnappliedLocations(path))));
     return !isDeleted && !new MergedMoves(index).survivesDelete(path, file);
   }
 

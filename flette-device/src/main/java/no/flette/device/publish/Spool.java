@@ -23,6 +23,7 @@ import no.flette.device.index.OutboxCommit;
 import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.reconcile.DiskState;
+import no.flette.device.transfer.FileChangedException;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Lane;
 import no.flette.platform.fs.FileStat;
@@ -250,6 +251,7 @@ public final class Spool {
     }
     workingCopy.syncChanges(
         List.of(spoolPath, PathKeys.getParent(spoolPath), diskPath, PathKeys.getParent(diskPath)));
+    FileChangedException.requirePresent(workingCopy.fileSystem(), diskPath);
     return snapshot;
   }
 

@@ -84,6 +84,9 @@ public interface PublishFacts {
 
   boolean isRemovedByRestore();
 
+  /**
+   * Returns whether the log is being merged after an absence, or the path has an unpublished move.
+   */
   boolean isCatchingUp();
 
   /** Returns whether a rebuild holds back the new files, which may include a renamed one. */

@@ -8,6 +8,8 @@ import java.util.Map;
 import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A published move needs nothing more from its device, and is published only once. */
 class RepublicationScenarioTest extends BaseScenarioTest {
@@ -82,6 +84,31 @@ class RepublicationScenarioTest extends BaseScenarioTest {
     setPaused(alpha, false);
 
     assertEverywhere(Map.of("q.dwg", "from beta"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3000})
+  void entriesThatTheirMoverDeletedStayDeleted(int fileCount) throws IOException {
+    for (int index = 0; index < fileCount; index++) {
+      alpha.writeText("A/" + index, "");
+    }
+    alpha.getDisk().createDirectory("D");
+    writeAndSync(alpha, "Z/p.dwg", "text");
+    runFor(3);
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("A", "B");
+    alpha.getDisk().renamePath("D", "F");
+    alpha.getDisk().renamePath("Z/p.dwg", "Z/q.dwg");
+    beta.getDisk().deleteRecursively("D");
+    runFor(6);
+    alpha.getDisk().deleteRecursively("F");
+    alpha.getDisk().deleteFile("Z/q.dwg");
+    runFor(6);
+    setPaused(alpha, false);
+    runFor(30);
+    cluster.awaitSynced();
+
+    assertThat(gamma.listEntries()).containsKey("B").doesNotContainKeys("F", "Z/q.dwg");
   }
 
   @Test
