@@ -140,6 +140,17 @@ final class Ancestry {
     return renames.stream().filter(rename -> canAffect(rename, origin)).toList();
   }
 
+  /** Returns whether a rename of {@code version} may have met a delete of it or its successor. */
+  boolean isRenamedAgainstDelete(Version version) {
+    return version.writers.getFirst().isMove()
+        && listAliases(version).stream()
+            .filter(alias -> !alias.equals(version))
+            .flatMap(alias -> alias.displacers.stream())
+            .filter(displacer -> !displacer.isMove())
+            .anyMatch(displacer ->
+                !displacer.getKind().isSave() || isDeletedElsewhere(displacer, version));
+  }
+
   /** Returns the operations that may have written {@code version} again, under any name. */
   List<Operation> listRepeatedWriters(Version version) {
     return listAliases(version).stream()
@@ -156,6 +167,10 @@ final class Ancestry {
     List<Version> aliases = listAliases(version);
     List<Operation> displacers =
         aliases.stream().flatMap(alias -> alias.displacers.stream()).toList();
+    if (aliases.stream().noneMatch(alias -> alias.writers.getFirst().getKind().isRename())) {
+      // No user has moved this content, so no rename can preserve it.
+      return displacers;
+    }
     Set<OperationKind> kinds = new HashSet<>();
     displacers.forEach(displacer -> kinds.add(displacer.getKind()));
     boolean isOneVersion =

@@ -40,6 +40,9 @@ final class DeviceRecorder {
   private static final long HISTORY_DELAY_MILLIS = 10_000;
   private static final long OPEN_DOCUMENT_MILLIS = 1500;
 
+  /** A file follows its renamed directory within this time, which no wait covers. */
+  private static final long FOLLOW_UP_MILLIS = 22_000;
+
   private final Plan plan;
   private final String name;
   private final DeviceClient client;
@@ -58,6 +61,7 @@ final class DeviceRecorder {
   private final ReadWriteLock rootLock = new ReentrantReadWriteLock();
 
   private volatile NavigableMap<String, String> shownFiles = new TreeMap<>();
+  private volatile long lastChangeMillis;
   private volatile String lastPath = FileNames.DONE_DIRECTORY;
   private Set<Conflict> listedConflicts = Set.of();
 
@@ -199,7 +203,10 @@ final class DeviceRecorder {
       runOperation(workload.createLastOperation(clock.getMillis()));
     }
     List<String> doneFiles = plan.listDevices().stream().map(Workload::getDoneFile).toList();
-    if (deadline.pollUntil(() -> shownFiles.keySet().containsAll(doneFiles))) {
+    if (deadline.pollUntil(
+        () ->
+            shownFiles.keySet().containsAll(doneFiles)
+                && clock.getMillis() - lastChangeMillis > FOLLOW_UP_MILLIS)) {
       finishRun(deadline);
     }
     completion.complete(null);
@@ -357,6 +364,9 @@ final class DeviceRecorder {
       List<String> removed =
           shownFiles.keySet().stream().filter(file -> !files.containsKey(file)).toList();
       record.appendEvent(new Event.Scanned(startMillis, clock.getMillis(), changed, removed));
+      if (!files.equals(shownFiles)) {
+        lastChangeMillis = startMillis;
+      }
       shownFiles = files;
       return files;
     }

@@ -162,7 +162,9 @@ final class VersionChecks {
           ancestry.listCertainDisplacers(version).stream()
               .filter(Operation::hasBase)
               .filter(displacer -> displacer.acknowledgedMillis() != Long.MAX_VALUE)
-              .filter(displacer -> !getView(displacer).isDuplicateRemoval(version, displacer))
+              .filter(displacer ->
+                  ancestry.listAliases(version).stream()
+                      .noneMatch(alias -> getView(displacer).isDuplicateRemoval(alias, displacer)))
               .filter(displacer -> hasSeenWrite(displacer, version, writer))
               .min(byAcknowledgement);
       if (first.isEmpty()) {

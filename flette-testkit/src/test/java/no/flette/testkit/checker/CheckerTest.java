@@ -447,6 +447,29 @@ class CheckerTest {
     assertThat(finishWith(Map.of("final/plan.dwg", "v1"))).containsExactly(Promise.P2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsARepublishedRenameOnlyAfterADelete(boolean isDeleted) {
+    renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
+    if (isDeleted) {
+      runOperation(SECOND, OperationKind.DELETE, "delete", "v1");
+    }
+    Event.Publication publication =
+        new Event.Publication(SECOND, RENAMED_PATH, false, sizesById.get("v1"));
+    addEvent(READER, new Event.PublicationsListed(advanceTime(), List.of(publication)));
+    assertThat(finishWith(Map.of(RENAMED_PATH, "v1")))
+        .isEqualTo(isDeleted ? List.of() : List.of(Promise.USER_ACTION));
+  }
+
+  @Test
+  void rejectsADeletedVersionAtTheTargetOfARenameThatDidNotMoveIt() {
+    runOperation(SECOND, OperationKind.SAVE_BY_RENAMES, "v2");
+    runOperation(SECOND, OperationKind.DELETE_DIRECTORY, "delete", "v2");
+    renamePath(FIRST, OperationKind.RENAME, PATH, RENAMED_PATH);
+    syncDevices(Map.of(RENAMED_PATH, "v1", COPY.replace("plan", "final"), "v2"), FIRST);
+    assertThat(finishWith(Map.of(RENAMED_PATH, "v1"))).containsExactly(Promise.P4);
+  }
+
   @Test
   void rejectsAnIgnoredFileOnAnotherDevice() {
     scanFiles(FIRST, Map.of(PATH, "v1", "secret-d000-0", ""));
