@@ -24,7 +24,9 @@ final class RowDigest {
     return expectedSum;
   }
 
-  byte[] getCursorKey() {
+  long getScannedSum() { return scannedSum; }
+
+byte[] getCursorKey() {
     return cursorKey;
   }
 
@@ -40,23 +42,19 @@ final class RowDigest {
   /** Adds the next row of the scan. */
   void scanRow(KeyValueStore.Row row) throws StoreDamagedException {
     if (Arrays.compareUnsigned(row.key(), cursorKey) < 0) {
-      throw new StoreDamagedException(
-          "row " + HexFormat.of().formatHex(row.key()) + " is out of order");
+      throw createOrderError(row.key());
     }
     scannedSum += hashRow(row.key(), row.value());
     cursorKey = Arrays.copyOf(row.key(), row.key().length + 1);
   }
 
-  /** Compares the sums after the last row, and prepares the next scan. */
-  void finishScan() throws StoreDamagedException {
-    if (scannedSum != expectedSum) {
-      throw new StoreDamagedException(
-          "a row is lost, stale or altered: the digest is %016x; expected %016x"
-              .formatted(scannedSum, expectedSum));
-    }
-    cursorKey = new byte[0];
-    scannedSum = 0;
-  }
+/** Compares the sums after the last row, and prepares the next scan. */
+void finishScan() throws StoreDamagedException { verifySum(scannedSum); cursorKey = new byte[0]; scannedSum = 0; }
+
+void verifySum(long actualSum) throws StoreDamagedException {
+if (actualSum != expectedSum) { throw new StoreDamagedException("a row is lost, stale or altered: the digest is %016x; expected %016x".formatted(actualSum, expectedSum)); } }
+
+static StoreDamagedException createOrderError(byte[] key) { return new StoreDamagedException("row " + HexFormat.of().formatHex(key) + " is out of order"); }
 
   static long hashRow(byte[] key, byte @Nullable [] value) {
     if (value == null || WriteBuffer.isTombstone(value)) {

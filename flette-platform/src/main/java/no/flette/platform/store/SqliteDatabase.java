@@ -32,9 +32,9 @@ final class SqliteDatabase implements AutoCloseable {
   private static final int FORMAT_VERSION = 2;
   private static final int VERIFIED_SLICE_BYTES = 256 << 10;
   private static final String SELECT_VALUE = "SELECT value FROM entries WHERE key = ?";
-  private static final String SELECT_RANGE =
+  static final String SELECT_RANGE =
       "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key";
-  private static final String SELECT_TAIL =
+  static final String SELECT_TAIL =
       "SELECT key, value FROM entries WHERE key >= ? ORDER BY key";
   private static final int CACHE_KIB = 1024;
   private static final int MAX_BATCH_ROWS = 1024;
@@ -130,7 +130,7 @@ final class SqliteDatabase implements AutoCloseable {
   }
 
   /** Compares all rows with their digest, and from then on each read with those rows. */
-  void startVerifiedReads() throws SQLException, StoreDamagedException {
+  void startVerifiedReads(Path path) throws IOException, SQLException {
     VerifiedRanges scanned =
         new VerifiedRanges((fromKey, toKey) -> {
           List<Row> rows = queryRange(selectRange, selectTail, fromKey, toKey);
@@ -138,7 +138,7 @@ final class SqliteDatabase implements AutoCloseable {
               ? rows
               : committingBuffer.applyWrites(fromKey, toKey, rows);
         });
-    while (verifySlice(scanned::appendRows)) {}
+    digest.verifySum(new ParallelScan(path, scanned::appendRows).scanRows());
     ranges = scanned;
   }
 
@@ -191,31 +191,23 @@ final class SqliteDatabase implements AutoCloseable {
 
   /** Continues the comparison of the rows with their digest. Returns whether rows remain. */
   boolean verifySlice() throws SQLException, StoreDamagedException {
-    return verifySlice(_ -> {});
-  }
-
-  private boolean verifySlice(Consumer<List<Row>> onRows)
-      throws SQLException, StoreDamagedException {
+    
     writerLock.lock();
     try (var select = writer.prepareStatement(SELECT_TAIL)) {
       if (isDigestUncommitted) {
         return false;
       }
-      List<Row> rows = new ArrayList<>();
-      try (ResultSet result = executeRange(select, digest.getCursorKey(), null)) {
-        long byteCount = 0;
+      long byteCount = 0;
+try (ResultSet result = executeRange(select, digest.getCursorKey(), null)) {
         for (Row row; byteCount < VERIFIED_SLICE_BYTES && (row = readRow(result)) != null; ) {
-          digest.scanRow(row);
-          rows.add(row);
-          byteCount += row.key().length + row.value().length;
+          digest.scanRow(row); byteCount += 1L + row.key().length + row.value().length;
         }
       }
-      onRows.accept(rows);
-      if (rows.isEmpty()) {
+      if (byteCount == 0) {
         digest.finishScan();
         executeSql("PRAGMA shrink_memory");
       }
-      return !rows.isEmpty();
+      return byteCount > 0;
     } finally {
       writerLock.unlock();
     }
@@ -354,7 +346,7 @@ final class SqliteDatabase implements AutoCloseable {
     return version;
   }
 
-  private static byte @Nullable [] queryValue(PreparedStatement select, byte[] key)
+  static byte @Nullable [] queryValue(PreparedStatement select, byte[] key)
       throws SQLException {
     select.setBytes(1, key);
     try (ResultSet result = select.executeQuery()) {
@@ -362,7 +354,7 @@ final class SqliteDatabase implements AutoCloseable {
     }
   }
 
-  private static List<Row> queryRange(
+  static List<Row> queryRange(
       PreparedStatement range, PreparedStatement tail, byte[] fromKey, byte @Nullable [] toKey)
       throws SQLException {
     try (ResultSet result = executeRange(toKey == null ? tail : range, fromKey, toKey)) {
@@ -417,7 +409,7 @@ final class SqliteDatabase implements AutoCloseable {
     }
   }
 
-  private static Connection openConnection(Path path) throws IOException, SQLException {
+  static Connection openConnection(Path path) throws IOException, SQLException {
     SqliteLibrary.loadLibrary();
     var config = new SQLiteConfig();
     config.setCacheSize(-CACHE_KIB);

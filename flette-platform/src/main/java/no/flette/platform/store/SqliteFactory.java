@@ -44,7 +44,7 @@ record SqliteFactory(Path directory, boolean isCompacting, long maxVerifiedOpenB
       WriteBuffer recovered = log.recoverCommits(database.readFlushedCommit());
       boolean isVerified = Files.size(path) <= maxVerifiedOpenBytes;
       if (maxVerifiedOpenBytes == Long.MAX_VALUE) {
-        database.startVerifiedReads();
+        database.startVerifiedReads(path);
       } else {
         while (isVerified && database.verifySlice()) {}
       }

@@ -65,12 +65,13 @@ final class VerifiedRanges {
     checksumsByFromKey.put(FIRST_KEY, computeChecksum(List.of()));
   }
 
-  /** Adds sorted rows that follow all earlier ones. */
-  void appendRows(List<Row> rows) {
-    if (!rows.isEmpty()) {
-      splitRange(rows.getFirst().key(), rows, checksumsByFromKey);
-    }
-  }
+/** Adds a sorted slice of rows, before the first read. Thread-safe. */
+void appendRows(List<Row> rows) {
+if (!rows.isEmpty()) {
+Map<byte[], Integer> checksums = new TreeMap<>(Arrays::compareUnsigned);
+splitRange(rows.getFirst().key(), rows, checksums);
+synchronized (checksumsByFromKey) { checksumsByFromKey.putAll(checksums); }
+}}
 
   byte @Nullable [] readValue(byte[] key) throws SQLException {
     return getRange(key).findValue(key);
