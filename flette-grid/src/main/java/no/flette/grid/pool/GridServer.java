@@ -1,5 +1,6 @@
 package no.flette.grid.pool;
 
+import no.flette.platform.Futures;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Optional;
@@ -117,21 +118,15 @@ public final class GridServer implements TransferScheduler.Destination {
     return countPendingRequests(Lane.BULK) == 0 ? Lane.BULK : Lane.INTERACTIVE;
   }
 
-  public CompletableFuture<Response> sendRequest(Lane lane, Request request) {
-    CompletableFuture<Response> result = new CompletableFuture<>();
-    environment
-        .scheduler()
-        .observeFuture(
-            getLink(lane).sendRequest(request),
-            result::complete,
-            error -> {
-              if (RemoteException.hasCode(error, Failure.Code.DISK_FULL)) {
-                health.recordDiskFull(environment.clock().getMonotonicNanos());
-              }
-              result.completeExceptionally(error);
-            });
-    return result;
-  }
+/** A response completes the result in the task that received it, and a failure in a new task. */
+public CompletableFuture<Response> sendRequest(Lane lane, Request request) {
+return getLink(lane).sendRequest(request).exceptionallyComposeAsync(error -> {
+if (RemoteException.hasCode(Futures.requireIoException(error), Failure.Code.DISK_FULL)) {
+health.recordDiskFull(environment.clock().getMonotonicNanos());
+}
+return CompletableFuture.failedFuture(error);
+}, environment.scheduler());
+}
 
   CompletableFuture<Response> sendPing(Lane lane) {
     return sendRequest(lane, PING);
