@@ -4,6 +4,8 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.Calendar;
+import javax.net.ssl.SSLContext;
 import no.flette.cli.command.FletteCommand;
 import no.flette.cli.daemon.Daemon;
 import no.flette.platform.os.OperatingSystem;
@@ -36,6 +38,9 @@ public final class Main {
         Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("preload").factory())) {
       if (arguments.length > 1 && arguments[0].equals("device") && arguments[1].equals("run")) {
         threads.execute(() -> Daemon.preloadLibraries());
+// The logger and Netty would each initialize one of these in turn.
+var _ = threads.submit(() -> Calendar.getInstance());
+var _ = threads.submit(() -> SSLContext.getInstance("TLS"));
       }
       return FletteCommand.executeCommand(
           new PrintWriter(System.out, true, StandardCharsets.UTF_8),

@@ -192,7 +192,7 @@ synchronized (checksumsByFromKey) { checksumsByFromKey.putAll(checksums); }
   }
 
   private static long sumWeights(List<Row> rows) {
-    return rows.stream().mapToLong(VerifiedRanges::getWeight).sum();
+    long weight = 0; for (Row row : rows) { weight += getWeight(row); } return weight;
   }
 
   private static long getWeight(Row row) {
