@@ -2,9 +2,9 @@ package no.flette.cli;
 
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.Calendar;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.Calendar;
 import javax.net.ssl.SSLContext;
 import no.flette.cli.command.FletteCommand;
 import no.flette.cli.daemon.Daemon;
@@ -38,9 +38,9 @@ public final class Main {
         Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("preload").factory())) {
       if (arguments.length > 1 && arguments[0].equals("device") && arguments[1].equals("run")) {
         threads.execute(() -> Daemon.preloadLibraries());
-// The logger and Netty would each initialize one of these in turn.
-var _ = threads.submit(() -> Calendar.getInstance());
-var _ = threads.submit(() -> SSLContext.getInstance("TLS"));
+        // The logger and Netty would each initialize one of these in turn.
+        var _ = threads.submit(() -> Calendar.getInstance());
+        var _ = threads.submit(() -> SSLContext.getInstance("TLS"));
       }
       return FletteCommand.executeCommand(
           new PrintWriter(System.out, true, StandardCharsets.UTF_8),

@@ -66,7 +66,8 @@ public final class CaptureReader {
   public static List<DiskState> readBatch(
       WorkingCopy workingCopy, PathFilter filter, List<Request> requests) throws IOException {
     CaptureReader reader = new CaptureReader(workingCopy, filter);
-    List<DiskState> captures = new ArrayList<>(requests.size()); workingCopy.marker().verifyIdentity();
+    List<DiskState> captures = new ArrayList<>(requests.size());
+    workingCopy.marker().verifyIdentity();
     for (Request request : requests) {
       try {
         captures.add(reader.readCapture(request));

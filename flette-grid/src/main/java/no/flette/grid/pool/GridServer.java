@@ -1,6 +1,5 @@
 package no.flette.grid.pool;
 
-import no.flette.platform.Futures;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Optional;
@@ -17,6 +16,7 @@ import no.flette.grid.rpc.RpcChannel;
 import no.flette.grid.rpc.ServerLink;
 import no.flette.grid.trust.ServerInfo;
 import no.flette.platform.Environment;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.platform.net.Fingerprint;
 import no.flette.platform.os.MacPrivacy;
@@ -118,15 +118,20 @@ public final class GridServer implements TransferScheduler.Destination {
     return countPendingRequests(Lane.BULK) == 0 ? Lane.BULK : Lane.INTERACTIVE;
   }
 
-/** A response completes the result in the task that received it, and a failure in a new task. */
-public CompletableFuture<Response> sendRequest(Lane lane, Request request) {
-return getLink(lane).sendRequest(request).exceptionallyComposeAsync(error -> {
-if (RemoteException.hasCode(Futures.requireIoException(error), Failure.Code.DISK_FULL)) {
-health.recordDiskFull(environment.clock().getMonotonicNanos());
-}
-return CompletableFuture.failedFuture(error);
-}, environment.scheduler());
-}
+  /** A response completes the result in the task that received it, and a failure in a new task. */
+  public CompletableFuture<Response> sendRequest(Lane lane, Request request) {
+    return getLink(lane)
+        .sendRequest(request)
+        .exceptionallyComposeAsync(
+            error -> {
+              if (RemoteException.hasCode(
+                  Futures.requireIoException(error), Failure.Code.DISK_FULL)) {
+                health.recordDiskFull(environment.clock().getMonotonicNanos());
+              }
+              return CompletableFuture.failedFuture(error);
+            },
+            environment.scheduler());
+  }
 
   CompletableFuture<Response> sendPing(Lane lane) {
     return sendRequest(lane, PING);

@@ -1,9 +1,11 @@
 package no.flette.platform.store;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,14 +13,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import java.io.IOException;
-import java.sql.SQLException;
 import no.flette.platform.store.KeyValueStore.Row;
+import org.jspecify.annotations.Nullable;
 
 /** Reads all rows of a database that nothing writes to, on several connections. */
 final class ParallelScan {
-  private static final int MAX_THREAD_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
+  private static final int MAX_THREAD_COUNT =
+      Math.min(8, Runtime.getRuntime().availableProcessors());
   private static final int MIN_BYTES_PER_THREAD = 1 << 20;
   private static final String SELECT_SLICE_END =
       "SELECT key FROM entries WHERE key >= ? ORDER BY key LIMIT 1 OFFSET 512";
@@ -42,14 +43,20 @@ final class ParallelScan {
   long scanRows() throws IOException, SQLException {
     int threadCount = Math.clamp(Files.size(path) / MIN_BYTES_PER_THREAD, 1, MAX_THREAD_COUNT);
     List<Future<Long>> sums = new ArrayList<>();
-    try (ExecutorService threads = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("store-scan").factory())) {
+    try (ExecutorService threads =
+        Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("store-scan").factory())) {
       while (sums.size() < threadCount) {
         sums.add(threads.submit(this::scanSlices));
       }
     }
     for (Future<Long> sum : sums) {
       if (sum.state() == Future.State.FAILED) {
-        switch (sum.exceptionNow()) { case IOException error -> throw error; case SQLException error -> throw error; case Throwable defect -> throw new IllegalStateException("the scan of " + path + " failed", defect); }
+        switch (sum.exceptionNow()) {
+          case IOException error -> throw error;
+          case SQLException error -> throw error;
+          case Throwable defect ->
+              throw new IllegalStateException("the scan of " + path + " failed", defect);
+        }
       }
     }
     return sums.stream().mapToLong(Future::resultNow).sum();
@@ -74,7 +81,8 @@ final class ParallelScan {
   }
 
   /** SQLite skips rows many times faster than it returns them. */
-  private synchronized @Nullable Slice takeSlice(PreparedStatement selectEnd) throws SQLException, StoreDamagedException {
+  private synchronized @Nullable Slice takeSlice(PreparedStatement selectEnd)
+      throws SQLException, StoreDamagedException {
     byte[] fromKey = nextKey;
     if (fromKey == null) {
       return null;

@@ -24,9 +24,11 @@ final class RowDigest {
     return expectedSum;
   }
 
-  long getScannedSum() { return scannedSum; }
+  long getScannedSum() {
+    return scannedSum;
+  }
 
-byte[] getCursorKey() {
+  byte[] getCursorKey() {
     return cursorKey;
   }
 
@@ -48,13 +50,24 @@ byte[] getCursorKey() {
     cursorKey = Arrays.copyOf(row.key(), row.key().length + 1);
   }
 
-/** Compares the sums after the last row, and prepares the next scan. */
-void finishScan() throws StoreDamagedException { verifySum(scannedSum); cursorKey = new byte[0]; scannedSum = 0; }
+  /** Compares the sums after the last row, and prepares the next scan. */
+  void finishScan() throws StoreDamagedException {
+    verifySum(scannedSum);
+    cursorKey = new byte[0];
+    scannedSum = 0;
+  }
 
-void verifySum(long actualSum) throws StoreDamagedException {
-if (actualSum != expectedSum) { throw new StoreDamagedException("a row is lost, stale or altered: the digest is %016x; expected %016x".formatted(actualSum, expectedSum)); } }
+  void verifySum(long actualSum) throws StoreDamagedException {
+    if (actualSum != expectedSum) {
+      throw new StoreDamagedException(
+          "a row is lost, stale or altered: the digest is %016x; expected %016x"
+              .formatted(actualSum, expectedSum));
+    }
+  }
 
-static StoreDamagedException createOrderError(byte[] key) { return new StoreDamagedException("row " + HexFormat.of().formatHex(key) + " is out of order"); }
+  static StoreDamagedException createOrderError(byte[] key) {
+    return new StoreDamagedException("row " + HexFormat.of().formatHex(key) + " is out of order");
+  }
 
   static long hashRow(byte[] key, byte @Nullable [] value) {
     if (value == null || WriteBuffer.isTombstone(value)) {

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import no.flette.platform.store.KeyValueStore.Row;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +33,7 @@ final class SqliteDatabase implements AutoCloseable {
   private static final String SELECT_VALUE = "SELECT value FROM entries WHERE key = ?";
   static final String SELECT_RANGE =
       "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key";
-  static final String SELECT_TAIL =
-      "SELECT key, value FROM entries WHERE key >= ? ORDER BY key";
+  static final String SELECT_TAIL = "SELECT key, value FROM entries WHERE key >= ? ORDER BY key";
   private static final int CACHE_KIB = 1024;
   private static final int MAX_BATCH_ROWS = 1024;
 
@@ -191,16 +189,17 @@ final class SqliteDatabase implements AutoCloseable {
 
   /** Continues the comparison of the rows with their digest. Returns whether rows remain. */
   boolean verifySlice() throws SQLException, StoreDamagedException {
-    
+
     writerLock.lock();
     try (var select = writer.prepareStatement(SELECT_TAIL)) {
       if (isDigestUncommitted) {
         return false;
       }
       long byteCount = 0;
-try (ResultSet result = executeRange(select, digest.getCursorKey(), null)) {
+      try (ResultSet result = executeRange(select, digest.getCursorKey(), null)) {
         for (Row row; byteCount < VERIFIED_SLICE_BYTES && (row = readRow(result)) != null; ) {
-          digest.scanRow(row); byteCount += 1L + row.key().length + row.value().length;
+          digest.scanRow(row);
+          byteCount += 1L + row.key().length + row.value().length;
         }
       }
       if (byteCount == 0) {
@@ -346,8 +345,7 @@ try (ResultSet result = executeRange(select, digest.getCursorKey(), null)) {
     return version;
   }
 
-  static byte @Nullable [] queryValue(PreparedStatement select, byte[] key)
-      throws SQLException {
+  static byte @Nullable [] queryValue(PreparedStatement select, byte[] key) throws SQLException {
     select.setBytes(1, key);
     try (ResultSet result = select.executeQuery()) {
       return result.next() ? result.getBytes(1) : null;

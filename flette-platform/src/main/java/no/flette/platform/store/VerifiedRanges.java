@@ -65,13 +65,16 @@ final class VerifiedRanges {
     checksumsByFromKey.put(FIRST_KEY, computeChecksum(List.of()));
   }
 
-/** Adds a sorted slice of rows, before the first read. Thread-safe. */
-void appendRows(List<Row> rows) {
-if (!rows.isEmpty()) {
-Map<byte[], Integer> checksums = new TreeMap<>(Arrays::compareUnsigned);
-splitRange(rows.getFirst().key(), rows, checksums);
-synchronized (checksumsByFromKey) { checksumsByFromKey.putAll(checksums); }
-}}
+  /** Adds a sorted slice of rows, before the first read. Thread-safe. */
+  void appendRows(List<Row> rows) {
+    if (!rows.isEmpty()) {
+      Map<byte[], Integer> checksums = new TreeMap<>(Arrays::compareUnsigned);
+      splitRange(rows.getFirst().key(), rows, checksums);
+      synchronized (checksumsByFromKey) {
+        checksumsByFromKey.putAll(checksums);
+      }
+    }
+  }
 
   byte @Nullable [] readValue(byte[] key) throws SQLException {
     return getRange(key).findValue(key);
@@ -192,7 +195,11 @@ synchronized (checksumsByFromKey) { checksumsByFromKey.putAll(checksums); }
   }
 
   private static long sumWeights(List<Row> rows) {
-    long weight = 0; for (Row row : rows) { weight += getWeight(row); } return weight;
+    long weight = 0;
+    for (Row row : rows) {
+      weight += getWeight(row);
+    }
+    return weight;
   }
 
   private static long getWeight(Row row) {
