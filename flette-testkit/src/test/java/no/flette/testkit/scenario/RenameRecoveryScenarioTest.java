@@ -119,20 +119,28 @@ class RenameRecoveryScenarioTest extends BaseScenarioTest {
 
   @Test
   void editOfARenamedFileIsPublishedAfterTheRename() throws IOException {
-    writeAndSync(alpha, "old", "first");
+    int fileCount = 2500;
+    for (int index = 0; index < fileCount; index++) {
+      alpha.writeText("old/d" + index / 100 + "/f" + index, "");
+    }
+    writeAndSync(alpha, "plan", "first");
     runFor(3);
     setPaused(alpha, true);
+    // The moves are published in path order, in three segments.
     alpha.getDisk().renamePath("old", "new");
-    runFor(3);
-    alpha.writeText("new", "second");
+    alpha.getDisk().renamePath("plan", "renamed");
+    runFor(10);
+    alpha.writeText("renamed", "second");
     runFor(3);
     setPaused(alpha, false);
-    waitUntil(() -> containsText(beta, "second"));
+    waitUntil(() -> beta.listEntries().containsKey("renamed"));
     alpha.getNode().crashNode();
-    beta.getDisk().deleteFile(findPath(beta, "second"));
+    runFor(3);
+    beta.getDisk().deleteFile("renamed");
     beta.awaitAcknowledged();
     cluster.startAll();
-    assertEverywhere(Map.of());
+    cluster.awaitSynced();
+    assertThat(gamma.listEntries()).doesNotContainKey("renamed");
   }
 
   /** Has the effect of a listing that was read before the installation of {@code directory}. */

@@ -1,8 +1,10 @@
 package no.flette.testkit.scenario;
 
+import no.flette.platform.fs.FileHandle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import no.flette.platform.fs.FileSystem;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -72,19 +74,16 @@ class RenamedConflictScenarioTest extends BaseScenarioTest {
 
   @Test
   void readerKeepsAMovedFileWhileItsNewPathHasALocalChange() throws IOException {
-    writeFiles(alpha, Map.of("old", "moved", "new", "deleted"));
+    writeAndSync(alpha, "old", "moved");
     runFor(3);
-    setPaused(gamma, true);
-    alpha.getDisk().deleteFile("new");
-    alpha.awaitAcknowledged();
+    FileHandle unfinishedSave = gamma.getDisk().openFile("new", FileSystem.OpenMode.CREATE_NEW);
+    runFor(2);
     alpha.getDisk().renamePath("old", "new");
-    alpha.awaitAcknowledged();
-    gamma.getDisk().deleteFile("new");
-    setPaused(gamma, false);
     assertThat(
             cluster.getWorld().runUntil(() -> !containsText(gamma, "moved"), Duration.ofSeconds(5)))
         .isFalse();
-    assertEverywhere(Map.of("new", "moved"));
+    unfinishedSave.close();
+ assertConflictEverywhere("new", "moved", "");
   }
 
   private void createDirectoryConflict() throws IOException {
