@@ -64,6 +64,10 @@ record EngineState(
     task.changeEndNanos = context.getMonotonicNanos();
     task.install.name = InstallFacts.Name.FREE;
     context.transfers().getUploader().forgetUpload(task.path);
+    if (task.rescanGeneration != Generations.NONE && table.hasDependents(task.path)) {
+      // A delete may be waiting for the file that the deferred scan has found.
+      scans.startRenameSearch();
+    }
     table.repeatScan(task);
     table.wakeDependents(task.path);
     requestIfUnsettled(task.path, task.lane);

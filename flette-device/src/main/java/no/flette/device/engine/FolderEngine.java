@@ -139,6 +139,9 @@ public final class FolderEngine {
     PathTask task = table.requireTask(entry.path(), oldStat != null ? Lane.BULK : lane);
     if (task.status == PathTask.Status.RUNNING || task.status == PathTask.Status.SWAPPING) {
       deferScan(task, generation);
+      if (task.change != null && stat != null) {
+        state.renameCandidates().addTarget(task, entry.local(), stat);
+      }
       return;
     }
     SaveTrace.DETECTED.recordStage(context, task.path);
@@ -160,6 +163,8 @@ public final class FolderEngine {
     }
 
     renames.observeChange(task, entry, stat);
+    // The removal of a copy that is found only after this save would publish the save again.
+    entry.copyPaths().forEach(path -> state.scans().scanPath(path, lane, generation));
     // A file that keeps changing must not shorten its own backoff.
     if (stat == null || !task.isWaitingFor(WaitCondition.UPLOAD_RETRY)) {
       table.retryTask(task);
@@ -205,11 +210,10 @@ public final class FolderEngine {
     return renames.claimDirectory(path, stat, diskName, generation);
   }
 
-  /** Reports an absent path at once, because its new name does not wait for a deferred scan. */
+  /** Reports an absent path before its scan, which that of its new name may overtake. */
   public void addRenameSource(Entry entry, long generation) {
-    PathTask task = table.findTask(entry.path());
-    if (task != null && task.status != PathTask.Status.IDLE && entry.local() != null) {
-      renames.observeDeferredAbsence(task, entry, generation);
+    if (entry.local() != null && !isFull()) {
+      renames.observeAbsence(entry, generation);
     }
   }
 

@@ -53,8 +53,8 @@ final class InstallProgress {
   /** Whether the file of a merged move could not be renamed to this path, and must be copied. */
   boolean hasMoveFailed;
 
-  /** The path that this one last waited for. The target of a move gets only one task from it. */
-  @Nullable String lastAwaitedPath;
+  /** The task that this one last waited for. The target of a move gets only one task from it. */
+  @Nullable PathTask lastAwaitedTask;
 
   boolean hasFailed(Outcome.Kind kind) {
     return failure != null && failure.kind() == kind;

@@ -65,12 +65,16 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
       return new Move.None();
     }
     PathTask target = state.table().findTask(targetPath);
+    PathTask awaited = task.install.lastAwaitedTask;
+    boolean hasTargetEnded =
+        awaited != null && awaited.path.equals(targetPath) && !awaited.equals(target);
     // On a case-insensitive file system, the old name may be the cause of the failure.
-    boolean isTargetActive =
-        target == null
-            ? !targetPath.equals(task.install.lastAwaitedPath)
-            : target.install.failure == null || target.install.hasFailed(Outcome.Kind.UNAVAILABLE);
-    return isTargetActive
+    boolean hasTargetFailed =
+        target != null
+            && target.install.failure != null
+            && !target.install.hasFailed(Outcome.Kind.UNAVAILABLE);
+    return !hasTargetEnded
+            && !hasTargetFailed
             && !isShownAt(index.getEntry(targetPath), file)
             && (!isObstructing() || canTakeFile(targetPath, target))
         ? new Move.Outgoing(targetPath)

@@ -254,8 +254,11 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   public Owner getOwner() {
     String ownerPath =
         Objects.requireNonNull(Objects.requireNonNull(entry.local()).copy()).ownerPath();
-    if (state.table().isSwapping(ownerPath)) {
-      return Owner.SWAPPING;
+    PathTask ownerTask = state.table().findTask(ownerPath);
+    if (ownerTask != null
+        && (ownerTask.status != PathTask.Status.IDLE
+            || (ownerTask.change != null && ownerTask.change.draft != null))) {
+      return Owner.CHANGING;
     }
     Entry owner = state.context().index().getEntry(ownerPath);
     LocalFile main = owner.getMain();
@@ -265,8 +268,13 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
             && entry.local().chosenBase().equals(main.base())
             && !(state.getLocalState(owner) instanceof LocalState.Unmatched)
             && !main.base().containsAll(entry.local().base())
+            && (showsLiveVersion(entry.local(), owner) || !showsLiveVersion(main, owner))
         ? Owner.OTHER_VERSION
         : Owner.NO_OTHER_VERSION;
+  }
+
+  private static boolean showsLiveVersion(LocalFile file, Entry owner) {
+    return owner.getLive().stream().anyMatch(version -> file.base().containsDot(version.dot()));
   }
 
   @Override

@@ -106,8 +106,15 @@ final class RenameCandidates {
           Key.of(Objects.requireNonNullElse(task.vanishedStat, file.snapshot().stat()), task.path),
           new Source(task.path, file));
     }
-    if (stat != null
-        && stat.type() != FileStat.Type.DIRECTORY
+    if (stat != null) {
+      addTarget(task, file, stat);
+    }
+  }
+
+  /** Records that the task's path has {@code stat}, where the index has {@code file}. */
+  void addTarget(PathTask task, @Nullable LocalFile file, FileStat stat) {
+    removeTask(task);
+    if (stat.type() != FileStat.Type.DIRECTORY
         && (file == null || !Key.of(stat, "").equals(Key.of(file.snapshot().stat(), "")))) {
       task.getChange().newFileStat = stat;
       targets.put(Key.of(stat, task.path), task);
@@ -124,8 +131,8 @@ final class RenameCandidates {
     }
   }
 
-  void clearSources() {
-    sources.clear();
+  void removeFinishedSources() {
+    sources.keySet().removeIf(key -> table.findTask(key.path()) == null);
   }
 
   /**
@@ -187,10 +194,14 @@ final class RenameCandidates {
         .toList();
   }
 
+  List<RenameProbe.Source> describeSources(List<String> paths) {
+    return paths.stream().flatMap(path -> findSource(path, null).stream()).toList();
+  }
+
   /**
    * Describes the main file at {@code path}, with {@code stat} instead of its row's if not null.
    */
-  Optional<RenameProbe.Source> findSource(String path, @Nullable FileStat stat) {
+  private Optional<RenameProbe.Source> findSource(String path, @Nullable FileStat stat) {
     LocalFile main = index.getEntry(path).getMain();
     MergedMoves moves = new MergedMoves(index);
     if (main == null) {

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -25,10 +26,13 @@ import no.flette.device.publish.RenameProbe;
 import no.flette.device.reconcile.DeleteRules;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.RebuildPhase;
+import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
+import no.flette.device.work.Backoff;
 import no.flette.device.work.BatchQueue;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
+import no.flette.device.work.SaveTrace;
 import no.flette.platform.Lane;
 import no.flette.platform.Permits;
 import no.flette.platform.Scheduler;
@@ -41,6 +45,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RenameDetector {
   private static final int MAX_BATCH_SIZE = 256;
+
+  /** After this many failed probes, the tasks of the two paths proceed and report the error. */
+  private static final int MAX_FAILURE_COUNT = 8;
 
   /** A save is found sooner than this after its last write. */
   private static final Duration MIN_RENAMED_FILE_AGE = Duration.ofMillis(250);
@@ -56,6 +63,7 @@ final class RenameDetector {
     List<RenameProbe.Source> sources;
     boolean hasSettled;
     boolean isTargetAbsent;
+    int failureCount;
     RenameProbe.@Nullable Successor successor;
 
     Rename(
@@ -130,8 +138,13 @@ final class RenameDetector {
     proposeFileRenames(task, entry, task.getChange().generation);
   }
 
-  /** Reports that a scan found the path of a busy task absent. */
-  void observeDeferredAbsence(PathTask task, Entry entry, long generation) {
+  /** Reports that {@code entry} is probably absent, without starting a change. */
+  void observeAbsence(Entry entry, long generation) {
+    PathTask task = table.findTask(entry.path());
+    if (task == null) {
+      task = table.requireTask(entry.path(), Lane.BULK);
+      table.startWait(task, new Step.Wait(WaitCondition.OTHER_PATH, DeleteRules.SETTLE_DELAY));
+    }
     state.renameCandidates().addChange(task, entry, null, context.getMonotonicNanos());
     proposeFileRenames(task, entry, generation);
   }
@@ -143,11 +156,8 @@ final class RenameDetector {
       LocalChange change = target.getChange();
       List<String> sourcePaths = candidates.listMoveSources(target);
       if (!change.probedSourcePaths.containsAll(sourcePaths)) {
-        List<RenameProbe.Source> sources =
-            sourcePaths.stream()
-                .flatMap(source -> candidates.findSource(source, null).stream())
-                .toList();
-        if (startRename(target.path, change.diskName, sources, generation)) {
+        if (startRename(
+            target.path, change.diskName, candidates.describeSources(sourcePaths), generation)) {
           change.probedSourcePaths = sourcePaths;
         }
       }
@@ -181,8 +191,20 @@ final class RenameDetector {
       return false;
     }
     Rename rename = new Rename(targetPath, diskName, sources, generation);
-
-    probes.addValue(rename);
+    if (rename.isDirectory && sources.getFirst().stat().inode() == 0) {
+      // Only its children identify the directory, and a step may be about to index them.
+      awaitIdlePaths(
+          rename,
+          () -> {
+            rename.sources =
+                state
+                    .renameCandidates()
+                    .describeSources(sources.stream().map(RenameProbe.Source::path).toList());
+            probes.addValue(rename);
+          });
+    } else {
+      probes.addValue(rename);
+    }
     return true;
   }
 
@@ -210,29 +232,35 @@ final class RenameDetector {
         context
             .getScheduler()
             .offloadWork(Lane.INTERACTIVE, () -> findSources(probe, renames, diskPaths))
-            .thenAccept(
-                sources -> renames.forEach(rename -> recordProbe(rename, sources.get(rename)))),
-        _ -> renames.forEach(rename -> recordProbe(rename, null)));
+            .thenAccept(sources -> renames.forEach(rename -> recordProbe(rename, sources))),
+        _ -> renames.forEach(rename -> recordProbe(rename, Map.of())));
   }
 
-  /** Blocking. Makes the settled renames durable, so that a power loss cannot undo them. */
-  private Map<Rename, RenameProbe.Source> findSources(
+  /**
+   * Blocking. Omits the renames with an unreadable path. Makes the settled ones durable, so that a
+   * power loss cannot undo them.
+   */
+  private Map<Rename, Optional<RenameProbe.Source>> findSources(
       RenameProbe probe, List<Rename> renames, List<String> diskPaths) throws IOException {
-    Map<Rename, RenameProbe.Source> found = new HashMap<>();
+    Map<Rename, Optional<RenameProbe.Source>> found = new HashMap<>();
     Set<String> directories = new LinkedHashSet<>();
     for (int position = 0; position < renames.size(); position++) {
       Rename rename = renames.get(position);
       String diskPath = diskPaths.get(position);
-      RenameProbe.Source source = probe.findSource(rename.sources, diskPath, rename.hasSettled);
-      if (source != null) {
-        found.put(rename, source);
-        rename.successor = rename.isDirectory ? probe.findSuccessor(source) : null;
-      } else if (rename.isDirectory) {
-        rename.isTargetAbsent = context.getFileSystem().statPath(diskPath) == null;
-      }
-      if (source != null && rename.hasSettled) {
-        directories.addAll(
-            List.of(PathKeys.getParent(source.diskPath()), PathKeys.getParent(diskPath)));
+      try {
+        RenameProbe.Source source = probe.findSource(rename.sources, diskPath, rename.hasSettled);
+        if (rename.isDirectory) {
+          rename.successor = source == null ? null : probe.findSuccessor(source);
+          rename.isTargetAbsent =
+              source == null && context.getFileSystem().statPath(diskPath) == null;
+        }
+        if (source != null && rename.hasSettled) {
+          directories.addAll(
+              List.of(PathKeys.getParent(source.diskPath()), PathKeys.getParent(diskPath)));
+        }
+        found.put(rename, Optional.ofNullable(source));
+      } catch (IOException _) {
+        // The probe is repeated.
       }
     }
     if (!directories.isEmpty()) {
@@ -242,8 +270,13 @@ final class RenameDetector {
     return found;
   }
 
-  private void recordProbe(Rename rename, RenameProbe.@Nullable Source source) {
-    if (source == null) {
+  private void recordProbe(Rename rename, Map<Rename, Optional<RenameProbe.Source>> sources) {
+    RenameProbe.Source source = sources.getOrDefault(rename, Optional.empty()).orElse(null);
+    if (!sources.containsKey(rename) && rename.failureCount < MAX_FAILURE_COUNT) {
+      context
+          .getScheduler()
+          .scheduleTask(Backoff.getDelay(rename.failureCount++), () -> probes.addValue(rename));
+    } else if (source == null) {
       rejectRename(rename);
     } else if (!rename.hasSettled) {
       rename.sources = List.of(source);
@@ -267,6 +300,7 @@ final class RenameDetector {
 
   /** The next scan must index the target as a new entry, or it would propose the rename forever. */
   private void rejectRename(Rename rename) {
+    SaveTrace.recordStep(context, rename.targetPath, "no rename among " + rename.suspension.roots);
     if (rename.isDirectory
         && !rename.isTargetAbsent
         && index.getEntry(rename.targetPath).local() == null) {

@@ -33,6 +33,10 @@ record RenamePairs(PathTable table, FolderIndex index, RenameCandidates candidat
       splitPair(task);
     }
     if (state instanceof DiskState.Present present) {
+      if (change.newFileStat == null) {
+        // The last scan was stale, or there was none.
+        candidates.addTarget(task, index.getEntry(task.path).local(), present.stat());
+      }
       claimSource(task, present.stat(), present.hash());
     } else if (state instanceof DiskState.Absent && source != null) {
       // The file may have been renamed once more.

@@ -278,11 +278,12 @@ final class StepRunner {
     }
     boolean isRetry = task.change == null && wait.timeout() != null && wait.paths().isEmpty();
     task.install.isFailureFresh &= !isRetry;
-    if (!wait.paths().isEmpty()) {
-      task.install.lastAwaitedPath = wait.paths().getLast();
-    }
+
     boolean wasBlocked = task.blockage != null;
     table.startWait(task, wait);
+    if (!wait.paths().isEmpty()) {
+      task.install.lastAwaitedTask = table.findTask(wait.paths().getLast());
+    }
     PathTask parent = task.isExempt ? table.findTask(PathKeys.getParent(task.path)) : null;
     if (parent != null && !parent.isExempt && parent.isWaitingFor(WaitCondition.CHILD_CHANGES)) {
       table.wakeTask(parent);
@@ -308,7 +309,7 @@ final class StepRunner {
     state.renameCandidates().removeTask(task);
     if (table.getCounts().getCount(TaskCounts.Group.ROW_CHANGES) == 0
         && !state.scans().hasPendingListings()) {
-      state.renameCandidates().clearSources();
+      state.renameCandidates().removeFinishedSources();
     }
   }
 }

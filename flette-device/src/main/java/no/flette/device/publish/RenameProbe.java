@@ -50,18 +50,13 @@ public final class RenameProbe {
    * @param isIdentified whether an earlier probe found it there; a save may have replaced it since
    */
   public @Nullable Source findSource(
-      List<Source> sources, String targetDiskPath, boolean isIdentified) {
-    try {
-      for (Source source : sources) {
-        if ((isIdentified || isSameEntry(source, targetDiskPath))
-            && isMove(source, targetDiskPath)) {
-          return source;
-        }
+      List<Source> sources, String targetDiskPath, boolean isIdentified) throws IOException {
+    for (Source source : sources) {
+      if ((isIdentified || isSameEntry(source, targetDiskPath)) && isMove(source, targetDiskPath)) {
+        return source;
       }
-      return null;
-    } catch (IOException _) {
-      return null; // The task of the unreadable path reports it.
     }
+    return null;
   }
 
   public @Nullable Successor findSuccessor(Source source) throws IOException {

@@ -152,7 +152,7 @@ public final class DeleteRules {
     // If two authors each deleted only the other's version, no version would remain.
     if (file.copy() != null && !file.copy().isIncoming() && facts.findPartner() == null) {
       PublishFacts.Owner owner = facts.getOwner();
-      if (owner == PublishFacts.Owner.SWAPPING) {
+      if (owner == PublishFacts.Owner.CHANGING) {
         return new Step.Wait(WaitCondition.SETTLING, List.of(file.copy().ownerPath()));
       } else if (owner == PublishFacts.Owner.OTHER_VERSION) {
         return new Step.Resolve();

@@ -24,9 +24,10 @@ public interface PublishFacts {
 
   /** The main file beside a conflict copy. */
   enum Owner {
-    /** It is gone, is a directory, was saved since, or shows the copy's version too. */
+    /** It is gone, is a directory, was saved since, or shows or has outlived the copy's version. */
     NO_OTHER_VERSION,
-    SWAPPING,
+    /** A swap, a read or a commit of it is in progress. */
+    CHANGING,
     OTHER_VERSION
   }
 

@@ -112,6 +112,19 @@ final class PublishRules {
           ? new Step.UpdateRow(LocalFile.ofUnpublished(present.toSnapshot(), facts.getDiskName()))
           : new Step.Wait(WaitCondition.HISTORY_SEARCH);
     }
+    if (present.isDirectory()
+        && !facts.hasSpooledSave()
+        && (file == null || (!file.isDirectory() && file.copy() == null))) {
+      // Only an indexed directory is scanned, and it may contain the new name of a deleted file.
+      LocalFile directory = LocalFile.ofUnpublished(present.toSnapshot(), facts.getDiskName());
+      return new Step.UpdateRow(
+          file == null
+              ? directory
+              : file.withSnapshot(directory.snapshot())
+                  .withDiskName(directory.diskName())
+                  .markPresent()
+                  .markUnpublished(file.base()));
+    }
     Step rules = file == null || file.hasUnknownBase() ? decideIgnoreRules(facts) : null;
     if (rules != null) {
       return rules;

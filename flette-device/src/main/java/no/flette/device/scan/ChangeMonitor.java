@@ -144,6 +144,10 @@ public final class ChangeMonitor implements Closeable {
       }
     } else {
       writtenDiskPaths.remove(diskPath);
+      if (event.kind() == Watcher.Kind.REMOVED) {
+        engine.addRenameSource(
+            context.index().getEntry(PathKeys.normalizePath(diskPath)), context.getGeneration());
+      }
       scanDiskPath(diskPath);
     }
   }

@@ -276,7 +276,7 @@ class ReconcilerTest {
       case "blocked-children" -> facts.localChildren = PublishFacts.LocalChildren.BLOCKED;
       case "indexed-children" -> facts.localChildren = PublishFacts.LocalChildren.UNOBSERVED;
       case "owner-removed" -> facts.owner = PublishFacts.Owner.NO_OTHER_VERSION;
-      case "owner-swapping" -> facts.owner = PublishFacts.Owner.SWAPPING;
+      case "owner-swapping" -> facts.owner = PublishFacts.Owner.CHANGING;
       case "match" -> facts.match = new Step.Match(FILE, true);
       default -> setInstallFact(facts, name);
     }

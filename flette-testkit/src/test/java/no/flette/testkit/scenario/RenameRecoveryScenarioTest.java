@@ -143,19 +143,89 @@ class RenameRecoveryScenarioTest extends BaseScenarioTest {
     assertThat(gamma.listEntries()).doesNotContainKey("renamed");
   }
 
-  /** Has the effect of a listing that was read before the installation of {@code directory}. */
-  private void hideFromOneScan(SimulatedDevice device, String directory) throws IOException {
+  @Test
+  void editFollowsAMoveIntoADirectoryThatHasReplacedAFile() throws IOException {
+    writeFiles(alpha, Map.of("a.dwg", "first", "plans", "replaced"));
+    runFor(3);
+    alpha.setIsolated(true);
+    runFor(60);
+    alpha.getDisk().deleteFile("plans");
+    alpha.getDisk().createDirectory("plans");
+    alpha.getDisk().renamePath("a.dwg", "plans/a.dwg");
+    beta.writeText("a.dwg", "second");
+    runFor(60);
+    alpha.setIsolated(false);
+    assertEverywhere(Map.of("plans/a.dwg", "second"));
+  }
+
+  /**
+   * The other new files give the scan of the old name a lower priority than that of the new one.
+   */
+  @Test
+  void renameIsRecognizedWithoutInodesIfItsTargetIsScannedFirst() throws IOException {
+    for (int seed = 1; seed <= 4; seed++) {
+      startCluster(seed, 10, FileSystemProfile.WINDOWS);
+      writeFiles(alpha, Map.of("busy/old/a.dwg", "moved"));
+      runFor(15);
+      setPaused(alpha, true);
+      alpha.writeText("busy/old/b.dwg", "created");
+      for (int index = 0; index < 60; index++) {
+        beta.writeText("busy/" + index, "");
+      }
+      beta.getDisk().renamePath("busy/old", "new");
+      runFor(5);
+      setPaused(alpha, false);
+      runFor(25);
+      assertThat(gamma.readAllTexts()).containsKeys("new/a.dwg", "new/b.dwg");
+    }
+  }
+
+  @Test
+  void staleScanOfABlockedTargetReleasesNoDelete() throws IOException {
+    writeAndSync(alpha, "old/a.dwg", "text");
+    alpha.writeText(".fletteignore", "*a*a*a*a*a*a*a");
+    runFor(3);
+    alpha.getDisk().renamePath("old/a.dwg", "new.dwg");
+    runFor(3);
+    hideFromOneScan(alpha, "new.dwg");
+    runFor(10);
+    assertThat(beta.readAllTexts()).containsKey("old/a.dwg");
+  }
+
+  @Test
+  void editFollowsARenameWhoseProbeFailsOnce() throws IOException {
+    writeAndSync(alpha, "old", "first");
+    runFor(3);
+    setPaused(beta, true);
+    beta.writeText("old", "second");
+    alpha.getDisk().renamePath("old", "new");
+    cluster.getWorld().runFor(Duration.ofMillis(500));
+    alpha
+        .getNode()
+        .setOperationHook((_, _, path) -> {
+          if (path.equals("new")) {
+            alpha.getNode().setOperationHook(OperationHook.NONE);
+            throw new IOException("injected failure");
+          }
+        });
+    runFor(5);
+    setPaused(beta, false);
+    assertEverywhere(Map.of("new", "second"));
+  }
+
+  /** Has the effect of a listing that was read before the creation of {@code hiddenPath}. */
+  private void hideFromOneScan(SimulatedDevice device, String hiddenPath) throws IOException {
     SimulatedDisk disk = device.getDisk();
     AtomicBoolean isScanned = new AtomicBoolean();
-    disk.renamePath(directory, ".flette/hidden");
+    disk.renamePath(hiddenPath, ".flette/hidden");
     device
         .getNode()
         .setOperationHook((operation, _, path) -> {
-          if (isScanned.getAndSet(operation == Operation.STAT && path.equals(directory))) {
+          if (isScanned.getAndSet(operation == Operation.STAT && path.equals(hiddenPath))) {
             device.getNode().setOperationHook(OperationHook.NONE);
             disk.setWatcherFaults(
                 new WatcherFaults(WatcherFaults.NONE.delay(), 0, 1, Integer.MAX_VALUE));
-            disk.renamePath(".flette/hidden", directory);
+            disk.renamePath(".flette/hidden", hiddenPath);
           }
         });
     cluster.getWorld().runFor(Duration.ofMillis(100));

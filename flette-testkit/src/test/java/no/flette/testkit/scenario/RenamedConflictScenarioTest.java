@@ -1,18 +1,19 @@
 package no.flette.testkit.scenario;
 
-import no.flette.platform.fs.FileHandle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import no.flette.platform.fs.FileSystem;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileSystem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Renames and deletes of paths that have conflict copies. */
-class RenamedConflictScenarioTest extends BaseScenarioTest {
+class RenamedConflictScenarioTest extends BaseHistoryScenarioTest {
   @Test
   void renameOfADirectoryReleasesItsNameToTheConflictingFile() throws IOException {
     createDirectoryConflict();
@@ -83,7 +84,30 @@ class RenamedConflictScenarioTest extends BaseScenarioTest {
             cluster.getWorld().runUntil(() -> !containsText(gamma, "moved"), Duration.ofSeconds(5)))
         .isFalse();
     unfinishedSave.close();
- assertConflictEverywhere("new", "moved", "");
+    assertConflictEverywhere("new", "moved", "");
+  }
+
+  @Test
+  void conflictThatMovesOutOfTheSelectionIsEvicted() throws IOException {
+    createConflict("D/plan");
+    restartWithSelection(gamma, List.of(), List.of("F"));
+    alpha.getDisk().renamePath("D", "F");
+    cluster.awaitSynced();
+    assertThat(gamma.readAllTexts()).isEmpty();
+  }
+
+  @Test
+  void removalOfACopyDoesNotRepeatASaveThatIsBeingCommitted() throws IOException {
+    createConflict("plan");
+    setPaused(alpha, true);
+    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+    alpha.writeText("plan", "save");
+    runFor(3);
+    setPaused(alpha, false);
+    assertEverywhere(Map.of("plan", "save"));
+    assertThat(listVersions(gamma, "plan"))
+        .filteredOn(entry -> entry.size() == "save".length())
+        .hasSize(1);
   }
 
   private void createDirectoryConflict() throws IOException {
