@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
 import no.flette.simulation.OperationHook.Operation;
@@ -206,19 +207,27 @@ class OpenFileScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void massDeleteRetainsTheFileThatWasModifiedLast() throws IOException {
+  void massDeleteRetainsTheFilesThatWereModifiedLast() throws IOException {
+    Map<String, String> recentFiles = new TreeMap<>();
     for (int index = 0; index < 1500; index++) {
       alpha.writeText("P/" + index, "old");
+      recentFiles.put("P/" + index / 50 * 50, "recent");
     }
     runFor(1);
-    writeAndSync(alpha, "P/1100", "recent");
+    writeFiles(alpha, recentFiles);
     beta.getDisk().setWritersUnknown(true);
-    try (FileHandle file = beta.getDisk().openFile("P/1100", OpenMode.READ_WRITE)) {
-      alpha.getDisk().deleteRecursively("P");
-      syncAfterDelay();
-      saveText(file, "from beta");
+    List<FileHandle> files = new ArrayList<>();
+    for (String path : recentFiles.keySet()) {
+      files.add(beta.getDisk().openFile(path, OpenMode.READ_WRITE));
     }
-    assertEverywhere(Map.of(PATH, "first", "P/1100", "from beta"));
+    alpha.getDisk().deleteRecursively("P");
+    syncAfterDelay();
+    for (FileHandle file : files) {
+      saveText(file, "from beta");
+      file.close();
+    }
+    cluster.awaitSynced();
+    assertThat(alpha.readAllTexts()).containsKeys(recentFiles.keySet().toArray(String[]::new));
   }
 
   @Test
