@@ -79,6 +79,11 @@ public final class MoveExecutor {
   /** An unreadable path is no evidence of a move. A later scan recognizes it as a rename. */
   private Optional<Snapshot> recoverMove(Request request) {
     try {
+      String intermediatePath = request.sourceDiskPath() + FileSystem.RESPELLING_SUFFIX;
+      if (fileSystem.statPath(request.targetDiskPath()) == null
+          && fileSystem.statPath(intermediatePath) != null) {
+        fileSystem.renamePath(intermediatePath, request.targetDiskPath());
+      }
       FileStat target = fileSystem.statPath(request.targetDiskPath());
       boolean isMoved =
           target != null

@@ -22,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  * NoSuchFileException} and existing targets throw {@link FileAlreadyExistsException}.
  */
 public interface FileSystem {
+  /**
+   * A crash in a rename between two spellings of one name can leave the source with this suffix.
+   */
+  String RESPELLING_SUFFIX = ".flette-rename";
+
   /** How a file is opened. */
   enum OpenMode {
     READ,

@@ -9,7 +9,6 @@ import no.flette.core.PathKeys;
 final class LinuxRenames {
   private static final int RENAME_NOREPLACE = 1;
   private static final int RENAME_EXCHANGE = 2;
-  private static final String RESPELLING_SUFFIX = ".flette-rename";
 
   /** A name in an open directory. */
   private record Location(Descriptor directory, String name) implements AutoCloseable {
@@ -48,7 +47,8 @@ final class LinuxRenames {
           throw exists;
         }
         // Linux ignores a rename between two spellings of one entry.
-        var temporary = new Location(source.directory(), source.name() + RESPELLING_SUFFIX);
+        var temporary =
+            new Location(source.directory(), source.name() + FileSystem.RESPELLING_SUFFIX);
         renameWithoutReplacing(source, temporary);
         try {
           renameWithoutReplacing(temporary, target);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.Map;
 import no.flette.device.work.BlockedPath;
+import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook.Operation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -106,5 +108,16 @@ class NameScenarioTest extends BaseHistoryScenarioTest {
     alpha.getDisk().createSymlink("link", "target");
     assertEverywhere(Map.of("target/file", "content"));
     assertThat(beta.getDisk().readSymlink("link")).isEqualTo("target");
+  }
+
+  @Test
+  void crashWithinACaseOnlyRenamePublishesNothing() throws IOException {
+    writeAndSync(alpha, "plan", "plan");
+    crashBefore(beta, Operation.RENAME, "plan"::equals);
+    alpha.getDisk().renamePath("plan", "Plan");
+    runFor(10);
+    beta.getDisk().renamePath("plan", "plan" + FileSystem.RESPELLING_SUFFIX);
+    beta.startProcess();
+    assertEverywhere(Map.of("Plan", "plan"));
   }
 }
