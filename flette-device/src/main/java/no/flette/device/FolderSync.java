@@ -79,7 +79,7 @@ final class FolderSync implements Closeable {
     context.log().startMaintenance(new IndexSource());
     scans.scanAll();
     context.writeAccess().startTracking(context.generations(), monitor::flushEvents);
-    engine.getBlockedTargets().startTracking(monitor::flushEvents);
+    engine.getBlockedTargets().startTracking(scans, monitor::flushEvents);
     context.getScheduler().observeFuture(recovered, _ -> {});
     rebuild.startRebuild();
   }

@@ -16,6 +16,7 @@ import no.flette.core.PathKeys;
 import no.flette.device.index.BlockedEntry;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
+import no.flette.device.work.ScanQueue;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.fs.DirectoryEntry;
@@ -63,8 +64,12 @@ public final class BlockedTargets {
    *
    * @param newFlushEvents completes when every change made before its call has a generation
    */
-  public void startTracking(Supplier<CompletableFuture<Void>> newFlushEvents) {
+  public void startTracking(ScanQueue scans, Supplier<CompletableFuture<Void>> newFlushEvents) {
     flushEvents = newFlushEvents;
+    // A full scan does not reach a directory whose row was removed just before the stop.
+    entriesByDirectory
+        .keySet()
+        .forEach(directory -> scans.scanDirectory(directory, Lane.BULK, Generations.OLDEST));
     scheduleProbe(Duration.ZERO);
     scheduleClosing();
   }

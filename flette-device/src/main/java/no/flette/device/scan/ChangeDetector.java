@@ -115,7 +115,10 @@ public final class ChangeDetector {
     }
     Entry entry = index.getEntry(path);
     boolean hasOtherSpelling = entry.local() != null && entry.local().diskName() != null;
+    boolean mayBeInvalidName =
+        stat == null && entry.local() == null && !problems.isValidName(PathKeys.getName(path));
     if (hasOtherSpelling
+        || mayBeInvalidName
         || problems.hasBlockedPaths(parent)
         || (stat != null && DirectoryListing.findProblem(path, stat).isPresent())) {
 

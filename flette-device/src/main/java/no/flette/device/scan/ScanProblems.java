@@ -143,7 +143,7 @@ public final class ScanProblems {
   }
 
   /** A listing shows the invalid bytes of a name as replacement characters. */
-  private boolean isValidName(String name) {
+  boolean isValidName(String name) {
     return name.indexOf(REPLACEMENT_CHARACTER) < 0
         && context.getFileSystem().findNameProblem(name).isEmpty();
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import no.flette.device.work.BlockedPath;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.WatcherFaults;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -206,6 +207,21 @@ class BlockedMoveScenarioTest extends BaseScenarioTest {
     beta.getDisk().deleteFile("Bridge/plan");
     assertNothingIsDeleted();
     beta.writeText(".fletteignore", "/Volume/");
+    waitUntil(() -> !containsText(alpha, "plan"));
+  }
+
+  @Test
+  void blockedDirectoryThatAnInstallRemovedHoldsNoDeleteAfterARestart() throws IOException {
+    beta.getDisk().makeUnreadable("Archive");
+    beta.getDisk().deleteFile("Bridge/plan");
+    runFor(3);
+    beta.getDisk()
+        .setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 1, Integer.MAX_VALUE));
+    beta.getDisk().makeAllReadable();
+    alpha.getDisk().deleteRecursively("Archive");
+    runFor(5);
+    assertThat(beta.listEntries()).doesNotContainKey("Archive");
+    beta.restartProcess();
     waitUntil(() -> !containsText(alpha, "plan"));
   }
 

@@ -54,6 +54,22 @@ class BlockedWorkCommandTest extends SharedGridTest {
     assertThat(runAsOwner("health")).isZero();
   }
 
+  @Test
+  void moveToANameThatIsNotValidUnicodeBlocksTheDelete() throws Exception {
+    runShell("mv plan.txt \"$(printf 'plan-\\345.txt')\"");
+    assertThat(runAsOwner("wait", "--until", "acknowledged", "--timeout", "60")).isOne();
+    assertThat(grid.runCommand(OWNER, "status")).contains("not valid Unicode");
+    runShell("mv plan-*.txt plan.txt");
+    grid.syncDevices(OWNER);
+  }
+
+  /** Java cannot name a file whose name is not valid UTF-8. */
+  private void runShell(String command) throws Exception {
+    assertThat(
+            new ProcessBuilder("sh", "-c", command).directory(ownerRoot.toFile()).start().waitFor())
+        .isZero();
+  }
+
   private int runAsOwner(String... arguments) throws IOException {
     return grid.tryRun(OWNER, arguments).exitCode();
   }
