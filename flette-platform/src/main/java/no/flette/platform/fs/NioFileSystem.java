@@ -51,14 +51,16 @@ final class NioFileSystem implements FileSystem {
     List<DirectoryEntry> entries = new ArrayList<>();
     for (Path child : listChildren(resolveDirectory(path))) {
       String name = child.getFileName().toString();
+      boolean isValidName =
+          findNameProblem(name).isEmpty() && child.equals(child.resolveSibling(name));
       try {
-        boolean isValidName =
-            findNameProblem(name).isEmpty() && child.equals(child.resolveSibling(name));
-        entries.add(new DirectoryEntry(name, isValidName ? host.readStat(root, child) : null));
-      } catch (NoSuchFileException _) {
-        // Deleted after its name was listed.
-      } catch (IOException _) {
-        entries.add(new DirectoryEntry(name, null));
+        FileStat stat = host.readStat(root, child);
+        entries.add(new DirectoryEntry(name, isValidName ? stat : null, stat.getLastChangeNanos()));
+      } catch (IOException e) {
+        // A missing entry with a valid name was deleted after it was listed.
+        if (!isValidName || !(e instanceof NoSuchFileException)) {
+          entries.add(new DirectoryEntry(name, null));
+        }
       }
     }
     entries.sort(Comparator.comparing(DirectoryEntry::name));
