@@ -243,6 +243,7 @@ public final class LargeFileUploader {
     /** The caller's sync may have preceded the writes that were read. Blocking. */
     private void syncSource(Request request) throws IOException {
       workingCopy.syncChanges(List.of(request.diskPath()));
+      FileChangedException.requirePresent(fileSystem, request.diskPath());
     }
 
     private CompletableFuture<Result> uploadCopy(Copy copy) {
