@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * chunks are reused by hash. Confined to the event loop.
  */
 final class UploadSessions {
-  static final String COPY_SUFFIX = "copy";
 
   private static final Pattern JOURNAL_SUFFIX = Pattern.compile("(\\w+)\\.(\\w+)\\.packs-v1");
 

@@ -22,7 +22,7 @@ public final class LaneClassifier {
   private static final long NEW_TREE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MAX_DIRECTORY_COUNT = 16_384;
 
-  private static final double FOLDER_BURST_BYTES = 16 << 20;
+  private static final double FOLDER_BURST_BYTES = 8 << 20;
   private static final int MIN_SAVE_BYTES = 8 << 10;
 
   /** A leaky bucket. It also counts what it rejects, so a long import gets no steady share. */
@@ -92,15 +92,15 @@ public final class LaneClassifier {
    * its lane. The count alone would let an import occupy a slow link for a minute.
    */
   public Lane classifyNewFile(String path, long size, Lane lane, long nowNanos) {
-    // A larger file has a priority of its own, and delays no small save.
-    if (lane == Lane.BULK || size > Content.MAX_CHUNK_BYTES) {
+    if (lane == Lane.BULK) {
       return lane;
     }
     Bucket bucket = getBucket(PathKeys.getParent(path), nowNanos);
     if (bucket.newBytes > BURST_NEW_BYTES) {
       return Lane.BULK;
     }
-    bucket.newBytes += size;
+    // One large file is a save, and several are an import.
+    bucket.newBytes += Math.min(size, Content.MAX_CHUNK_BYTES);
     return Lane.INTERACTIVE;
   }
 

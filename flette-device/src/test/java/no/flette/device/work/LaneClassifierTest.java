@@ -50,6 +50,19 @@ class LaneClassifierTest {
     assertThat(classifier.classifyPath("save", 0)).isEqualTo(Lane.INTERACTIVE);
   }
 
+  @Test
+  void importThatListingsFindInBurstsDemotesNoReportedSave() {
+    int interactiveCount = 0;
+    long nowNanos = 0;
+    for (int index = 0; index < 100_000; index++) {
+      nowNanos = Duration.ofSeconds(index / 5000 * 11L).toNanos();
+      interactiveCount += classifier.limitSaves(8000, true, nowNanos) == Lane.INTERACTIVE ? 1 : 0;
+    }
+
+    assertThat(interactiveCount).isBetween(1000, 3000);
+    assertThat(classifier.limitSaves(8000, false, nowNanos)).isEqualTo(Lane.INTERACTIVE);
+  }
+
   private Lane addNewFile(String path, long nowNanos) {
     return classifier.classifyNewFile(
         path, 1 << 20, classifier.classifyPath(path, nowNanos), nowNanos);

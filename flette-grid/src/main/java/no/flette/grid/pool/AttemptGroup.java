@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import no.flette.grid.proto.Response;
@@ -81,7 +82,14 @@ public final class AttemptGroup {
                   running.forEach(
                       attempt -> attempt.startNanos = environment.clock().getMonotonicNanos());
                 }
-                return sender.sendSlice(offset, length);
+                // Shares that cannot reach 10 servers would all be sent again.
+                Optional<String> problem =
+                    hasFailedAttempt && direction == Direction.UPLOAD
+                        ? pool.findQuorumProblem()
+                        : Optional.empty();
+                return problem.isPresent()
+                    ? CompletableFuture.failedFuture(new IOException(problem.get()))
+                    : sender.sendSlice(offset, length);
               });
     }
 
@@ -102,6 +110,7 @@ public final class AttemptGroup {
   private final BitSet finishedSiteIds = new BitSet();
   private final long groupNumber;
   private boolean hasLeftQueue;
+  private boolean hasFailedAttempt;
   private int successCount;
   private long maxLatencyNanos;
   private Scheduler.@Nullable Timer timer;
@@ -190,6 +199,7 @@ public final class AttemptGroup {
   private void finishAttempt(Attempt attempt, boolean isSuccess) {
     long nowNanos = environment.clock().getMonotonicNanos();
     running.remove(attempt);
+    hasFailedAttempt |= !isSuccess;
     if (attempt.isOverdue) {
       attempt.server.getHealth().recordLateResult(nowNanos, nowNanos - attempt.overdueSinceNanos);
     }

@@ -1,11 +1,10 @@
 package no.flette.grid.pool;
 
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -19,20 +18,26 @@ public final class FairQueue<T> {
 
   private record Entry<T>(T value, TransferOrder order, long group, long sequence, int byteCount) {}
 
-  private final SequencedMap<T, Entry<T>> entriesByArrival = new LinkedHashMap<>();
+  private final Map<T, Entry<T>> entriesByValue = new HashMap<>();
+
+  /** A group ends before the next one starts, so a small share still completes something. */
+  private final NavigableSet<Entry<T>> entriesByAge =
+      new TreeSet<>(
+          Comparator.<Entry<T>>comparingLong(Entry::group).thenComparingLong(Entry::sequence));
+
   private final NavigableSet<Entry<T>> entriesByOrder =
       new TreeSet<>(
           Comparator.comparing((Entry<T> entry) -> entry.order().priority())
               .thenComparingLong(entry -> entry.order().rank())
-              .thenComparingLong(Entry::group)
-              .thenComparingLong(Entry::sequence));
+              .thenComparing(entriesByAge.comparator()));
   private long nextSequence;
   private long overtakingBytes;
 
   /** Adds {@code value}. Values of equal order leave by {@code group}, and then by arrival. */
   public void addValue(T value, TransferOrder order, long group, int byteCount) {
     Entry<T> entry = new Entry<>(value, order, group, nextSequence++, byteCount);
-    entriesByArrival.put(value, entry);
+    entriesByValue.put(value, entry);
+    entriesByAge.add(entry);
     entriesByOrder.add(entry);
   }
 
@@ -65,17 +70,21 @@ public final class FairQueue<T> {
   private @Nullable Entry<T> findOldestOvertaken(TransferOrder firstOrder) {
     return entriesByOrder.getLast().order().equals(firstOrder)
         ? null
-        : entriesByArrival.values().stream()
+        : entriesByAge.stream()
             .filter(entry -> !entry.order().equals(firstOrder))
             .findFirst()
             .orElseThrow();
   }
 
   void removeValue(T value) {
-    Optional.ofNullable(entriesByArrival.remove(value)).ifPresent(entriesByOrder::remove);
+    Entry<T> entry = entriesByValue.remove(value);
+    if (entry != null) {
+      entriesByAge.remove(entry);
+      entriesByOrder.remove(entry);
+    }
   }
 
   boolean isEmpty() {
-    return entriesByArrival.isEmpty();
+    return entriesByValue.isEmpty();
   }
 }

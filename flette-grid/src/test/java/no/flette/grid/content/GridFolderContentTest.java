@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -211,6 +212,52 @@ class GridFolderContentTest {
     Arrays.setAll(uploads, _ -> startUpload(folder, source, ORIGINAL.length));
     world.awaitResult(CompletableFuture.allOf(uploads));
     assertThat(store.maxInFlightByteCount).isBetween(3L * BLOCK_BYTES, 6L * BLOCK_BYTES + 65_536);
+  }
+
+  @Test
+  void resumedUploadLeavesLittleUnfinished() throws IOException {
+    UploadSession session = new UploadSession();
+    store.packCountBeforeFailure = 1;
+    assertThatThrownBy(() -> uploadInSession(ORIGINAL, null, session))
+        .hasMessage("too few servers");
+    store.packCountBeforeFailure = Integer.MAX_VALUE;
+    store.maxInFlightByteCount = 0;
+
+    Version version = uploadInSession(ORIGINAL, null, session);
+
+    assertThat(store.maxInFlightByteCount).isLessThan(2L * Content.MAX_CHUNK_BYTES + 65_536);
+    assertThat(downloadFile(version, null)).isEqualTo(ORIGINAL);
+  }
+
+  /** Zeros have no boundary, so each chunk is as long as the smallest block allows. */
+  @Test
+  void resumedUploadFindsTheSameChunks() throws IOException {
+    byte[] zeros = new byte[5 * Content.MAX_CHUNK_BYTES + 1];
+    UploadSession session = new UploadSession();
+    Content expected = ChunkLayout.getContent(uploadInSession(zeros, null, session));
+
+    assertThat(ChunkLayout.getContent(uploadInSession(zeros, null, session)).hash())
+        .isEqualTo(expected.hash());
+  }
+
+  @Test
+  void resumedDownloadLeavesLittleUnfinished() throws IOException {
+    Version version = uploadFile(ORIGINAL, null);
+    FileTransfer target =
+        new FileTransfer(
+            disk.openFile("partial", OpenMode.CREATE_NEW),
+            Priority.LARGE_SAVE,
+            (_, _) -> {
+              throw new IOException("interrupted");
+            },
+            () -> false,
+            _ -> {});
+    target.file().writeBytes(0, ByteBuffer.wrap(ORIGINAL, 0, 2 << 20));
+
+    assertThatThrownBy(() -> world.awaitResult(folder.downloadFile(version, target, List.of())))
+        .hasMessage("interrupted");
+
+    assertThat(store.receivedByteCount).isLessThan(2L * Content.MAX_CHUNK_BYTES + 65_536);
   }
 
   @Test

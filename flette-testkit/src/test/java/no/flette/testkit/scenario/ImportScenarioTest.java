@@ -59,6 +59,37 @@ class ImportScenarioTest extends BaseScenarioTest {
     assertThat(beta.listEntries()).containsKey("save.dwg").hasSizeLessThan(2 * DIRECTORY_COUNT);
   }
 
+  @Test
+  void saveOvertakesAnImportOfSmallerLargeFiles() throws IOException {
+    for (int index = 0; index < 14; index++) {
+      alpha.getDisk().writeFile("scans/" + index + ".e57", createRandomBytes(1_500_000, index));
+    }
+    runFor(8);
+
+    alpha.getDisk().writeFile("model.pln", createRandomBytes(3_000_000, -1));
+    runFor(6);
+
+    assertThat(beta.listEntries()).containsKey("model.pln").hasSizeLessThan(10);
+  }
+
+  @Test
+  void importArrivesDuringLargeSaves() throws IOException {
+    for (int index = 0; index < 500; index++) {
+      alpha.getDisk().writeFile("import/f" + index, createRandomBytes(30_000, index));
+    }
+    runFor(5);
+    alpha.getDisk().writeFile("model.pln", createRandomBytes(20_000_000, -1));
+    alpha.getDisk().writeFile("scan.e57", createRandomBytes(24_000_000, -2));
+    runFor(3);
+    int entryCount = beta.listEntries().size();
+
+    runFor(20);
+
+    assertThat(beta.listEntries())
+        .as("a twentieth of the link")
+        .hasSizeGreaterThan(entryCount + 25);
+  }
+
   private void createDirectories() throws IOException {
     for (int index = 0; index < DIRECTORY_COUNT; index++) {
       alpha.getDisk().createDirectory("d" + index);

@@ -216,6 +216,20 @@ class TransferScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void uploadSendsNothingWhileTooFewServersAreUp() throws IOException {
+    limitUplink();
+    AtomicLong sentBytes = countBytes((sender, _) -> sender.equals(alpha.getNode()));
+    alpha.getDisk().writeFile(PATH, CONTENT);
+    runFor(5);
+
+    cluster.getServers().stream().limit(4).forEach(server -> server.getNode().crashNode());
+    sentBytes.set(0);
+    runFor(20);
+
+    assertThat(sentBytes.get()).isLessThan(LINK_BYTES_PER_SECOND);
+  }
+
+  @Test
   void newerVersionUsesThePartialDownload() throws IOException {
     startSlowDownload();
     waitUntil(() -> getReceivedBytes() > CONTENT.length / 2);
