@@ -133,6 +133,7 @@ final class IndexRebuild {
 
   private void pollHashing() {
     if (!nextScan.isDone() && rebuild.hashing().tryStartScan()) {
+ scans.startRenameSearch();
       scans.scanTree("", Lane.BULK, Generations.OLDEST);
       nextScan.complete(null);
     }
@@ -169,7 +170,7 @@ final class IndexRebuild {
       engine.requestSweep(Generations.OLDEST);
     }
     rebuild.scope().finishSearch(roots);
-    index.getMoves().movedDots().clearDots();
+    index.getMoves().rebuildLookups().clearTables();
     if (!rebuild.scope().hasSyncedRoots()) {
       rebuild.matcher().setShownVersions(ShownVersionTable.EMPTY);
     }

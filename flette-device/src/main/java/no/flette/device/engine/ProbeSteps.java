@@ -1,5 +1,7 @@
 package no.flette.device.engine;
 
+import no.flette.device.index.LocalFile;
+import no.flette.device.reconcile.LocalState;
 import java.io.IOException;
 import java.text.Normalizer;
 import java.util.ArrayList;
@@ -82,6 +84,9 @@ final class ProbeSteps {
   }
 
   void endProposal(PathTask task) {
+ if (context.index().getMetadata().isRebuilding() && state.getLocalState(context.index().getEntry(task.path)) instanceof LocalState.Unmatched(LocalFile file) && !file.isDirectory()) {
+      context.index().getMoves().rebuildLookups().addUnmatchedFile(task.path, file.snapshot().hash());
+    }
     InstallProgress.Proposal proposal = task.install.proposal;
     if (proposal != null) {
       task.install.proposal = null;

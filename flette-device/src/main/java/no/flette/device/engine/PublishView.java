@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import no.flette.core.Hash;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -156,8 +157,14 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   /** The rebuild cannot end while waiting deletes pause its scan. */
   @Override
   public boolean isHoldingNewFiles() {
-    return state.context().index().getMetadata().isRebuilding()
-        && !state.table().getCounts().getChanges().isExhausted();
+    FolderIndex index = state.context().index();
+    if (!index.getMetadata().isRebuilding() || state.table().getCounts().getChanges().isExhausted()) {
+      return false;
+    }
+    Hash hash = Objects.requireNonNull(entry.local()).snapshot().hash();
+    return state.rebuild().hashing().mayHavePostponedNewFile()
+        || index.getMoves().rebuildLookups().listUnmatchedPaths(hash).stream()
+            .anyMatch(path -> state.getLocalState(index.getEntry(path)) instanceof LocalState.Unmatched);
   }
 
   @Override

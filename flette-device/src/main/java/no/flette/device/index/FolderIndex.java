@@ -384,7 +384,7 @@ public final class FolderIndex implements FolderState, Closeable {
           Entry changed = update.apply(entry);
           putEntry(entry, changed, onChange);
           if (metadata.isRebuilding()) {
-            moves.movedDots().addEntry(changed);
+            moves.rebuildLookups().addEntry(changed);
           }
           if (entry.hasUnpublishedMove() != changed.hasUnpublishedMove()) {
             localObserver.accept(entry, changed);

@@ -13,13 +13,13 @@ public record MoveTables(
     DirectoryInodes inodes,
     MoveJournal rowMoves,
     MoveJournal fileMoves,
-    MovedDots movedDots) {
+    RebuildLookups rebuildLookups) {
   MoveTables(KeyValueStore store, Transactions transactions) {
     this(
         new VacatedPaths(store, transactions),
         new DirectoryInodes(store, transactions),
         new MoveJournal(store, transactions, Table.ROW_MOVES),
         new MoveJournal(store, transactions, Table.FILE_MOVES),
-        new MovedDots(store));
+        new RebuildLookups(store));
   }
 }

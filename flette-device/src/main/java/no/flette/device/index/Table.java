@@ -34,6 +34,7 @@ enum Table {
   VACATED_PATHS('V'),
   UNMATCHED_COPIES('x'),
   MOVED_DOTS('w'),
+  UNMATCHED_HASHES('X'),
   INTENTS('i'),
   OUTBOX('o'),
   SIGNED_COMMITS('l'),

@@ -135,7 +135,7 @@ public final class FileMatcher {
       return null;
     }
     LocalFile.Copy copy = null;
-    String target = index.getMoves().movedDots().findPath(dot);
+    String target = index.getMoves().rebuildLookups().findPath(dot);
     Version moved = target == null ? null : findLiveVersion(index.getEntry(target), dot);
     if (target != null && moved != null) {
       copy = LocalFile.Copy.findCopy(entry.path(), moved, PathKeys.getName(target));

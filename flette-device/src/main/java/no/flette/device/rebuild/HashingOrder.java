@@ -61,6 +61,10 @@ public final class HashingOrder {
     return isPostponed;
   }
 
+  public boolean mayHavePostponedNewFile() {
+    return hasPostponedOtherFile || isMerging();
+  }
+
   public boolean hasPostponedFiles() {
     return hasPostponedCurrentFile || hasPostponedOtherFile;
   }

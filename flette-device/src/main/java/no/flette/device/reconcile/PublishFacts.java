@@ -90,7 +90,7 @@ public interface PublishFacts {
    */
   boolean isCatchingUp();
 
-  /** Returns whether a rebuild holds back the new files, which may include a renamed one. */
+  /** Returns whether a rebuild holds back a new file that may be this removed one. */
   boolean isHoldingNewFiles();
 
   /** Returns whether a move from or to this path is not published yet. */

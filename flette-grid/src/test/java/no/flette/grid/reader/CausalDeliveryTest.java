@@ -36,7 +36,20 @@ class CausalDeliveryTest {
   }
 
   @Test
-  void stalledBacklogSkipsOnlyAbsentDots() {
+  void onlySavesOvertakeACheckpointUntilTheTimeout() {
+    delivery.setAwaitingCheckpoint(true);
+    addSegment(2, Priority.BACKLOG);
+    addSegment(3, Priority.URGENT);
+    addSegment(4, Priority.SAVE);
+    world.runFor(Duration.ofSeconds(19));
+    assertThat(mergedCounters).containsExactly(4L);
+
+    delivery.setAwaitingCheckpoint(true);
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(mergedCounters).containsExactlyInAnyOrder(2L, 3L, 4L);
+  }
+
+  @Test void stalledBacklogSkipsOnlyAbsentDots() {
     addSegment(3, Priority.BACKLOG);
     addSegment(2, Priority.BACKLOG);
     world.runFor(Duration.ofMillis(600));

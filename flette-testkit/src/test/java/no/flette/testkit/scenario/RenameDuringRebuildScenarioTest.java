@@ -47,7 +47,18 @@ class RenameDuringRebuildScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void readerKeepsTheOldNameUntilItHasTheNewOne() throws IOException {
+  void deleteThatIsNoRenameDoesNotWaitForTheRebuild() throws IOException {
+    writeAndSync(alpha, "plan.dwg", "text");
+    startSlowRebuild();
+    gamma.getNode().setWorkDelay(DelayRange.of(Duration.ofSeconds(1), Duration.ofSeconds(1)));
+
+    gamma.getDisk().deleteFile("plan.dwg");
+    waitUntil(() -> !containsText(alpha, "text"));
+
+    assertThat(gamma.isAdopting()).isTrue();
+  }
+
+  @Test void readerKeepsTheOldNameUntilItHasTheNewOne() throws IOException {
     String text = HexFormat.of().formatHex(createRandomBytes(100_000, 1));
     writeAndSync(alpha, "plan.dwg", text);
     runFor(5);
