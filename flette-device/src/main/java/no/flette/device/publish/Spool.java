@@ -1,5 +1,6 @@
 package no.flette.device.publish;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -46,8 +47,8 @@ public final class Spool {
   private final FolderContext context;
   private final Map<String, Deque<SpooledFile>> filesByPath = new LinkedHashMap<>();
 
-  /** By path, the file whose commit is not acknowledged. The path's later saves wait for that. */
-  private final Map<String, SpooledFile> committedFiles = new HashMap<>();
+  /** By path, the files whose commit is not acknowledged. The path's later saves wait for that. */
+ private final Map<String, List<SpooledFile>> committedFiles = new HashMap<>();
 
   private long nextSequence;
   private long totalBytes;
@@ -95,7 +96,9 @@ public final class Spool {
           context.index().getJournal().putSpooled(moved);
           return moved;
         };
-    committedFiles.replaceAll((_, file) -> move.apply(file));
+    List<SpooledFile> committed = streamCommitted().map(move).toList();
+ committedFiles.clear();
+ committed.forEach(this::addCommitted);
     for (String path :
         filesByPath.keySet().stream().filter(key -> !mapPath.apply(key).equals(key)).toList()) {
       List<SpooledFile> moved =
@@ -111,7 +114,7 @@ public final class Spool {
   /** Returns the private paths of the displaced edits. */
   public Set<String> listDisplacedFiles() {
     return Stream.concat(
-            filesByPath.values().stream().flatMap(Deque::stream), committedFiles.values().stream())
+            filesByPath.values().stream().flatMap(Deque::stream), streamCommitted())
         .filter(file -> file.displacedBase() != null)
         .map(SpooledFile::spoolPath)
         .collect(Collectors.toSet());
@@ -126,11 +129,11 @@ public final class Spool {
   public void removeFromQueue(SpooledFile file) {
     filesByPath.computeIfPresent(
         file.path(), (_, files) -> files.remove(file) && files.isEmpty() ? null : files);
-    committedFiles.put(file.path(), file);
+    addCommitted(file);
   }
 
   public List<SpooledFile> listCommitted(OutboxCommit commit) {
-    return committedFiles.values().stream()
+    return streamCommitted()
         .filter(file -> commit.spoolSequences().contains(file.sequence()))
         .toList();
   }
@@ -151,7 +154,7 @@ public final class Spool {
         SpooledFile file =
             new SpooledFile(
                 lost.sequence(), path, lost.spoolPath(), lost.snapshot(), lost.diskName(), base);
-        committedFiles.remove(path);
+        removeCommitted(lost);
         filesByPath.computeIfAbsent(path, _ -> new ArrayDeque<>()).addFirst(file);
         context.index().getJournal().putSpooled(file);
         return true;
@@ -167,7 +170,7 @@ public final class Spool {
 
   public void deleteFiles(List<SpooledFile> files) {
     for (SpooledFile file : files) {
-      committedFiles.remove(file.path());
+      removeCommitted(file);
       totalBytes -= file.snapshot().stat().size();
       fileCount--;
       context.index().getJournal().removeSpooled(file);
@@ -265,5 +268,17 @@ public final class Spool {
     nextSequence = file.sequence() + 1;
     totalBytes += file.snapshot().stat().size();
     fileCount++;
+  }
+
+  private Stream<SpooledFile> streamCommitted() {
+    return committedFiles.values().stream().flatMap(List::stream);
+  }
+
+  private void addCommitted(SpooledFile file) {
+    committedFiles.computeIfAbsent(file.path(), _ -> new ArrayList<>(1)).add(file);
+  }
+
+  private void removeCommitted(SpooledFile file) {
+    committedFiles.computeIfPresent(file.path(), (_, files) -> files.remove(file) && files.isEmpty() ? null : files);
   }
 }
