@@ -44,7 +44,7 @@ final class IndexRebuild {
   private final ShownVersionLog shownLog;
   private final CompletableFuture<Void> rebuilt = new CompletableFuture<>();
 
-  private CompletableFuture<Void> nextScan = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Void> postponedFilesFound = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> lastRound = new CompletableFuture<>();
 
   IndexRebuild(
@@ -81,7 +81,7 @@ final class IndexRebuild {
       scheduler.observeFuture(
           loaded.thenCompose(_ -> context.log().awaitBarrier()), _ -> finishReplay());
       scheduler.observeFuture(loaded, _ -> schedulePartialView());
-      scans.setPauseCondition(rebuild.hashing()::isMerging);
+      scans.setPauseCondition(rebuild.hashing()::pollPause);
       pollHashing();
     } else {
       rebuilt.complete(null);
@@ -126,16 +126,20 @@ final class IndexRebuild {
           if (!rebuild.hashing().hasPostponedFiles()) {
             return finishReadRoots().thenApply(_ -> false);
           }
-          nextScan = new CompletableFuture<>();
-          return nextScan.thenApply(_ -> true);
+          rebuild.hashing().finishFirstScan();
+ postponedFilesFound = new CompletableFuture<>();
+          return postponedFilesFound.thenApply(_ -> true);
         });
   }
 
   private void pollHashing() {
-    if (!nextScan.isDone() && rebuild.hashing().tryStartScan()) {
- scans.startRenameSearch();
-      scans.scanTree("", Lane.BULK, Generations.OLDEST);
-      nextScan.complete(null);
+    if (rebuild.hashing().mayHavePostponedNewFile() || !scans.hasDirectoriesToList()) {
+      for (String directory : rebuild.hashing().takeDirectories()) {
+        scans.scanDirectory(directory, Lane.BULK, Generations.OLDEST);
+      }
+    }
+    if (!postponedFilesFound.isDone() && !rebuild.hashing().hasPostponedFiles()) {
+      postponedFilesFound.complete(null);
     }
     scans.scheduleConsumer();
     if (index.getMetadata().isHashing()) {

@@ -51,7 +51,8 @@ final class LogReceiver implements FolderLog.Listener {
     boolean isUrgent = isSave && (isLive || engine.hasSpareInteractiveCapacity());
     engine.getRestoreDetector().observeSegment(committed);
     replay.addSegment(segment, isLive);
-    if (!isSave && !isLive && postponed.tryPostpone(segment)) {
+    // A sweep follows the checkpoint, which the installs of an import would delay.
+ if (!isSave && (index.isMergingCheckpoint() || (!isLive && postponed.tryPostpone(segment)))) {
       index.mergeSegment(committed, _ -> {});
       context.filterLoader().refreshRules();
       return;

@@ -1,5 +1,9 @@
 package no.flette.device.rebuild;
 
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import no.flette.core.PathKeys;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.Item;
@@ -20,12 +24,18 @@ public final class HashingOrder {
   /** Installs at a lower rate wait for the link, and leave the processor free. */
   private static final int MIN_INSTALLS_PER_PERIOD = 200;
 
-  private final FolderIndex index;
+  private static final int BATCH_DIRECTORY_COUNT = 256;
+
+ private final FolderIndex index;
   private final LogReplay replay;
   private final Clock clock;
+  /** The directories whose files were postponed during a merge, and may be outdated or new. */
+  private final SequencedSet<String> uncomparedDirectories = new LinkedHashSet<>();
+
+  private final SequencedSet<String> currentDirectories = new LinkedHashSet<>();
   private boolean includesCurrentFiles;
-  private boolean hasPostponedCurrentFile;
-  private boolean hasPostponedOtherFile;
+  private boolean isSweeping;
+  private boolean wasPaused;
   private int installCount;
   private long countStartNanos;
   private long busyUntilNanos;
@@ -48,7 +58,7 @@ public final class HashingOrder {
   /** Returns whether the hashing of the file at {@code entry} is left to a later scan. */
   public boolean tryPostpone(Entry entry, FileStat stat) {
     if (isMerging()) {
-      hasPostponedOtherFile = true;
+      uncomparedDirectories.add(PathKeys.getParent(entry.path()));
       return true;
     }
     boolean isPostponed =
@@ -57,31 +67,43 @@ public final class HashingOrder {
             && file.content().size() == stat.size()
             && (isInstalling() || !includesCurrentFiles)
             && Snapshot.ofItem(file).hasAttributesOf(stat);
-    hasPostponedCurrentFile |= isPostponed;
+    if (isPostponed) { currentDirectories.add(PathKeys.getParent(entry.path())); }
     return isPostponed;
   }
 
   public boolean mayHavePostponedNewFile() {
-    return hasPostponedOtherFile || isMerging();
+    return !uncomparedDirectories.isEmpty() || isMerging();
   }
 
   public boolean hasPostponedFiles() {
-    return hasPostponedCurrentFile || hasPostponedOtherFile;
+    return !uncomparedDirectories.isEmpty() || !currentDirectories.isEmpty();
   }
 
-  /** Returns whether the caller must now scan for the postponed files. */
-  public boolean tryStartScan() {
-    if (isMerging() || (!hasPostponedOtherFile && isInstalling())) {
-      return false;
-    }
-    includesCurrentFiles = !hasPostponedOtherFile;
-    hasPostponedCurrentFile = false;
-    hasPostponedOtherFile = false;
-    return true;
+  /** Reports that a scan has reached every file. */
+  public void finishFirstScan() {
+    includesCurrentFiles = true;
   }
 
-  /** Returns whether a scan would only postpone every file. */
-  public boolean isMerging() {
+  /** Returns the next directories whose postponed files are due. The caller scans them. */
+  public List<String> takeDirectories() {
+    SequencedSet<String> directories =
+        uncomparedDirectories.isEmpty() && includesCurrentFiles && !isInstalling() ? currentDirectories : uncomparedDirectories;
+    List<String> batch = directories.stream().limit(isMerging() ? 0 : BATCH_DIRECTORY_COUNT).toList();
+    batch.forEach(directories::remove);
+    return batch;
+  }
+
+  public void setSweeping(boolean isActive) {
+    isSweeping = isActive;
+  }
+
+  /** Returns whether listings wait: for a merge, and for the sweep that starts its installs. */
+  public boolean pollPause() {
+    wasPaused = isMerging() || (wasPaused && isSweeping);
+    return wasPaused;
+  }
+
+  private boolean isMerging() {
     return index.getMetadata().isHashing() && (replay.isRunning() || index.isMergingCheckpoint());
   }
 
