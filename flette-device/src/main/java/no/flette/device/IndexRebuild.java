@@ -127,7 +127,7 @@ final class IndexRebuild {
             return finishReadRoots().thenApply(_ -> false);
           }
           rebuild.hashing().finishFirstScan();
- postponedFilesFound = new CompletableFuture<>();
+          postponedFilesFound = new CompletableFuture<>();
           return postponedFilesFound.thenApply(_ -> true);
         });
   }

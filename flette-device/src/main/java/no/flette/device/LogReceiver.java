@@ -52,7 +52,7 @@ final class LogReceiver implements FolderLog.Listener {
     engine.getRestoreDetector().observeSegment(committed);
     replay.addSegment(segment, isLive);
     // A sweep follows the checkpoint, which the installs of an import would delay.
- if (!isSave && (index.isMergingCheckpoint() || (!isLive && postponed.tryPostpone(segment)))) {
+    if (!isSave && (index.isMergingCheckpoint() || (!isLive && postponed.tryPostpone(segment)))) {
       index.mergeSegment(committed, _ -> {});
       context.filterLoader().refreshRules();
       return;

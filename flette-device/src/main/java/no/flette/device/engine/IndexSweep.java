@@ -88,8 +88,9 @@ final class IndexSweep {
         && Math.min(runningGeneration, nextGeneration) != Generations.NONE
         && counts.getInstalls().isMostlyUnused()) {
       isScheduled = true;
-      context.getScheduler().executeDeferred(this::runSlice); }
- state.rebuild().hashing().setSweeping(isScheduled);
+      context.getScheduler().executeDeferred(this::runSlice);
+    }
+    state.rebuild().hashing().setSweeping(isScheduled);
   }
 
   private void runSlice() {

@@ -1,7 +1,5 @@
 package no.flette.device.engine;
 
-import no.flette.device.index.LocalFile;
-import no.flette.device.reconcile.LocalState;
 import java.io.IOException;
 import java.text.Normalizer;
 import java.util.ArrayList;
@@ -12,8 +10,10 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.index.LocalFile;
 import no.flette.device.install.OpenDocuments;
 import no.flette.device.reconcile.InstallFacts;
+import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.Outcome;
 import no.flette.device.reconcile.Step;
 import no.flette.device.work.FolderContext;
@@ -84,8 +84,15 @@ final class ProbeSteps {
   }
 
   void endProposal(PathTask task) {
- if (context.index().getMetadata().isRebuilding() && state.getLocalState(context.index().getEntry(task.path)) instanceof LocalState.Unmatched(LocalFile file) && !file.isDirectory()) {
-      context.index().getMoves().rebuildLookups().addUnmatchedFile(task.path, file.snapshot().hash());
+    if (context.index().getMetadata().isRebuilding()
+        && state.getLocalState(context.index().getEntry(task.path))
+            instanceof LocalState.Unmatched(LocalFile file)
+        && !file.isDirectory()) {
+      context
+          .index()
+          .getMoves()
+          .rebuildLookups()
+          .addUnmatchedFile(task.path, file.snapshot().hash());
     }
     InstallProgress.Proposal proposal = task.install.proposal;
     if (proposal != null) {

@@ -1,11 +1,11 @@
 package no.flette.device.engine;
 
-import no.flette.core.Hash;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import no.flette.core.FileState;
+import no.flette.core.Hash;
 import no.flette.core.PathKeys;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.Counter;
@@ -158,13 +158,15 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   @Override
   public boolean isHoldingNewFiles() {
     FolderIndex index = state.context().index();
-    if (!index.getMetadata().isRebuilding() || state.table().getCounts().getChanges().isExhausted()) {
+    if (!index.getMetadata().isRebuilding()
+        || state.table().getCounts().getChanges().isExhausted()) {
       return false;
     }
     Hash hash = Objects.requireNonNull(entry.local()).snapshot().hash();
     return state.rebuild().hashing().mayHavePostponedNewFile()
         || index.getMoves().rebuildLookups().listUnmatchedPaths(hash).stream()
-            .anyMatch(path -> state.getLocalState(index.getEntry(path)) instanceof LocalState.Unmatched);
+            .anyMatch(
+                path -> state.getLocalState(index.getEntry(path)) instanceof LocalState.Unmatched);
   }
 
   @Override

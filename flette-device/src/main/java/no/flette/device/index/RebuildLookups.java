@@ -1,10 +1,10 @@
 package no.flette.device.index;
 
-import java.util.List;
-import no.flette.core.Hash;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import no.flette.core.Dot;
+import no.flette.core.Hash;
 import no.flette.core.Version;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class RebuildLookups {
   private static final int MAX_PATH_COUNT = 64;
 
- private final KeyValueStore store;
+  private final KeyValueStore store;
 
   RebuildLookups(KeyValueStore store) {
     this.store = store;
@@ -22,7 +22,7 @@ public final class RebuildLookups {
   /** Returns the last path at which {@code dot} was live, if its file has ever moved. */
   public @Nullable String findPath(Dot dot) {
     byte[] path = store.getValue(Table.MOVED_DOTS.getKey(dot, ""));
- return path == null ? null : new String(path, UTF_8);
+    return path == null ? null : new String(path, UTF_8);
   }
 
   public void addUnmatchedFile(String path, Hash hash) {
@@ -49,6 +49,4 @@ public final class RebuildLookups {
       }
     }
   }
-
-  
 }

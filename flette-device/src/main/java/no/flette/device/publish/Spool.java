@@ -1,8 +1,8 @@
 package no.flette.device.publish;
 
-import java.util.ArrayList;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -48,7 +48,7 @@ public final class Spool {
   private final Map<String, Deque<SpooledFile>> filesByPath = new LinkedHashMap<>();
 
   /** By path, the files whose commit is not acknowledged. The path's later saves wait for that. */
- private final Map<String, List<SpooledFile>> committedFiles = new HashMap<>();
+  private final Map<String, List<SpooledFile>> committedFiles = new HashMap<>();
 
   private long nextSequence;
   private long totalBytes;
@@ -97,8 +97,8 @@ public final class Spool {
           return moved;
         };
     List<SpooledFile> committed = streamCommitted().map(move).toList();
- committedFiles.clear();
- committed.forEach(this::addCommitted);
+    committedFiles.clear();
+    committed.forEach(this::addCommitted);
     for (String path :
         filesByPath.keySet().stream().filter(key -> !mapPath.apply(key).equals(key)).toList()) {
       List<SpooledFile> moved =
@@ -113,8 +113,7 @@ public final class Spool {
 
   /** Returns the private paths of the displaced edits. */
   public Set<String> listDisplacedFiles() {
-    return Stream.concat(
-            filesByPath.values().stream().flatMap(Deque::stream), streamCommitted())
+    return Stream.concat(filesByPath.values().stream().flatMap(Deque::stream), streamCommitted())
         .filter(file -> file.displacedBase() != null)
         .map(SpooledFile::spoolPath)
         .collect(Collectors.toSet());
@@ -279,6 +278,7 @@ public final class Spool {
   }
 
   private void removeCommitted(SpooledFile file) {
-    committedFiles.computeIfPresent(file.path(), (_, files) -> files.remove(file) && files.isEmpty() ? null : files);
+    committedFiles.computeIfPresent(
+        file.path(), (_, files) -> files.remove(file) && files.isEmpty() ? null : files);
   }
 }

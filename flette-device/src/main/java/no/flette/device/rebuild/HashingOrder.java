@@ -1,12 +1,12 @@
 package no.flette.device.rebuild;
 
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import no.flette.core.PathKeys;
-import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import no.flette.core.Item;
+import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Snapshot;
@@ -26,9 +26,10 @@ public final class HashingOrder {
 
   private static final int BATCH_DIRECTORY_COUNT = 256;
 
- private final FolderIndex index;
+  private final FolderIndex index;
   private final LogReplay replay;
   private final Clock clock;
+
   /** The directories whose files were postponed during a merge, and may be outdated or new. */
   private final SequencedSet<String> uncomparedDirectories = new LinkedHashSet<>();
 
@@ -67,7 +68,9 @@ public final class HashingOrder {
             && file.content().size() == stat.size()
             && (isInstalling() || !includesCurrentFiles)
             && Snapshot.ofItem(file).hasAttributesOf(stat);
-    if (isPostponed) { currentDirectories.add(PathKeys.getParent(entry.path())); }
+    if (isPostponed) {
+      currentDirectories.add(PathKeys.getParent(entry.path()));
+    }
     return isPostponed;
   }
 
@@ -87,8 +90,11 @@ public final class HashingOrder {
   /** Returns the next directories whose postponed files are due. The caller scans them. */
   public List<String> takeDirectories() {
     SequencedSet<String> directories =
-        uncomparedDirectories.isEmpty() && includesCurrentFiles && !isInstalling() ? currentDirectories : uncomparedDirectories;
-    List<String> batch = directories.stream().limit(isMerging() ? 0 : BATCH_DIRECTORY_COUNT).toList();
+        uncomparedDirectories.isEmpty() && includesCurrentFiles && !isInstalling()
+            ? currentDirectories
+            : uncomparedDirectories;
+    List<String> batch =
+        directories.stream().limit(isMerging() ? 0 : BATCH_DIRECTORY_COUNT).toList();
     batch.forEach(directories::remove);
     return batch;
   }

@@ -209,6 +209,10 @@ public final class ChangeDetector {
       if (!isDirectory) {
         scans.scanMissingTree(path, generation);
       } else if (isRecursive || isRespelled) {
+        if (local.hasUnknownBase()) {
+          // An import that has waited for a rebuild is not one save per directory.
+          classifier.addTree(path, context.getMonotonicNanos());
+        }
         scans.scanTree(path, Lane.BULK, generation);
       }
     }

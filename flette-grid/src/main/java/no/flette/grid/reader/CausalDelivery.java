@@ -101,7 +101,9 @@ final class CausalDelivery {
 
   /** Makes all items but saves wait longer, for a checkpoint and for the log that follows it. */
   void setAwaitingCheckpoint(boolean isAwaiting) {
- if (isAwaiting) { skippedDots.keySet().retainAll(Set.of(Priority.SAVE)); }
+    if (isAwaiting) {
+      skippedDots.keySet().retainAll(Set.of(Priority.SAVE));
+    }
     contextDeadlineNanos =
         environment.clock().getMonotonicNanos()
             + (isAwaiting ? MAX_CHECKPOINT_WAIT : Priority.BACKLOG.timeout).toNanos();

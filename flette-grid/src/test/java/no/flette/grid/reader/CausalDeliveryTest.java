@@ -49,7 +49,8 @@ class CausalDeliveryTest {
     assertThat(mergedCounters).containsExactlyInAnyOrder(2L, 3L, 4L);
   }
 
-  @Test void stalledBacklogSkipsOnlyAbsentDots() {
+  @Test
+  void stalledBacklogSkipsOnlyAbsentDots() {
     addSegment(3, Priority.BACKLOG);
     addSegment(2, Priority.BACKLOG);
     world.runFor(Duration.ofMillis(600));

@@ -58,7 +58,8 @@ class RenameDuringRebuildScenarioTest extends BaseScenarioTest {
     assertThat(gamma.isAdopting()).isTrue();
   }
 
-  @Test void readerKeepsTheOldNameUntilItHasTheNewOne() throws IOException {
+  @Test
+  void readerKeepsTheOldNameUntilItHasTheNewOne() throws IOException {
     String text = HexFormat.of().formatHex(createRandomBytes(100_000, 1));
     writeAndSync(alpha, "plan.dwg", text);
     runFor(5);

@@ -3,8 +3,8 @@ package no.flette.testkit.scenario;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.Test;
 import no.flette.grid.proto.Frame;
+import org.junit.jupiter.api.Test;
 
 /** A directory is renamed between the commit of an offline save and its acknowledgement. */
 class SpooledRenameScenarioTest extends BaseScenarioTest {
@@ -16,11 +16,14 @@ class SpooledRenameScenarioTest extends BaseScenarioTest {
     alpha.writeText("old/plan", "2");
     runFor(5);
     AtomicBoolean isCommitted = new AtomicBoolean();
-    cluster.getWorld().getNetwork().addFrameObserver((_, _, _, message) -> {
-      if (((Frame) message).getRequest().hasPutCommit() && !isCommitted.getAndSet(true)) {
-        alpha.setIsolated(true);
-      }
-    });
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((_, _, _, message) -> {
+          if (((Frame) message).getRequest().hasPutCommit() && !isCommitted.getAndSet(true)) {
+            alpha.setIsolated(true);
+          }
+        });
     alpha.writeText("old/plan", "3");
     runFor(5);
     alpha.setIsolated(false);
