@@ -22,8 +22,7 @@ record PublicationOracle(
     Set<String> removedDirectories,
     List<Write> inheritedWrites,
     Predicate<String> mayBeIgnored) {
-  /** Enables the checks that the device still fails; see journal/open-violations.md. */
-  private static final boolean HAS_FAILING_CHECKS = Boolean.getBoolean("flette.failingChecks");
+  
 
   /** Checks a version whose content is one of {@code contentIds}. A save explains only one. */
   void checkEdit(String path, List<Integer> contentIds) {
@@ -41,7 +40,7 @@ record PublicationOracle(
       return;
     }
     Write save = takeUnusedWrite(saves, "the content " + contentIds, path);
-    if (RenameRules.requiresMove(history, save)
+    if (RenameRules.requiresMove(history, save) && !removedDirectories.contains(path)
         && !RenameRules.isRenameAgainstDelete(save)
         && history.renames.listConnectedPaths(path).stream().noneMatch(mayBeIgnored)) {
       throw new Violation(
@@ -81,8 +80,7 @@ record PublicationOracle(
     if (causes.isEmpty()) {
       throw createViolation("a delete", path);
     }
-    if (HAS_FAILING_CHECKS
-        && causes.stream().allMatch(write -> RenameRules.awaitsNewName(write, mayBeIgnored))) {
+    if ( causes.stream().allMatch(write -> RenameRules.awaitsNewName(history, write, mayBeIgnored))) {
       throw new Violation(
           Invariant.RENAME,
           "%s publishes a delete at %s before the new name %s"

@@ -11,7 +11,7 @@ final class RenameRules {
   private RenameRules() {}
 
   /** Returns whether publishing {@code write} now would leave a renamed file under neither name. */
-  static boolean awaitsNewName(Write write, Predicate<String> mayBeIgnored) {
+  static boolean awaitsNewName(History history, Write write, Predicate<String> mayBeIgnored) {
     Write target = write.pairedWrite;
     return target != null
         && !target.path.equals(write.path)
@@ -19,14 +19,14 @@ final class RenameRules {
         && !target.isPublished()
         && !target.isAcknowledged()
         && !target.isOptional
-        && target.possibleChildren.isEmpty();
+        && target.possibleChildren.isEmpty() && !isReplacedByDirectory(history, write);
   }
 
   /** Returns whether {@code target} is the new name in a rename that edits must follow. */
   static boolean requiresMove(History history, Write target) {
     RenameGraph.Rename rename = target.rename;
     if (rename == null
-        || rename.isAmbiguous
+        || rename.isAmbiguous || history.hasInvalidIgnoreRule
         || target.isOptional
         || target.renameSources.size() != 1
         || target.timeNanos - target.renameSources.getFirst().timeNanos < MIN_SOURCE_AGE.toNanos()
@@ -49,7 +49,11 @@ final class RenameRules {
             .anyMatch(descendant -> descendant.isDelete() && !write.equals(descendant.pairedWrite));
   }
 
-  /** A device publishes the net effect of the changes that it has not published yet. */
+  /** A directory at the old name replaces the file, as a save there does. */
+private static boolean isReplacedByDirectory(History history, Write delete) {
+return history.getWrites().stream().anyMatch(later -> later.sequence > delete.sequence && later.machine.equals(delete.machine) && later.path.startsWith(delete.path + "/")); }
+
+/** A device publishes the net effect of the changes that it has not published yet. */
   private static boolean interferes(Write other, Write target, RenameGraph.Rename rename) {
     Write newName = other.pairedWrite == null ? other : other.pairedWrite;
     if (rename.equals(newName.rename)) {

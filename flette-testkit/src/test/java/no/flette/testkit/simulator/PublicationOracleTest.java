@@ -93,6 +93,15 @@ class PublicationOracleTest {
   }
 
   @Test
+void deleteOfARenameWaitsForTheNewName() {
+history.addWrite("x", KEY, List.of());
+history.forgetBase(renameFile());
+assertViolation(Invariant.RENAME, () -> createOracle("y").checkDelete("a.dwg", false));
+createOracle("y").checkEdit("b.dwg", List.of(1));
+createOracle("y").checkDelete("a.dwg", false);
+}
+
+@Test
   void ignoredFilesAreLeaks() {
     for (String path : List.of("secret-1-2.xlsx", "a.dwg.tmp", ".~lock.a.dwg#")) {
       assertViolation(Invariant.NO_LEAK, () -> createOracle("x").checkEdit(path, List.of()));
