@@ -1,5 +1,7 @@
 package no.flette.simulation;
 
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -34,6 +36,10 @@ final class InodeTree {
   long timestampTickNanos = 4_000_000;
   long usableBytes = 1L << 40;
   long nextInodeNumber = 2;
+boolean reusesInodeNumbers;
+
+/** The numbers of durably deleted inodes, if {@code reusesInodeNumbers}. */
+final NavigableSet<Long> freeInodeNumbers = new TreeSet<>();
 
   /** Counts power losses and root replacements, each of which invalidates open handles. */
   int mountCount;
@@ -45,7 +51,7 @@ final class InodeTree {
   }
 
   void invalidateHandles() {
-    mountCount++;
+    mountCount++; freeInodeNumbers.clear();
     root.visitTree(inode -> {
       inode.writerCount = 0;
       inode.foreignHandleCount = 0;
@@ -58,7 +64,7 @@ final class InodeTree {
   }
 
   Inode allocateInode(FileStat.Type type) {
-    Inode inode = new Inode(nextInodeNumber++, type, getTimestampNanos());
+    Inode inode = new Inode(freeInodeNumbers.isEmpty() ? nextInodeNumber++ : freeInodeNumbers.removeFirst(), type, getTimestampNanos());
     inode.permissions = type == FileStat.Type.SYMLINK ? Permissions.DEFAULT : defaultPermissions;
     inode.syncInode();
     return inode;

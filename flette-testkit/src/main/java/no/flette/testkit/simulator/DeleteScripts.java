@@ -28,14 +28,14 @@ final class DeleteScripts {
     observer = phase.actors.get(1);
   }
 
-  /** Removes 25 or more files per second, and the private directory last, as {@code rm -r} may. */
+  /** Removes more than one entry per second, and the private directory last, as {@code rm -r} may. */
   void removeRoot() throws IOException {
     for (int index = 0; index < ROOT_FILE_COUNT; index++) {
       actor.device.writeText(getPath("D" + index % 3 + "/" + index + ".dwg"), "v" + index);
     }
     String tree = ShownTree.readTree(actor.device, ScriptedPhase.DIRECTORY).toString();
     phase.awaitTree(Invariant.P5_VISIBLE, tree);
-    Duration interval = context.sampleDuration(0.01, 0.04);
+    Duration interval = context.sampleDuration(0.01, 0.9);
     context.world.traceMessage(actor.name + " removes its root, one entry per " + interval);
     for (String path : actor.device.listEntries().reversed().keySet()) {
       // A follow-up can move a listed entry meanwhile.

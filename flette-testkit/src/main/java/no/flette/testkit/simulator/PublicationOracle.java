@@ -49,14 +49,13 @@ record PublicationOracle(
   }
 
   /** Checks a user's move to {@code path}, as opposed to a follow-up. */
-  void checkMove(String path, boolean isRepeated) {
+  void checkMove(String path, int depth, boolean isRepeated) {
     List<Write> targets =
         listWrites(write ->
             write.rename != null && isQueued(write) && history.renames.canAppearAt(write, path));
-    if (isRepeated
-        && WorkingCopyReader.isRecorded(path)
-        && targets.stream().noneMatch(write -> write.isRepeatable || !write.isPublished())) {
-      throw createViolation("another move", path);
+    // A directory also moves the files whose deletes are still queued.
+if ((depth == 0 || isRepeated) && WorkingCopyReader.isRecorded(path) && targets.stream().noneMatch(write -> !isRepeated || write.isRepeatable || !write.isPublished())) {
+      throw createViolation(isRepeated ? "another move" : "a move", path);
     }
     targets.stream().filter(write -> write.path.equals(path)).forEach(this::markPublished);
   }

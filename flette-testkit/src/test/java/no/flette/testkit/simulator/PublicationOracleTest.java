@@ -77,9 +77,10 @@ class PublicationOracleTest {
   @Test
   void renameExplainsOneMove() {
     history.addWrite("x", KEY, List.of());
-    renameFile();
-    createOracle("y").checkMove("b.dwg", false);
-    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", true));
+    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", 0, false));
+renameFile();
+    createOracle("y").checkMove("b.dwg", 0, false);
+    assertUnexplained(() -> createOracle("y").checkMove("b.dwg", 0, true));
   }
 
   @Test
