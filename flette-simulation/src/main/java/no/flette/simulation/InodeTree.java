@@ -1,7 +1,5 @@
 package no.flette.simulation;
 
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -9,7 +7,9 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.platform.Clock;
@@ -36,10 +36,10 @@ final class InodeTree {
   long timestampTickNanos = 4_000_000;
   long usableBytes = 1L << 40;
   long nextInodeNumber = 2;
-boolean reusesInodeNumbers;
+  boolean reusesInodeNumbers;
 
-/** The numbers of durably deleted inodes, if {@code reusesInodeNumbers}. */
-final NavigableSet<Long> freeInodeNumbers = new TreeSet<>();
+  /** The numbers of durably deleted inodes, if {@code reusesInodeNumbers}. */
+  final NavigableSet<Long> freeInodeNumbers = new TreeSet<>();
 
   /** Counts power losses and root replacements, each of which invalidates open handles. */
   int mountCount;
@@ -51,7 +51,8 @@ final NavigableSet<Long> freeInodeNumbers = new TreeSet<>();
   }
 
   void invalidateHandles() {
-    mountCount++; freeInodeNumbers.clear();
+    mountCount++;
+    freeInodeNumbers.clear();
     root.visitTree(inode -> {
       inode.writerCount = 0;
       inode.foreignHandleCount = 0;
@@ -64,7 +65,11 @@ final NavigableSet<Long> freeInodeNumbers = new TreeSet<>();
   }
 
   Inode allocateInode(FileStat.Type type) {
-    Inode inode = new Inode(freeInodeNumbers.isEmpty() ? nextInodeNumber++ : freeInodeNumbers.removeFirst(), type, getTimestampNanos());
+    Inode inode =
+        new Inode(
+            freeInodeNumbers.isEmpty() ? nextInodeNumber++ : freeInodeNumbers.removeFirst(),
+            type,
+            getTimestampNanos());
     inode.permissions = type == FileStat.Type.SYMLINK ? Permissions.DEFAULT : defaultPermissions;
     inode.syncInode();
     return inode;

@@ -330,14 +330,22 @@ public final class SimulatedDisk implements FileSystem {
       tree.changedInodes = null;
       changed.forEach(Inode::syncInode);
       tree.journal.syncInodes(changed);
-changed.stream().filter(inode -> tree.reusesInodeNumbers && inode.location == null && inode.writerCount == 0 && !inode.equals(tree.root)).forEach(inode -> tree.freeInodeNumbers.add(inode.number));
+      changed.stream()
+          .filter(inode ->
+              tree.reusesInodeNumbers
+                  && inode.location == null
+                  && inode.writerCount == 0
+                  && !inode.equals(tree.root))
+          .forEach(inode -> tree.freeInodeNumbers.add(inode.number));
     }
   }
 
   /** Gives the number of an inode that {@link #runDurably} deletes to a new one, as ext4 does. */
-public void enableInodeReuse() { tree.reusesInodeNumbers = true; }
+  public void enableInodeReuse() {
+    tree.reusesInodeNumbers = true;
+  }
 
-/** Flips one random bit of a non-empty file without changing its metadata. */
+  /** Flips one random bit of a non-empty file without changing its metadata. */
   public void corruptFile(String path) throws IOException {
     FileData data = tree.requireInode(path, FileStat.Type.FILE).data;
     data.flipBit(random.nextInt(data.getSize()), random.nextInt(Byte.SIZE));

@@ -28,7 +28,9 @@ final class DeleteScripts {
     observer = phase.actors.get(1);
   }
 
-  /** Removes more than one entry per second, and the private directory last, as {@code rm -r} may. */
+  /**
+   * Removes more than one entry per second, and the private directory last, as {@code rm -r} may.
+   */
   void removeRoot() throws IOException {
     for (int index = 0; index < ROOT_FILE_COUNT; index++) {
       actor.device.writeText(getPath("D" + index % 3 + "/" + index + ".dwg"), "v" + index);
@@ -138,6 +140,8 @@ final class DeleteScripts {
   /** The device goes on working with any rows missing, including those of the fault phase. */
   void loseRandomRows() throws IOException {
     createInitialTree();
+    // Lets the follow-ups of the earlier renames finish.
+    context.world.runFor(Duration.ofSeconds(20));
     Set<VersionKey> expected = listEarlierVersions(observer);
     actor.device.getNode().loseRandomRows(context.random.nextDouble(0.02, 0.2), context.random);
     observer.device.writeText(getPath("D/a.dwg"), "x");

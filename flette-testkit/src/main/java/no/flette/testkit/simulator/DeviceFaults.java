@@ -38,7 +38,7 @@ final class DeviceFaults {
     faults.put("device crash at a step", () -> runAtStep(s -> s.device.getNode().crashNode()));
     faults.put("device power loss at a step", () -> runAtStep(Workstation::losePower));
     faults.put("device disk full", () -> fillDisk(chooseStation().disk, 0));
-    faults.put("watcher faults", () -> disturbWatcher(chooseStation().disk));
+    faults.put("watcher faults", () -> disturbWatcher(chooseStation()));
     faults.put("device pause command", () -> pauseTraffic(chooseStation()));
     faults.put("unreadable entry", () -> applyToIdleStation(this::makeEntryUnreadable));
     faults.put("unmounted root", () -> applyToIdleStation(this::unmountRoot));
@@ -77,14 +77,19 @@ final class DeviceFaults {
     workstation.supervisor.runAtStep(context.random.nextInt(1, 150), () -> action.run(workstation));
   }
 
-  private void disturbWatcher(SimulatedDisk disk) {
+  private void disturbWatcher(Workstation workstation) {
+    SimulatedDisk disk = workstation.disk;
+    workstation.hasWatcherFaults = true;
     disk.setWatcherFaults(
         new WatcherFaults(
             DelayRange.of(Duration.ZERO, context.sampleDuration(0.01, 10)),
             context.drawChance(0.5) ? 0.3 : 0,
             0,
             context.drawChance(0.3) ? context.random.nextInt(4) : Integer.MAX_VALUE));
-    injector.recoverLater(() -> disk.setWatcherFaults(WatcherFaults.NONE));
+    injector.recoverLater(() -> {
+      disk.setWatcherFaults(WatcherFaults.NONE);
+      workstation.hasWatcherFaults = false;
+    });
   }
 
   /** The setting survives restarts and restores, so the healed phase resumes every device. */

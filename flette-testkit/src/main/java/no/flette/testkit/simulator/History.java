@@ -18,11 +18,11 @@ import java.util.function.Predicate;
  */
 final class History {
   final RenameGraph renames = new RenameGraph();
-  
-/** Whether an ignore file may have been invalid. A device then publishes no move. */
-boolean hasInvalidIgnoreRule;
 
-private final List<Write> writes = new ArrayList<>();
+  /** Whether an ignore file may have been invalid. A device then publishes no move. */
+  boolean hasInvalidIgnoreRule;
+
+  private final List<Write> writes = new ArrayList<>();
   private final Map<String, List<Write>> writesByPath = new TreeMap<>();
   private final LongSupplier getNanos;
   private long nextSequence = 1;

@@ -63,7 +63,8 @@ final class IgnoreActions {
     if (context.scenario.hasAudit()) {
       return;
     }
-    hasDirectoryRule |= rule.equals(DIRECTORY_RULE); context.history.hasInvalidIgnoreRule |= rule.equals(INVALID_RULE);
+    hasDirectoryRule |= rule.equals(DIRECTORY_RULE);
+    context.history.hasInvalidIgnoreRule |= rule.equals(INVALID_RULE);
     context.workstations.forEach(Workstation::excuseHiddenDeletes);
     String rules = readRules(workstation);
     rules = rules.contains(rule) ? rules.replace(rule, "") : rules + rule;

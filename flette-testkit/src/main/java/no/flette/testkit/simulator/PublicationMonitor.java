@@ -164,7 +164,8 @@ final class PublicationMonitor implements SimulatedNetwork.FrameObserver {
     } else if (item instanceof Item.Location move
         && !move.shownDots().isEmpty()
         && !directoryIds.contains(fileId)) {
-      oracle.checkMove(path, move.depth(), !publishedMoves.add(new PublishedMove(author, fileId, path)));
+      oracle.checkMove(
+          path, move.depth(), !publishedMoves.add(new PublishedMove(author, fileId, path)));
     } else if (item instanceof Item.File || item instanceof Item.Symlink) {
       if (record.lineage().originalDot() == null) {
         oracle.checkEdit(path, contentIds);

@@ -22,7 +22,6 @@ record PublicationOracle(
     Set<String> removedDirectories,
     List<Write> inheritedWrites,
     Predicate<String> mayBeIgnored) {
-  
 
   /** Checks a version whose content is one of {@code contentIds}. A save explains only one. */
   void checkEdit(String path, List<Integer> contentIds) {
@@ -40,7 +39,8 @@ record PublicationOracle(
       return;
     }
     Write save = takeUnusedWrite(saves, "the content " + contentIds, path);
-    if (RenameRules.requiresMove(history, save) && !removedDirectories.contains(path)
+    if (RenameRules.requiresMove(history, save)
+        && !removedDirectories.contains(path)
         && !RenameRules.isRenameAgainstDelete(save)
         && history.renames.listConnectedPaths(path).stream().noneMatch(mayBeIgnored)) {
       throw new Violation(
@@ -54,7 +54,10 @@ record PublicationOracle(
         listWrites(write ->
             write.rename != null && isQueued(write) && history.renames.canAppearAt(write, path));
     // A directory also moves the files whose deletes are still queued.
-if ((depth == 0 || isRepeated) && WorkingCopyReader.isRecorded(path) && targets.stream().noneMatch(write -> !isRepeated || write.isRepeatable || !write.isPublished())) {
+    if ((depth == 0 || isRepeated)
+        && WorkingCopyReader.isRecorded(path)
+        && targets.stream()
+            .noneMatch(write -> !isRepeated || write.isRepeatable || !write.isPublished())) {
       throw createViolation(isRepeated ? "another move" : "a move", path);
     }
     targets.stream().filter(write -> write.path.equals(path)).forEach(this::markPublished);
@@ -79,7 +82,8 @@ if ((depth == 0 || isRepeated) && WorkingCopyReader.isRecorded(path) && targets.
     if (causes.isEmpty()) {
       throw createViolation("a delete", path);
     }
-    if ( causes.stream().allMatch(write -> RenameRules.awaitsNewName(history, write, mayBeIgnored))) {
+    if (causes.stream()
+        .allMatch(write -> RenameRules.awaitsNewName(history, write, mayBeIgnored))) {
       throw new Violation(
           Invariant.RENAME,
           "%s publishes a delete at %s before the new name %s"
@@ -108,7 +112,7 @@ if ((depth == 0 || isRepeated) && WorkingCopyReader.isRecorded(path) && targets.
   }
 
   private void markPublished(Write write) {
-    write.publishedSequence = Math.min(write.publishedSequence, sequence);
+    write.publishedSequence = Math.min(write.publishedSequence, history.advanceSequence());
   }
 
   private List<Write> listWrites(Predicate<Write> isIncluded) {

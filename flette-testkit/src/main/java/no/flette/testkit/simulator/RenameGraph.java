@@ -28,6 +28,9 @@ final class RenameGraph {
      */
     boolean isAmbiguous;
 
+    /** Whether neither an inode number nor an event of the watcher may relate the two names. */
+    boolean isUntraceable;
+
     private Rename(String source, String target, boolean isDirectory) {
       this.source = source;
       this.target = target;

@@ -14,19 +14,24 @@ final class RenameRules {
   static boolean awaitsNewName(History history, Write write, Predicate<String> mayBeIgnored) {
     Write target = write.pairedWrite;
     return target != null
+        && target.rename != null
+        && !target.rename.isUntraceable
         && !target.path.equals(write.path)
         && !mayBeIgnored.test(target.path)
         && !target.isPublished()
         && !target.isAcknowledged()
         && !target.isOptional
-        && target.possibleChildren.isEmpty() && !isReplacedByDirectory(history, write);
+        && target.possibleChildren.isEmpty()
+        && !isReplacedByDirectory(history, write);
   }
 
   /** Returns whether {@code target} is the new name in a rename that edits must follow. */
   static boolean requiresMove(History history, Write target) {
     RenameGraph.Rename rename = target.rename;
     if (rename == null
-        || rename.isAmbiguous || history.hasInvalidIgnoreRule
+        || rename.isAmbiguous
+        || rename.isUntraceable
+        || history.hasInvalidIgnoreRule
         || target.isOptional
         || target.renameSources.size() != 1
         || target.timeNanos - target.renameSources.getFirst().timeNanos < MIN_SOURCE_AGE.toNanos()
@@ -50,10 +55,15 @@ final class RenameRules {
   }
 
   /** A directory at the old name replaces the file, as a save there does. */
-private static boolean isReplacedByDirectory(History history, Write delete) {
-return history.getWrites().stream().anyMatch(later -> later.sequence > delete.sequence && later.machine.equals(delete.machine) && later.path.startsWith(delete.path + "/")); }
+  private static boolean isReplacedByDirectory(History history, Write delete) {
+    return history.getWrites().stream()
+        .anyMatch(later ->
+            later.sequence > delete.sequence
+                && later.machine.equals(delete.machine)
+                && later.path.startsWith(delete.path + "/"));
+  }
 
-/** A device publishes the net effect of the changes that it has not published yet. */
+  /** A device publishes the net effect of the changes that it has not published yet. */
   private static boolean interferes(Write other, Write target, RenameGraph.Rename rename) {
     Write newName = other.pairedWrite == null ? other : other.pairedWrite;
     if (rename.equals(newName.rename)) {

@@ -160,7 +160,8 @@ public final class Simulation {
     context.cluster.startServers();
     for (int index = 0; index < scenario.profiles().size(); index++) {
       SimulatedDevice device = context.cluster.getDevice(index);
-      device.getNode().setFileSystemProfile(scenario.profiles().get(index)); device.getDisk().enableInodeReuse();
+      device.getNode().setFileSystemProfile(scenario.profiles().get(index));
+      device.getDisk().enableInodeReuse();
       if (context.drawChance(0.1)) {
         device.getDisk().setTimestampTick(Duration.ofSeconds(1));
       }

@@ -63,6 +63,7 @@ final class Workstation {
   long acknowledgedSequence;
 
   boolean isResolving;
+  boolean hasWatcherFaults;
   private SelectedPaths selection = SelectedPaths.ALL;
   private long lastUnsyncedSequence;
 
@@ -95,6 +96,7 @@ final class Workstation {
     checks = new DeviceChecks(context, this);
     user = new SimulatedUser(context, this);
     device.getNode().addExitListener(() -> isResolving = false);
+    device.getNode().addExitListener(this::recordLostEvents);
     context.workstations.add(this);
   }
 
@@ -139,6 +141,17 @@ final class Workstation {
     }
   }
 
+  /** Records that the device may have no watcher events for its unacknowledged renames. */
+  void recordLostEvents() {
+    if (disk.listRecursively().values().stream().allMatch(stat -> stat.inode() == 0)) {
+      for (Write write : context.history.listUnacknowledged(name)) {
+        if (write.rename != null) {
+          write.rename.isUntraceable = true;
+        }
+      }
+    }
+  }
+
   boolean isBusy(String path) {
     return wasBusySince(path, Long.MAX_VALUE - 1);
   }
@@ -165,6 +178,9 @@ final class Workstation {
   void runStep(SimulatedDisk.Action action) throws IOException {
     lastActionSequence = context.history.advanceSequence();
     disk.runWithUnlimitedSpace(() -> disk.runDurably(action));
+    if (hasWatcherFaults || !device.isRunning()) {
+      recordLostEvents();
+    }
   }
 
   /** Runs a save without a sync. Once the device has acknowledged it, it must be durable anyway. */

@@ -45,7 +45,7 @@ final class Write {
 
   long acknowledgedSequence = NOT_ACKNOWLEDGED;
 
-  /** When a segment with its content or, for a rename, its move was first prepared. */
+  /** When a segment with its content or, for a rename, its move was first committed. */
   long publishedSequence = Long.MAX_VALUE;
 
   /** Whether {@link PublicationOracle} has attributed a record to this write. */

@@ -78,7 +78,7 @@ class PublicationOracleTest {
   void renameExplainsOneMove() {
     history.addWrite("x", KEY, List.of());
     assertUnexplained(() -> createOracle("y").checkMove("b.dwg", 0, false));
-renameFile();
+    renameFile();
     createOracle("y").checkMove("b.dwg", 0, false);
     assertUnexplained(() -> createOracle("y").checkMove("b.dwg", 0, true));
   }
@@ -94,15 +94,15 @@ renameFile();
   }
 
   @Test
-void deleteOfARenameWaitsForTheNewName() {
-history.addWrite("x", KEY, List.of());
-history.forgetBase(renameFile());
-assertViolation(Invariant.RENAME, () -> createOracle("y").checkDelete("a.dwg", false));
-createOracle("y").checkEdit("b.dwg", List.of(1));
-createOracle("y").checkDelete("a.dwg", false);
-}
+  void deleteOfARenameWaitsForTheNewName() {
+    history.addWrite("x", KEY, List.of());
+    history.forgetBase(renameFile());
+    assertViolation(Invariant.RENAME, () -> createOracle("y").checkDelete("a.dwg", false));
+    createOracle("y").checkEdit("b.dwg", List.of(1));
+    createOracle("y").checkDelete("a.dwg", false);
+  }
 
-@Test
+  @Test
   void ignoredFilesAreLeaks() {
     for (String path : List.of("secret-1-2.xlsx", "a.dwg.tmp", ".~lock.a.dwg#")) {
       assertViolation(Invariant.NO_LEAK, () -> createOracle("x").checkEdit(path, List.of()));
