@@ -16,13 +16,7 @@ review read it, and ran a scenario for each suspicion.
 Wrong guesses: an unreadable large file does fail `wait`, and a touched large file does lose to a delete. Nothing leaked after a
 remote rename of an anchored rule's parent, an offline move into an ignored directory, or a rule that was added while offline.
 
-## Reproduced and open
-
-- A move into a directory that has been unreadable for more than 10 s publishes deletes.
-- Unselected files that a mistyped `include` kept are deleted everywhere if their user removes them just before the restart
-  that selects them. Former filters are not stored.
-- A new file that was spooled and then removed appears everywhere, if the device had no write access or excludes the path
-  before it reconnects. Discarding it could lose the only copy.
+Three more findings were fixed [later](unintended-deletes.md).
 
 ## Changed expectations
 

@@ -131,6 +131,7 @@ Each has a case in `LostCommitScenarioTest`.
 Resending from every device would make the checkpoint unnecessary. It was rejected because servers refuse the commit once its
 author is revoked, which is likely after a lost laptop, and because it adds an index row to every merge. So one case remains:
 only read-only devices merged the commit, and its author lost write access, or its segment was aborted, before the resend.
+The status of those devices reports it. Letting them publish it would let any reader publish for a revoked writer.
 
 ### Review of the replaced test set-up
 

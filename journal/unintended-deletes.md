@@ -19,6 +19,9 @@ scan of 2 million files. The periods are stored separately, because a device tha
 A move into a subdirectory of the blocked directory changes nothing that the daemon may read. Unless that subdirectory still has a
 watch, the move equals one out of the folder.
 
+The simulated cases all passed while the Latin-1 name still failed on a real kernel. Its event has a replacement character, so the scan of that
+path found nothing, and the name stayed unlisted until the next full scan. Such an event now lists the directory.
+
 ## Files outside the selection or under a rule
 
 Replaced filters were kept in memory until their time was examined, so a restart forgot them. Storing them would still have missed a
@@ -30,6 +33,9 @@ sweep that follows a change of the rules sets that mark, and only a read at a sy
 The spool published the save, and the rules for selections and write access then dropped its delete, so the file appeared
 everywhere. Discarding the save could lose the only copy. Those rules protect other people's files, and this file is nobody
 else's. Its row says so until the file is read again, and its delete follows the save into the history.
+
+The same cannot work for an edit of a shared file that is then removed without write access, since its delete is not published. The edit
+used to replace everybody's version at the next grant. It now moves to `.flette/discarded`.
 
 ## Removal of the root at a low rate
 
