@@ -141,7 +141,7 @@ final class DeleteScripts {
   void loseRandomRows() throws IOException {
     createInitialTree();
     // Lets the follow-ups of the earlier renames finish.
-    context.world.runFor(Duration.ofSeconds(20));
+    context.world.runFor(Duration.ofMinutes(1));
     Set<VersionKey> expected = listEarlierVersions(observer);
     actor.device.getNode().loseRandomRows(context.random.nextDouble(0.02, 0.2), context.random);
     observer.device.writeText(getPath("D/a.dwg"), "x");

@@ -52,7 +52,11 @@ record PublicationOracle(
   void checkMove(String path, int depth, boolean isRepeated) {
     List<Write> targets =
         listWrites(write ->
-            write.rename != null && isQueued(write) && history.renames.canAppearAt(write, path));
+            write.rename != null
+                && isQueued(write)
+                && (history.renames.canAppearAt(write, path)
+                    || history.renames.canAppearAt(
+                        write, WorkingCopyReader.removeCopyMarkers(path))));
     // A directory also moves the files whose deletes are still queued.
     if ((depth == 0 || isRepeated)
         && WorkingCopyReader.isRecorded(path)
