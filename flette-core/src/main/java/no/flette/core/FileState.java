@@ -91,7 +91,22 @@ public record FileState(FileId id, List<Version> versions) {
 
   /** Returns the location that decides the path, if the file has one. */
   public @Nullable Version findLocation() {
-    return listLocations().stream().max(LOCATION_ORDER).orElse(null);
+    List<Version> locations = listLocations();
+    return locations.stream()
+        .filter(location -> locations.stream().noneMatch(other -> overtakes(other, location)))
+        .max(LOCATION_ORDER)
+        .orElse(null);
+  }
+
+  /**
+   * Returns whether a user has moved the file on from where a concurrent {@code followUp} puts it.
+   */
+  private boolean overtakes(Version move, Version followUp) {
+    return getMove(followUp).shownDots().isEmpty()
+        && !getMove(move).shownDots().isEmpty()
+        && getMove(move).renameCount() >= getMove(followUp).renameCount()
+        && getMove(move).depth() >= getMove(followUp).depth()
+        && getMove(move).sourcePath().equals(getWrittenPath(followUp));
   }
 
   public @Nullable Version findUnpublishedLocation() {
@@ -141,7 +156,7 @@ public record FileState(FileId id, List<Version> versions) {
         deleted =
             deleted.computeDifference(
                 DotSet.ofDots(List.of(version.dot(), version.getOriginalDot())));
-      } else if (!version.isAttribute()) {
+      } else if (!version.isAttribute() && version.lineage().originalDot() == null) {
         return DotSet.EMPTY;
       }
     }

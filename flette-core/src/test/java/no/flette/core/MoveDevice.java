@@ -216,6 +216,10 @@ final class MoveDevice implements FolderState {
     for (int moveCount = 0; publishFollowUp(); moveCount++) {
       assertThat(moveCount).as("follow-up count").isLessThan(1000);
     }
+    showVersions();
+  }
+
+  void showVersions() {
     workingCopy.clear();
     for (String path : getFilesByPath().keySet()) {
       workingCopy.put(path, FileState.listShownVersions(listFiles(path), DotSet.EMPTY));

@@ -60,6 +60,7 @@ final class MoveHistory {
         case "merge" -> mergeRandomly(device, 1);
         case "mergeLast" -> device.mergeSegment(log.getLast());
         case "mergeState" -> device.mergeCheckpoint(devices.get(Integer.parseInt(words[2])));
+        case "show" -> device.showVersions();
         case "install" -> device.installVersions();
         case "checkpoint" -> checkpoints.add(device.writeCheckpoint());
         case "expect" -> assertThat(describeTree(device)).isEqualTo(step.split(" ", 3)[2]);

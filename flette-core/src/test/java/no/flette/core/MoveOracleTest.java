@@ -48,6 +48,7 @@ class MoveOracleTest {
       expect q.dwg=v0 # q.dwg=v1
       rename and creation # 0 mv D F; 0 mv F G; 1 mkdir D/S; 1 write D/S/n.dwg n # G/S/n.dwg=n \
       G/p.dwg=v0
+      late duplicate of a follow-up # 0 mv D F; 1 write D/n.dwg n; 0 merge; 1 merge; 0 install; 0 mv F G; 1 install; 2 merge; 2 show; 2 expect G/n.dwg=n G/p.dwg=v0 # G/n.dwg=n G/p.dwg=v0
       reused directory name # 0 mv D F; 0 mkdir D; 1 write D/n.dwg n # D/n.dwg=n F/p.dwg=v0
       file before its directory # 1 mv D F; 0 sync; 1 mkdir D; 1 write D/n.dwg n; 0 mergeLast; 0 \
       install # D/n.dwg=n F/p.dwg=v0

@@ -147,20 +147,25 @@ final class MovePublisher {
         });
   }
 
-  /** Returns the moved versions whose file is now removed, ignored or replaced by a directory. */
+  /**
+   * Returns the moved versions whose file is now ignored, or replaced by a resolution or a
+   * directory. A row that is marked as removed proves nothing, because the mark may be from its old
+   * path. Its delete follows the move.
+   */
   private DotSet getDroppedDots(FileState file) {
     Entry entry = index.getEntry(file.getPath());
     LocalFile main = entry.getMain();
-    if (main == null) {
+    if (main == null || main.version() == null) {
       return DotSet.EMPTY;
-    } else if (main.isRemoved()
-        || context.filter().classifyEntry(entry) == PathFilter.Verdict.IGNORED) {
+    } else if (context.filter().classifyEntry(entry) == PathFilter.Verdict.IGNORED) {
       return main.base();
+    } else if (main.isUnpublished()) {
+      return main.base().computeDifference(DotSet.of(main.version().dot()));
     }
-    return main.isDirectory() && main.isPublished()
-        ? FileState.getMove(Objects.requireNonNull(file.findUnpublishedLocation()))
-            .shownDots()
-            .computeDifference(new MergedMoves(index).getShownDots(entry.path()))
+    DotSet moved =
+        FileState.getMove(Objects.requireNonNull(file.findUnpublishedLocation())).shownDots();
+    return main.isDirectory()
+        ? moved.computeDifference(new MergedMoves(index).getShownDots(entry.path()))
         : DotSet.EMPTY;
   }
 

@@ -15,6 +15,8 @@ import no.flette.core.RecordSealer;
 import no.flette.core.Segment;
 import no.flette.core.Version;
 import no.flette.device.index.FolderIndex;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.MergedMoves;
 import no.flette.device.index.PathSet;
 import no.flette.device.work.FolderContext;
 import no.flette.grid.history.DeletedVersions;
@@ -79,7 +81,8 @@ final class Republisher {
         .thenCompose(missing -> {
           if (missing.isEmpty() || context.log().findWriteProblem().isPresent()) {
             return CompletableFuture.completedFuture(false);
-          } else if (context.getMonotonicNanos() < deadlineNanos) {
+          } else if (context.getMonotonicNanos() < deadlineNanos
+              && missing.keySet().stream().noneMatch(this::isOwnTask)) {
             CompletableFuture<Boolean> elapsed = new CompletableFuture<>();
             context.getScheduler().scheduleTask(POLL_INTERVAL, () -> elapsed.complete(true));
             return elapsed;
@@ -91,6 +94,21 @@ final class Republisher {
               .thenCompose(this::publishFromHistory)
               .thenApply(_ -> true);
         });
+  }
+
+  /**
+   * Returns whether this device moved {@code id}, and its working copy no longer has the missing
+   * versions.
+   */
+  private boolean isOwnTask(FileId id) {
+    FileState file = index.findFile(id);
+    return file != null
+        && file.isMovedBy(context.deviceName())
+        && !index.getMetadata().isRebuilding()
+        && new MergedMoves(index)
+            .getShownDots(file.getPath())
+            .intersect(getMissingDots(file))
+            .isEmpty();
   }
 
   private CompletableFuture<Map<FileId, DotSet>> listMissingDots(int limit) {
@@ -151,7 +169,10 @@ final class Republisher {
   }
 
   DotSet getMissingDots(FileState file) {
-    return file.findUnpublishedLocation() != null || index.hasPendingDots(file)
+    LocalFile main = index.getEntry(file.getPath()).getMain();
+    return file.findUnpublishedLocation() != null
+            || (main != null && main.isRemoved())
+            || index.hasPendingDots(file)
         ? DotSet.EMPTY
         : MoveRules.getDotsToRepublish(index, file).computeDifference(unavailableDots);
   }

@@ -37,6 +37,7 @@ final class LocalFileRows {
   private static final int HAS_ALL_PERMISSIONS = 1 << 5;
   private static final int IS_OWNER_ONLY = 1 << 6;
   private static final int IS_READ_ONLY = 1 << 7;
+  private static final int HAS_GENERATION = 1 << 8;
 
   /** Special files are never indexed. */
   private static final List<FileStat.Type> TYPES =
@@ -133,11 +134,15 @@ final class LocalFileRows {
         TYPES.indexOf(stat.type())
             | encodePermissions(stat.permissions())
             | (snapshot.isRacy() ? IS_RACY : 0)
-            | (hasHash ? HAS_HASH : 0));
+            | (hasHash ? HAS_HASH : 0)
+            | (stat.generation() != 0 ? HAS_GENERATION : 0));
     row.writeSignedNumber(stat.size() - file.content().size());
     row.writeSignedNumber(stat.modifiedNanos() - file.modifiedNanos());
     row.writeLong(stat.changeNanos());
     row.writeNumber(stat.inode());
+    if (stat.generation() != 0) {
+      row.writeNumber(stat.generation());
+    }
     if (hasHash) {
       row.writeHash(snapshot.hash());
     }
@@ -156,7 +161,9 @@ final class LocalFileRows {
             row.readLong(),
             row.readNumber(),
             decodePermissions(flags),
-            false);
+            false,
+            1,
+            (flags & HAS_GENERATION) != 0 ? row.readInt() : 0);
     return new Snapshot(
         stat,
         (flags & HAS_HASH) != 0 ? row.readHash() : file.content().hash(),

@@ -1,6 +1,7 @@
 package no.flette.grid.history;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,12 +17,15 @@ import no.flette.core.Version;
 
 /** Finds given dead versions in the history, if a delete and no edit has replaced them. */
 public final class DeletedVersions implements LogSearch.Visitor {
+  /** A record that replaces some of the searched dots, or knows that they are dead. */
+  private record Successor(Dot dot, DotSet context, DotSet replaced, boolean isDelete) {}
+
   private final RetainedHistory history;
   private final Map<FileId, DotSet> dotsById;
   private final Map<Dot, Version> versionsByDot = new LinkedHashMap<>();
   private final Map<String, DotSet> dotsByHomePath = new HashMap<>();
   private DotSet editedDots = DotSet.EMPTY;
-  private DotSet deletedDots = DotSet.EMPTY;
+  private final Map<String, List<Successor>> successorsByHomePath = new HashMap<>();
 
   private DeletedVersions(RetainedHistory history, Map<FileId, DotSet> dotsById) {
     this.history = history;
@@ -64,11 +68,15 @@ public final class DeletedVersions implements LogSearch.Visitor {
       if (version != null) {
         addVersion(record.path(), version);
       }
-      if (version == null
-          ? !isResolution(record, records)
-          : record.lineage().creationDot() == null) {
-        deletedDots = deletedDots.computeUnion(replaced);
-      } else if (version != null && record.lineage().originalDot() == null) {
+      if (record.lineage().originalDot() != null || replaced.isEmpty()) {
+        continue;
+      }
+      boolean isDelete =
+          version == null ? !isResolution(record, records) : record.lineage().creationDot() == null;
+      successorsByHomePath
+          .computeIfAbsent(record.path(), _ -> new ArrayList<>(1))
+          .add(new Successor(committed.segment().getDot(index), known, replaced, isDelete));
+      if (version != null) {
         editedDots =
             editedDots.computeUnion(
                 replaced.intersect(
@@ -93,14 +101,27 @@ public final class DeletedVersions implements LogSearch.Visitor {
             entry -> entry.state().live().forEach(version -> addVersion(entry.path(), version)))
         .thenCompose(_ -> history.searchSegments(this))
         .thenCompose(_ -> {
-          versionsByDot
-              .keySet()
-              .removeIf(dot -> editedDots.containsDot(dot) || !deletedDots.containsDot(dot));
+          versionsByDot.values().removeIf(version -> !wasDeleted(version));
           return history.listProblems().isEmpty()
               ? CompletableFuture.completedFuture(List.copyOf(versionsByDot.values()))
               : CompletableFuture.failedFuture(
                   new IOException(String.join("; ", history.listProblems())));
         });
+  }
+
+  /** Only the causally first successors tell what happened to the version. */
+  private boolean wasDeleted(Version version) {
+    List<Successor> successors =
+        successorsByHomePath.getOrDefault(version.getFileId("").homePath(), List.of()).stream()
+            .filter(successor -> successor.replaced().containsDot(version.dot()))
+            .toList();
+    return !editedDots.containsDot(version.dot())
+        && !successors.isEmpty()
+        && successors.stream()
+            .allMatch(successor ->
+                successor.isDelete()
+                    || successors.stream()
+                        .anyMatch(earlier -> successor.context().containsDot(earlier.dot())));
   }
 
   private void addVersion(String homePath, Version version) {

@@ -9,6 +9,7 @@ import no.flette.core.Permissions;
  * @param inode stable across renames; 0 where the platform has none
  * @param isMountPoint whether the entry is on another file system than the root
  * @param linkCount the number of names of a regular file; otherwise 1
+ * @param generation tells apart the entries that had one inode number in turn; 0 if unknown
  */
 public record FileStat(
     Type type,
@@ -18,7 +19,11 @@ public record FileStat(
     long inode,
     Permissions permissions,
     boolean isMountPoint,
-    int linkCount) {
+    int linkCount,
+    int generation) {
+  /** A prime that leaves a generation 3 bytes in the index. */
+  private static final int GENERATION_COUNT = 2_097_143;
+
   public FileStat {
     linkCount = type == Type.FILE ? linkCount : 1;
   }
@@ -31,7 +36,7 @@ public record FileStat(
       long inode,
       Permissions permissions,
       boolean isMountPoint) {
-    this(type, size, modifiedNanos, changeNanos, inode, permissions, isMountPoint, 1);
+    this(type, size, modifiedNanos, changeNanos, inode, permissions, isMountPoint, 1, 0);
   }
 
   public FileStat(
@@ -57,10 +62,36 @@ public record FileStat(
     return changeNanos != 0 ? changeNanos : modifiedNanos;
   }
 
+  public static int computeGeneration(long birthNanos) {
+    return birthNanos == 0 ? 0 : 1 + Math.floorMod(birthNanos, GENERATION_COUNT);
+  }
+
+  public FileStat withGeneration(int newGeneration) {
+    return new FileStat(
+        type,
+        size,
+        modifiedNanos,
+        changeNanos,
+        inode,
+        permissions,
+        isMountPoint,
+        linkCount,
+        newGeneration);
+  }
+
   public FileStat withoutLinks() {
     return linkCount == 1
         ? this
-        : new FileStat(type, size, modifiedNanos, changeNanos, inode, permissions, isMountPoint);
+        : new FileStat(
+            type,
+            size,
+            modifiedNanos,
+            changeNanos,
+            inode,
+            permissions,
+            isMountPoint,
+            1,
+            generation);
   }
 
   /** The type of a directory entry. */

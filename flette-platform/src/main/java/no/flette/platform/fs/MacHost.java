@@ -55,7 +55,8 @@ class MacHost implements NioHost {
         PosixModes.getPermissions(mode),
         type == FileStat.Type.DIRECTORY
             && !Files.getAttribute(root, "unix:dev").equals(attributes.get("dev")),
-        (int) getAttribute(attributes, "nlink"));
+        (int) getAttribute(attributes, "nlink"),
+        0);
   }
 
   @Override

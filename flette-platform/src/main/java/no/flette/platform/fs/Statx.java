@@ -73,7 +73,8 @@ record Statx(
         inode,
         PosixModes.getPermissions(mode),
         isMountPoint,
-        linkCount);
+        linkCount,
+        FileStat.computeGeneration(birthNanos));
   }
 
   private static long callStatx(int directory, byte[] name, int flags) throws IOException {

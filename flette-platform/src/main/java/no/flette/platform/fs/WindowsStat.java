@@ -68,7 +68,8 @@ final class WindowsStat {
               false,
               type == FileStat.Type.FILE && (attributes & FILE_ATTRIBUTE_READONLY) != 0),
           false,
-          information.getAtIndex(JAVA_INT, 10));
+          information.getAtIndex(JAVA_INT, 10),
+          0);
     }
   }
 

@@ -3,6 +3,7 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import no.flette.simulation.FileSystemProfile;
@@ -109,6 +110,21 @@ class RepublicationScenarioTest extends BaseScenarioTest {
     cluster.awaitSynced();
 
     assertThat(gamma.listEntries()).containsKey("B").doesNotContainKeys("F", "Z/q.dwg");
+  }
+
+  @Test
+  void fileThatWasAbsentBeforeTheRenameOfItsDirectorySurvivesADelete() throws IOException {
+    writeAndSync(alpha, "D/p.dwg", "text");
+    runFor(3);
+    setPaused(beta, true);
+    beta.getDisk().deleteRecursively("D");
+    alpha.getDisk().renamePath("D", ".Trash-1000");
+    cluster.getWorld().runFor(Duration.ofMillis(200));
+    alpha.getDisk().renamePath(".Trash-1000", "F");
+    runFor(5);
+    setPaused(beta, false);
+
+    assertEverywhere(Map.of("F/p.dwg", "text"));
   }
 
   @Test
