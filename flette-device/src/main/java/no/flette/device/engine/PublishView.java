@@ -237,6 +237,12 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
     return null;
   }
 
+  @Override
+  public boolean isSuccessorUnacknowledged() {
+    PathTask successor = task.install.lastAwaitedTask;
+    return successor != null && state.outbox().containsPath(successor.path);
+  }
+
   private boolean replacesDirectory(String path) {
     PathTask other = state.table().findTask(path);
     return other != null

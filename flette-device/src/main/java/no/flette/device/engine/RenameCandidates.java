@@ -139,6 +139,9 @@ final class RenameCandidates {
    * Returns the files that the one with {@code stat} at {@code path} may be, the likeliest first.
    */
   Stream<Source> streamSources(String path, FileStat stat) {
+    if (sources.isEmpty()) {
+      return Stream.empty(); // An import asks three times per file.
+    }
     return streamMatches(sources, stat)
         .filter(source -> !source.path().equals(path))
         .sorted(Comparator.comparing(Source::path, orderByLikelihood(path)));
@@ -159,7 +162,6 @@ final class RenameCandidates {
   List<String> listMoveSources(PathTask target) {
     FileStat stat = target.getChange().newFileStat;
     if (stat == null
-        || sources.isEmpty()
         || index.getEntry(target.path).local() != null
         || target.path.equals(PathFilter.IGNORE_FILE_PATH)) {
       return List.of();
@@ -188,14 +190,19 @@ final class RenameCandidates {
         .filter(path -> !index.getMoves().inodes().containsPath(path))
         .sorted(orderByLikelihood(targetPath))
         .flatMap(path -> findSource(path, null).stream())
-        // A directory with only unpublished children would match any empty one.
-        .filter(
-            source -> !source.children().isEmpty() || index.getDirectoryDigest(source.path()) == 0)
         .toList();
   }
 
   List<RenameProbe.Source> describeSources(List<String> paths) {
-    return paths.stream().flatMap(path -> findSource(path, null).stream()).toList();
+    return paths.stream()
+        .flatMap(path -> findSource(path, null).stream())
+        .filter(source -> !source.children().isEmpty() || !hasLocalChildren(source.path()))
+        .toList();
+  }
+
+  /** A directory with only unpublished children must not match an unrelated empty one. */
+  private boolean hasLocalChildren(String path) {
+    return index.getDirectoryDigest(path) != 0 || table.getRowChanges().hasTasks(path);
   }
 
   /**

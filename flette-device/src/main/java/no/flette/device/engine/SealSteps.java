@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import no.flette.core.CommittedSegment;
 import no.flette.core.SegmentMerge;
+import no.flette.device.filter.PathFilter;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.LocalFile.Presence;
@@ -136,6 +137,7 @@ final class SealSteps {
       state.spool().removeFromQueue(spooled);
       state.retainedFiles().recordPublication(draft);
     }
+    markVanishedCopies(task.path);
     table.setRow(
         task,
         spooled != null && spooled.displacedBase() == null && file != null
@@ -147,6 +149,22 @@ final class SealSteps {
       table.requireChange(task, generation);
     }
     table.finishStep(task);
+  }
+
+  /** A copy that vanished before a save has not chosen that save, however late its scan is. */
+  private void markVanishedCopies(String ownerPath) {
+    for (String path : index.getEntry(ownerPath).copyPaths()) {
+      PathTask copy = table.findTask(path);
+      LocalFile row = Objects.requireNonNull(index.getEntry(path).local());
+      if (copy != null
+          && copy.vanishedStat != null
+          && !row.isRemoved()
+          && row.presence() != Presence.OUT_OF_SCOPE
+          && !table.isSwapping(path)
+          && context.filter().classifyEntry(index.getEntry(path)) == PathFilter.Verdict.SYNCED) {
+        table.setRow(path, state.markRemoved(row));
+      }
+    }
   }
 
   /** A removal may have followed the spooled save, and preceded an exclusion or a grant. */

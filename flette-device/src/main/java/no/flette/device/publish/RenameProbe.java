@@ -132,7 +132,9 @@ public final class RenameProbe {
       FileStat stat = fileSystem.statPath(PathKeys.joinPath(targetDiskPath, child.getKey()));
       if (stat != null
           && stat.type() == expected.stat().type()
-          && (expected.isDirectory() || expected.hasSizeAndTimeOf(stat))) {
+          && (expected.isDirectory()
+              || (stat.inode() == expected.stat().inode()
+                  && stat.size() == expected.stat().size()))) {
         matchCount++;
       }
     }

@@ -191,7 +191,7 @@ public final class Sealer {
               ? sealer.sealEdit(
                   ancestor,
                   null,
-                  directory.base(),
+                  directory.base().computeDifference(getFileDots(ancestor)),
                   directory.version(),
                   chooseTime(saveMillis, directory.version()))
               : List.of();
@@ -200,6 +200,15 @@ public final class Sealer {
         deletedAncestors.add(ancestor);
       }
     }
+  }
+
+  /** A resolved conflict's files are replaced by the path's own record, not deleted ahead of it. */
+  private DotSet getFileDots(String path) {
+    return DotSet.ofDots(
+        index.getEntry(path).getLive().stream()
+            .filter(version -> !(version.item() instanceof Item.Directory))
+            .map(Version::dot)
+            .toList());
   }
 
   private boolean needsDelete(String path, LocalFile file) {

@@ -115,6 +115,9 @@ public final class DeleteRules {
           ? null
           : partner.isBlocked() ? reportTarget(facts, wait, partner.path()) : wait;
     }
+    if (facts.isSuccessorUnacknowledged()) {
+      return new Step.Wait(WaitCondition.UPLOAD_RETRY, RENAME_POLL_INTERVAL);
+    }
     if (facts.isCatchingUp()) {
       return new Step.Wait(WaitCondition.CATCH_UP);
     }

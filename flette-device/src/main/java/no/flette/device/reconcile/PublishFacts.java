@@ -122,6 +122,9 @@ public interface PublishFacts {
   /** Returns an unpublished new file with the inode of the absent one, whatever its content. */
   @Nullable Partner findSuccessor();
 
+  /** Returns whether that file was committed since, and a later commit could still overtake it. */
+  boolean isSuccessorUnacknowledged();
+
   LocalChildren getLocalChildren();
 
   Owner getOwner();

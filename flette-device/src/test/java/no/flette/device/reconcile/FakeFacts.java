@@ -34,6 +34,7 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   boolean isSearchingRenames;
   boolean mayBeRenamed;
   boolean isSuspended;
+  boolean isSuccessorUnacknowledged;
   boolean isCatchingUp;
   boolean isHoldingNewFiles;
   boolean hasUnpublishedMove;
@@ -73,6 +74,11 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   @Override
   public boolean mayBeRenamed() {
     return mayBeRenamed;
+  }
+
+  @Override
+  public boolean isSuccessorUnacknowledged() {
+    return isSuccessorUnacknowledged;
   }
 
   @Override

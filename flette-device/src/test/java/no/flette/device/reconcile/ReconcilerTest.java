@@ -81,6 +81,7 @@ class ReconcilerTest {
           removed absent catching-up | Wait CATCH_UP
           removed absent holding-new-files | Wait HISTORY_SEARCH
           removed absent suspended | Wait SUSPENSION
+          removed absent successor-committed | Wait UPLOAD_RETRY
           no-row suspected young full-scan | Observe
           no-row suspected young full-scan old-content | Wait SETTLING
           no-row update moved-here | Move
@@ -259,6 +260,7 @@ class ReconcilerTest {
       case "has-spool" -> facts.hasSpooledSave = true;
       case "offline" -> facts.canWrite = false;
       case "no-access" -> facts.mayDelete = false;
+      case "successor-committed" -> facts.isSuccessorUnacknowledged = true;
       case "suspended" -> facts.isSuspended = true;
       case "vacated" -> facts.hasUnpublishedMove = true;
       case "holding-new-files" -> facts.isHoldingNewFiles = true;

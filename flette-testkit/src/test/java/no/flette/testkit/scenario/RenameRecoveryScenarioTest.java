@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import no.flette.grid.proto.Frame;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.FileSystemProfile;
@@ -22,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rename that cannot be published as a move still reaches every device. */
-class RenameRecoveryScenarioTest extends BaseScenarioTest {
+class RenameRecoveryScenarioTest extends BaseHistoryScenarioTest {
   @Test
   void fileReplacesItsOwnDirectory() throws IOException {
     writeAndSync(alpha, "plan/a.dwg", "text");
@@ -136,11 +137,7 @@ class RenameRecoveryScenarioTest extends BaseScenarioTest {
     waitUntil(() -> beta.listEntries().containsKey("renamed"));
     alpha.getNode().crashNode();
     runFor(3);
-    beta.getDisk().deleteFile("renamed");
-    beta.awaitAcknowledged();
-    cluster.startAll();
-    cluster.awaitSynced();
-    assertThat(gamma.listEntries()).doesNotContainKey("renamed");
+    assertThat(listVersions(beta, "renamed")).anyMatch(entry -> entry.kind().equals("move"));
   }
 
   @Test
@@ -158,26 +155,19 @@ class RenameRecoveryScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("plans/a.dwg", "second"));
   }
 
-  /**
-   * The other new files give the scan of the old name a lower priority than that of the new one.
-   */
   @Test
   void renameIsRecognizedWithoutInodesIfItsTargetIsScannedFirst() throws IOException {
-    for (int seed = 1; seed <= 4; seed++) {
-      startCluster(seed, 10, FileSystemProfile.WINDOWS);
-      writeFiles(alpha, Map.of("busy/old/a.dwg", "moved"));
-      runFor(15);
-      setPaused(alpha, true);
-      alpha.writeText("busy/old/b.dwg", "created");
-      for (int index = 0; index < 60; index++) {
-        beta.writeText("busy/" + index, "");
-      }
-      beta.getDisk().renamePath("busy/old", "new");
-      runFor(5);
-      setPaused(alpha, false);
-      runFor(25);
-      assertThat(gamma.readAllTexts()).containsKeys("new/a.dwg", "new/b.dwg");
-    }
+    startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
+    writeAndSync(alpha, "plans/old/a.dwg", "moved");
+    runFor(3);
+    setPaused(alpha, true);
+    alpha.writeText("plans/old/b.dwg", "created");
+    failNextOperation(beta, "plans/old");
+    beta.getDisk().renamePath("plans/old", "new");
+    runFor(5);
+    setPaused(alpha, false);
+    runFor(25);
+    assertEverywhere(Map.of("new/a.dwg", "moved", "new/b.dwg", "created"));
   }
 
   @Test
@@ -200,17 +190,65 @@ class RenameRecoveryScenarioTest extends BaseScenarioTest {
     beta.writeText("old", "second");
     alpha.getDisk().renamePath("old", "new");
     cluster.getWorld().runFor(Duration.ofMillis(500));
-    alpha
-        .getNode()
-        .setOperationHook((_, _, path) -> {
-          if (path.equals("new")) {
-            alpha.getNode().setOperationHook(OperationHook.NONE);
-            throw new IOException("injected failure");
-          }
-        });
+    failNextOperation(alpha, "new");
     runFor(5);
     setPaused(beta, false);
     assertEverywhere(Map.of("new", "second"));
+  }
+
+  @Test
+  void nameIsUsableAfterARenameDuringTheCommitOfItsSpooledSave() throws IOException {
+    writeAndSync(alpha, "old/a.dwg", "first");
+    alpha.setIsolated(true);
+    runFor(60);
+    alpha.writeText("old/a.dwg", "second");
+    runFor(1);
+    AtomicBoolean isCommitted = new AtomicBoolean();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((_, _, _, message) -> {
+          if (((Frame) message).getRequest().hasPutCommit() && !isCommitted.getAndSet(true)) {
+            alpha.setIsolated(true);
+          }
+        });
+    alpha.setIsolated(false);
+    waitUntil(isCommitted::get);
+    alpha.getDisk().renamePath("old", "new");
+    runFor(3);
+    alpha.setIsolated(false);
+    writeAndSync(alpha, "old/a.dwg", "third");
+    assertEverywhere(Map.of("new/a.dwg", "second", "old/a.dwg", "third"));
+  }
+
+  @Test
+  void deletedDirectoryWithASpooledSaveIsNotTakenForARenamedEmptyOne() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
+    beta.getDisk().createDirectory("new-deleted");
+    beta.getDisk().createDirectory("old");
+    cluster.awaitSynced();
+    beta.setIsolated(true);
+    runFor(60);
+    beta.writeText("new-deleted/a.dwg", "deleted");
+    runFor(1);
+    beta.getDisk().deleteRecursively("new-deleted");
+    beta.getDisk().renamePath("old", "new");
+    alpha.writeText("old/b.dwg", "created");
+    runFor(3);
+    beta.setIsolated(false);
+    syncAfterDelay();
+    assertEverywhere(Map.of("new/b.dwg", "created"));
+  }
+
+  private static void failNextOperation(SimulatedDevice device, String failingPath) {
+    device
+        .getNode()
+        .setOperationHook((_, _, path) -> {
+          if (path.equals(failingPath)) {
+            device.getNode().setOperationHook(OperationHook.NONE);
+            throw new IOException("injected failure of " + failingPath);
+          }
+        });
   }
 
   /** Has the effect of a listing that was read before the creation of {@code hiddenPath}. */

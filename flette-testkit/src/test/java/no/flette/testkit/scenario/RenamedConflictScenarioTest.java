@@ -99,11 +99,11 @@ class RenamedConflictScenarioTest extends BaseHistoryScenarioTest {
   @Test
   void removalOfACopyDoesNotRepeatASaveThatIsBeingCommitted() throws IOException {
     createConflict("plan");
-    setPaused(alpha, true);
+    alpha.setIsolated(true);
     alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
     alpha.writeText("plan", "save");
-    runFor(3);
-    setPaused(alpha, false);
+    runFor(2);
+    alpha.setIsolated(false);
     assertEverywhere(Map.of("plan", "save"));
     assertThat(listVersions(gamma, "plan"))
         .filteredOn(entry -> entry.size() == "save".length())
