@@ -1,5 +1,6 @@
 package no.flette.device.scan;
 
+import java.util.LinkedHashSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,7 +36,7 @@ final class HardLinkPoller {
    * @param writtenGroups the groups that were written since the start of this poller
    */
   private record Poll(
-      List<RecentStats.File> outdatedFiles,
+      Set<RecentStats.File> outdatedFiles,
       Map<LinkGroup, Set<String>> pathsByGroup,
       Set<LinkGroup> writtenGroups) {}
 
@@ -55,16 +56,12 @@ final class HardLinkPoller {
         TimeUnit.MILLISECONDS.toNanos(context.environment().clock().getWallMillis());
   }
 
-  /** Records what a scan has read. Thread-safe. */
-  void recordEntries(String diskDirectory, List<DirectoryEntry> entries) {
-    for (DirectoryEntry entry : entries) {
-      FileStat stat = entry.stat();
-      if (stat != null && stat.type() == FileStat.Type.FILE) {
-        (stat.linkCount() > 1 ? linkedFiles : recentFiles)
-            .putFile(diskDirectory, entry.name(), stat);
-      }
-    }
-  }
+/** Records what a scan has read. Thread-safe. */
+void recordEntries(String diskDirectory, List<DirectoryEntry> entries) {
+List<RecentStats.File> linked = new ArrayList<>(); List<RecentStats.File> others = new ArrayList<>(entries.size());
+for (DirectoryEntry entry : entries) { FileStat stat = entry.stat();
+if (stat != null && stat.type() == FileStat.Type.FILE) { (stat.linkCount() > 1 ? linked : others).add(new RecentStats.File(diskDirectory, entry.name(), stat)); } }
+linkedFiles.addFiles(linked); recentFiles.addFiles(others); }
 
   /** Completes when a scan is requested for each file that differs from its last scan. */
   CompletableFuture<Void> pollFiles() {
@@ -75,16 +72,16 @@ final class HardLinkPoller {
   }
 
   private Poll readFiles() {
-    Poll poll = new Poll(new ArrayList<>(), new HashMap<>(), new HashSet<>());
+    Poll poll = new Poll(new LinkedHashSet<>(), new HashMap<>(), new HashSet<>());
     for (RecentStats files : List.of(linkedFiles, recentFiles)) {
       for (RecentStats.File file : files.listFiles()) {
-        FileStat stat = findStat(file.diskPath());
+        FileStat stat = findStat(file.getDiskPath());
         if (!file.stat().equals(stat)) {
           poll.outdatedFiles().add(file);
         }
         if (stat != null && stat.linkCount() > 1) {
           LinkGroup group = new LinkGroup(stat.inode(), stat.linkCount());
-          poll.pathsByGroup().computeIfAbsent(group, _ -> new HashSet<>()).add(file.diskPath());
+          poll.pathsByGroup().computeIfAbsent(group, _ -> new HashSet<>()).add(file.getDiskPath());
           if (stat.modifiedNanos() >= startWallNanos) {
             poll.writtenGroups().add(group);
           }
@@ -104,10 +101,8 @@ final class HardLinkPoller {
   }
 
   private void requestScans(Poll poll) {
-    for (RecentStats.File file : poll.outdatedFiles()) {
-      linkedFiles.removeFile(file);
-      recentFiles.removeFile(file);
-      String path = PathKeys.normalizePath(file.diskPath());
+    if (!poll.outdatedFiles().isEmpty()) {linkedFiles.removeFiles(poll.outdatedFiles()); recentFiles.removeFiles(poll.outdatedFiles());} for (RecentStats.File file : poll.outdatedFiles()) {
+      String path = PathKeys.normalizePath(file.getDiskPath());
       scans.scanPath(path, scans.classifyPath(path), context.getGeneration());
     }
     // The index has no lookup by inode, so only a full scan finds the other names of a new group.

@@ -1,5 +1,9 @@
 package no.flette.device.scan;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -11,46 +15,49 @@ import no.flette.platform.fs.FileStat;
 
 /** The scanned metadata of a bounded number of files: those that changed last. Thread-safe. */
 final class RecentStats {
+  /** A scan only appends, and one sort serves this many times the limit. */
+  private static final int BUFFER_FACTOR = 8;
+
   /** A file and its metadata. */
-  record File(String diskPath, FileStat stat) {
-    long getChangeNanos() {
-      return stat.getLastChangeNanos();
+  record File(String diskDirectory, String name, FileStat stat) {
+    String getDiskPath() {
+      return PathKeys.joinPath(diskDirectory, name);
     }
   }
 
   private final int maxFileCount;
-  private final Map<String, File> filesByPath = new HashMap<>();
-  private final NavigableSet<File> filesByAge =
-      new TreeSet<>(Comparator.comparingLong(File::getChangeNanos).thenComparing(File::diskPath));
+
+  /** Between two calls of {@link #pruneFiles}, also has older files and older metadata. */
+  private List<File> files = new ArrayList<>();
 
   RecentStats(int maxFileCount) {
     this.maxFileCount = maxFileCount;
   }
 
-  synchronized void putFile(String diskDirectory, String name, FileStat stat) {
-    if (filesByAge.size() == maxFileCount
-        && stat.getLastChangeNanos() < filesByAge.first().getChangeNanos()) {
-      return;
-    }
-    File file = new File(PathKeys.joinPath(diskDirectory, name), stat);
-    File previous = filesByPath.put(file.diskPath(), file);
-    if (previous != null) {
-      filesByAge.remove(previous);
-    }
-    filesByAge.add(file);
-    if (filesByAge.size() > maxFileCount) {
-      removeFile(filesByAge.first());
+  synchronized void addFiles(List<File> scanned) {
+    files.addAll(scanned);
+    if (files.size() > BUFFER_FACTOR * maxFileCount) {
+      pruneFiles();
     }
   }
 
-  /** Has no effect if the path has newer metadata than {@code file}. */
-  synchronized void removeFile(File file) {
-    if (filesByPath.remove(file.diskPath(), file)) {
-      filesByAge.remove(file);
-    }
+  /** Keeps any newer metadata of the same paths. */
+  synchronized void removeFiles(Set<File> outdated) {
+    files.removeAll(outdated);
   }
 
   synchronized List<File> listFiles() {
-    return List.copyOf(filesByAge);
+    pruneFiles();
+    return List.copyOf(files);
+  }
+
+  private void pruneFiles() {
+    files.sort((left, right) -> Long.compare(left.stat.getLastChangeNanos(), right.stat.getLastChangeNanos()));
+    SequencedMap<String, File> newest = new LinkedHashMap<>();
+    while (!files.isEmpty() && newest.size() < maxFileCount) {
+      File file = files.removeLast();
+      newest.putIfAbsent(file.getDiskPath(), file);
+    }
+    files = new ArrayList<>(newest.sequencedValues().reversed());
   }
 }
