@@ -1,5 +1,6 @@
 package no.flette.cli.daemon;
 
+import no.flette.platform.os.Uptime;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,7 +66,7 @@ public final class Daemon implements Closeable {
             SqliteLibrary.loadLibrary();
             return true;
           });
-      var _ = threads.submit(() -> FileSystems.openRoot(Path.of("")).statPath(""));
+      var _ = threads.submit(Uptime::readMillis); var _ = threads.submit(() -> FileSystems.openRoot(Path.of("")).statPath(""));
     }
   }
 

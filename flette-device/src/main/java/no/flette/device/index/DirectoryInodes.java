@@ -85,9 +85,6 @@ public final class DirectoryInodes {
         .toList();
   }
 
-  /** A hash keeps the row small. A collision can only make a rename be detected file by file. */
-  private static byte[] getKey(String path) {
-    return Table.DIRECTORY_INODES.getKey(
-        Hash.computeHash(path.getBytes(StandardCharsets.UTF_8)).word0());
-  }
+/** A scan visits these keys in order, which the store serves much faster than random ones. */
+private static byte[] getKey(String path) { return Table.DIRECTORY_INODES.getKey(path); }
 }
