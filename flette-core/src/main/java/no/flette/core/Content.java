@@ -1,7 +1,7 @@
 package no.flette.core;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The stored bytes of a file.
@@ -20,6 +20,9 @@ public record Content(long size, Hash hash, List<ChunkRef> chunks, List<PackRang
 
   /** Returns every range that a server must hold to serve this content. */
   public List<PackRange> listRanges() {
-    return Stream.concat(chunks.stream().map(ChunkRef::range), manifestRanges.stream()).toList();
+    List<PackRange> ranges = new ArrayList<>(chunks.size() + manifestRanges.size());
+    chunks.forEach(chunk -> ranges.add(chunk.range()));
+    ranges.addAll(manifestRanges);
+    return ranges;
   }
 }

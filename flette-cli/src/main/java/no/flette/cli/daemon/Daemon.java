@@ -1,6 +1,5 @@
 package no.flette.cli.daemon;
 
-import no.flette.platform.os.Uptime;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +24,7 @@ import no.flette.platform.Errors;
 import no.flette.platform.Futures;
 import no.flette.platform.fs.FileSystems;
 import no.flette.platform.net.NettyNetwork;
+import no.flette.platform.os.Uptime;
 import no.flette.platform.store.SqliteLibrary;
 import no.flette.platform.store.StoreDamagedException;
 import org.slf4j.Logger;
@@ -66,7 +66,8 @@ public final class Daemon implements Closeable {
             SqliteLibrary.loadLibrary();
             return true;
           });
-      var _ = threads.submit(Uptime::readMillis); var _ = threads.submit(() -> FileSystems.openRoot(Path.of("")).statPath(""));
+      var _ = threads.submit(Uptime::readMillis);
+      var _ = threads.submit(() -> FileSystems.openRoot(Path.of("")).statPath(""));
     }
   }
 

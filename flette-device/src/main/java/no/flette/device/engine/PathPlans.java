@@ -41,10 +41,12 @@ final class PathPlans {
       return false;
     }
     Entry entry = hideFilteredChildren(indexed);
+    if (entry.isSettled()) {
+      return entry.local() != null && context.filter().canEvict(entry);
+    }
     return switch (context.filter().classifyEntry(entry)) {
       case SYNCED ->
-          !entry.isSettled()
-              && (!entry.isLocalOnly()
+          (!entry.isLocalOnly()
                   || (!rebuild.scope().isEmpty() && rebuild.matcher().findMatch(entry) != null))
               && (entry.local() != null
                   || rebuild.replay().hideVersions(entry).isLive()

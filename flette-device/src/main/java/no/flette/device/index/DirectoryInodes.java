@@ -1,10 +1,8 @@
 package no.flette.device.index;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import no.flette.core.Hash;
 import no.flette.platform.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +83,8 @@ public final class DirectoryInodes {
         .toList();
   }
 
-/** A scan visits these keys in order, which the store serves much faster than random ones. */
-private static byte[] getKey(String path) { return Table.DIRECTORY_INODES.getKey(path); }
+  /** A scan visits these keys in order, which the store serves much faster than random ones. */
+  private static byte[] getKey(String path) {
+    return Table.DIRECTORY_INODES.getKey(path);
+  }
 }

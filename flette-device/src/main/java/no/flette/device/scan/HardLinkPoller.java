@@ -1,10 +1,10 @@
 package no.flette.device.scan;
 
-import java.util.LinkedHashSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,12 +56,20 @@ final class HardLinkPoller {
         TimeUnit.MILLISECONDS.toNanos(context.environment().clock().getWallMillis());
   }
 
-/** Records what a scan has read. Thread-safe. */
-void recordEntries(String diskDirectory, List<DirectoryEntry> entries) {
-List<RecentStats.File> linked = new ArrayList<>(); List<RecentStats.File> others = new ArrayList<>(entries.size());
-for (DirectoryEntry entry : entries) { FileStat stat = entry.stat();
-if (stat != null && stat.type() == FileStat.Type.FILE) { (stat.linkCount() > 1 ? linked : others).add(new RecentStats.File(diskDirectory, entry.name(), stat)); } }
-linkedFiles.addFiles(linked); recentFiles.addFiles(others); }
+  /** Records what a scan has read. Thread-safe. */
+  void recordEntries(String diskDirectory, List<DirectoryEntry> entries) {
+    List<RecentStats.File> linked = new ArrayList<>();
+    List<RecentStats.File> others = new ArrayList<>(entries.size());
+    for (DirectoryEntry entry : entries) {
+      FileStat stat = entry.stat();
+      if (stat != null && stat.type() == FileStat.Type.FILE) {
+        (stat.linkCount() > 1 ? linked : others)
+            .add(new RecentStats.File(diskDirectory, entry.name(), stat));
+      }
+    }
+    linkedFiles.addFiles(linked);
+    recentFiles.addFiles(others);
+  }
 
   /** Completes when a scan is requested for each file that differs from its last scan. */
   CompletableFuture<Void> pollFiles() {
@@ -101,7 +109,11 @@ linkedFiles.addFiles(linked); recentFiles.addFiles(others); }
   }
 
   private void requestScans(Poll poll) {
-    if (!poll.outdatedFiles().isEmpty()) {linkedFiles.removeFiles(poll.outdatedFiles()); recentFiles.removeFiles(poll.outdatedFiles());} for (RecentStats.File file : poll.outdatedFiles()) {
+    if (!poll.outdatedFiles().isEmpty()) {
+      linkedFiles.removeFiles(poll.outdatedFiles());
+      recentFiles.removeFiles(poll.outdatedFiles());
+    }
+    for (RecentStats.File file : poll.outdatedFiles()) {
       String path = PathKeys.normalizePath(file.getDiskPath());
       scans.scanPath(path, scans.classifyPath(path), context.getGeneration());
     }

@@ -2,14 +2,9 @@ package no.flette.device.scan;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import no.flette.core.PathKeys;
 import no.flette.platform.fs.FileStat;
 
@@ -52,7 +47,8 @@ final class RecentStats {
   }
 
   private void pruneFiles() {
-    files.sort((left, right) -> Long.compare(left.stat.getLastChangeNanos(), right.stat.getLastChangeNanos()));
+    files.sort((left, right) ->
+        Long.compare(left.stat.getLastChangeNanos(), right.stat.getLastChangeNanos()));
     SequencedMap<String, File> newest = new LinkedHashMap<>();
     while (!files.isEmpty() && newest.size() < maxFileCount) {
       File file = files.removeLast();

@@ -29,7 +29,7 @@ final class LinuxRoot {
 
   /** Validates a relative path and returns its absolute form. */
   String resolvePath(String path) throws FileSystemException {
-    return PathRules.splitPath(path).isEmpty() ? rootPath : rootPath + "/" + path;
+    return PathRules.checkPath(path).isEmpty() ? rootPath : rootPath + "/" + path;
   }
 
   Descriptor openPath(String path, int flags) throws IOException {
@@ -51,7 +51,7 @@ final class LinuxRoot {
 
   /** Validates the path of an entry below the root, and returns its parent's absolute path. */
   String resolveParent(String path) throws FileSystemException {
-    if (PathRules.splitPath(path).isEmpty()) {
+    if (PathRules.checkPath(path).isEmpty()) {
       throw new FileSystemException(rootPath, null, FileErrors.ROOT_NOT_ALLOWED);
     }
     String parent = PathKeys.getParent(path);

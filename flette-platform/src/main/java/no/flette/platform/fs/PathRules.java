@@ -17,17 +17,30 @@ final class PathRules {
 
   /** Returns the components of {@code path}, or throws if it could leave the root. */
   static List<String> splitPath(String path) throws FileSystemException {
-    if (path.isEmpty()) {
-      return List.of();
-    }
-    List<String> names = Arrays.asList(path.split("/", -1));
-    for (String name : names) {
-      Optional<String> problem = findSyntaxProblem(name);
-      if (problem.isPresent()) {
-        throw new FileSystemException(path, null, "invalid path: " + problem.get());
+    return checkPath(path).isEmpty() ? List.of() : Arrays.asList(path.split("/", -1));
+  }
+
+  /** Returns {@code path}, or throws if it could leave the root. */
+  static String checkPath(String path) throws FileSystemException {
+    int startIndex = 0;
+    while (!path.isEmpty() && startIndex <= path.length()) {
+      int slashIndex = path.indexOf('/', startIndex);
+      int endIndex = slashIndex < 0 ? path.length() : slashIndex;
+      // A longer name can only have an encoding problem.
+      if (endIndex - startIndex <= "..".length()) {
+        checkProblem(path, findSyntaxProblem(path.substring(startIndex, endIndex)));
       }
+      startIndex = endIndex + 1;
     }
-    return names;
+    checkProblem(path, findEncodingProblem(path));
+    return path;
+  }
+
+  private static void checkProblem(String path, Optional<String> problem)
+      throws FileSystemException {
+    if (problem.isPresent()) {
+      throw new FileSystemException(path, null, "invalid path: " + problem.get());
+    }
   }
 
   /** Returns why {@code name} is not a path component on any platform, if it is not. */
