@@ -64,7 +64,11 @@ final class Workstation {
 
   boolean isResolving;
   boolean hasWatcherFaults;
-  private SelectedPaths selection = SelectedPaths.ALL;
+  
+/** The former selections, until a wait shows that the device has scanned under the present one. */
+final Set<SelectedPaths> formerSelections = new HashSet<>();
+
+private SelectedPaths selection = SelectedPaths.ALL;
   private long lastUnsyncedSequence;
 
   private final RunContext context;
@@ -110,16 +114,16 @@ final class Workstation {
 
   /** Returns whether the device keeps {@code path} under each name that it may have. */
   boolean isSelected(String path) {
-    return !isSelective()
-        || context.history.renames.listConnectedPaths(path).stream()
-            .allMatch(selection::containsPath);
+    return isSelected(path, selection); }
+
+private boolean isSelected(String path, SelectedPaths paths) { return paths.equals(SelectedPaths.ALL) || context.history.renames.listConnectedPaths(path).stream().allMatch(paths::containsPath);
   }
 
   /** Restarts the daemon with {@code newSelection}, as the command does. */
   void changeSelection(SelectedPaths newSelection) {
     if (!newSelection.equals(selection)) {
       context.world.traceMessage(name + " selects " + newSelection);
-      selection = newSelection;
+      formerSelections.add(selection); selection = newSelection;
       excuseHiddenDeletes();
       device.setConfig(selection.toConfig());
       device.getNode().crashNode();
@@ -134,7 +138,7 @@ final class Workstation {
     for (Write write : context.history.listUnacknowledged(name)) {
       if (write.isDelete()
           && (restrictedSequence > 0
-              || !isSelected(write.path)
+              || !isSelected(write.path) || !formerSelections.stream().allMatch(former -> isSelected(write.path, former))
               || context.ignoreActions.mayBeIgnored(write.path))) {
         context.history.markOptional(write);
       }
