@@ -208,7 +208,8 @@ final class Ancestry {
     for (Version alias : listAliases(version)) {
       if (!alias.equals(version)) {
         alias.displacers.stream()
-            .filter(displacer -> canFollowRename(displacer, alias, writer))
+            .filter(
+                displacer -> canFollowRename(displacer, alias, writer) || hasFollowingEdit(version))
             .forEach(aliasDisplacers::add);
       }
       // A rename keeps the version, so whatever displaced it before the rename counts too.
@@ -277,6 +278,11 @@ final class Ancestry {
             displacer.getKind().isSave()
                 ? isDeletedElsewhere(displacer, renamed)
                 : isFileRenamed || displacer.getKind() == OperationKind.DELETE_DIRECTORY);
+  }
+
+  /** A renamed file needs no protection from a delete if an edit has followed to its new name. */
+  private boolean hasFollowingEdit(Version renamed) {
+    return listVersions(renamed.key.file()).stream().anyMatch(other -> other.hasFollowedRename);
   }
 
   private Version addVersion(FileContent key, Operation writer) {

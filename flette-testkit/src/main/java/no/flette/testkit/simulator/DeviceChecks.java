@@ -178,7 +178,8 @@ final class DeviceChecks {
       // A wait reports what the device cannot read as blocked, and does not cover it.
       return;
     }
-    workstation.hasEstablishedIndex = true; workstation.formerSelections.clear();
+    workstation.hasEstablishedIndex = true;
+    workstation.formerSelections.clear();
     // Commits sent after the call can hold later changes only if the user made some, or if they
     // have a path that the wait names as not saved.
     long coveredSequence =

@@ -99,7 +99,7 @@ record PublicationOracle(
   void checkRepublication(String path, List<Integer> contentIds) {
     if (WorkingCopyReader.isRecorded(path)
         && listWrites(write ->
-                contentIds.contains(write.contentId) && RenameRules.isRenameAgainstDelete(write))
+                contentIds.contains(write.contentId) && RenameRules.mayBeRepublished(write))
             .isEmpty()) {
       throw createViolation("the deleted content " + contentIds, path);
     }

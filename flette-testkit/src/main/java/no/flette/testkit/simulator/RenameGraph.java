@@ -101,7 +101,8 @@ final class RenameGraph {
     return computeClosure(
             version, w -> Stream.concat(w.renameSources.stream(), w.renameTargets.stream()))
         .stream()
-        .filter(alias -> hasSameExtension(alias.path, version.path))
+        .filter(alias ->
+            hasSameExtension(alias.path, version.path) || regainsExtension(alias, version.path))
         .toList();
   }
 
@@ -121,6 +122,14 @@ final class RenameGraph {
                                 && PathKeys.isWithin(source.path, write.rename.source))));
     oldNames.remove(version);
     return oldNames;
+  }
+
+  /** A device can publish two changes of the extension, with an edit between them, as one move. */
+  private static boolean regainsExtension(Write alias, String path) {
+    return alias.possibleChildren.stream()
+        .flatMap(edit -> edit.renameTargets.stream())
+        .anyMatch(target ->
+            target.sequence < alias.publishedSequence && hasSameExtension(target.path, path));
   }
 
   /** Returns {@code version} and the writes that it may have been renamed from. */

@@ -1,6 +1,7 @@
 package no.flette.testkit.simulator;
 
 import java.time.Duration;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Decides, from a {@link History} alone, what a device must publish for a rename. */
@@ -51,7 +52,25 @@ final class RenameRules {
             .flatMap(alias ->
                 RenameGraph.computeClosure(alias, version -> version.possibleChildren.stream())
                     .stream())
-            .anyMatch(descendant -> descendant.isDelete() && !write.equals(descendant.pairedWrite));
+            .anyMatch(descendant ->
+                descendant.isResolution
+                    || (descendant.isDelete() && !write.equals(descendant.pairedWrite)));
+  }
+
+  /** The move of a file with an unpublished edit protects the version that the edit replaces. */
+  static boolean mayBeRepublished(Write version) {
+    Set<Write> descendants =
+        RenameGraph.computeClosure(version, write -> write.possibleChildren.stream());
+    return isRenameAgainstDelete(version)
+        || descendants.stream()
+            .anyMatch(edit ->
+                edit.renameTargets.stream()
+                    .anyMatch(target ->
+                        target.machine.equals(edit.machine)
+                            && target.sequence < edit.publishedSequence
+                            && descendants.stream()
+                                .anyMatch(delete ->
+                                    delete.isDelete() && !delete.machine.equals(target.machine))));
   }
 
   /** A directory at the old name replaces the file, as a save there does. */

@@ -243,6 +243,10 @@ final class SimulatedUser {
             kept.key(), siblings.stream().map(ShownVersion::key).toList());
     write.isOptional = true;
     workstation.isResolving = true;
+    write.isResolution = true;
+    if (context.ignoreActions.mayBeIgnored(conflict.path())) {
+      addListedVersions(write, conflict);
+    }
     Scheduler scheduler = workstation.device.getEnvironment().scheduler();
     scheduler.observeFuture(
         workstation
@@ -261,6 +265,17 @@ final class SimulatedUser {
               workstation.name + " refused " + write + ": " + error.getMessage());
           workstation.isResolving = false;
         });
+  }
+
+  /** At a path that is not synced, a resolution replaces the listed versions. */
+  private void addListedVersions(Write resolution, DeviceApi.Conflict conflict) {
+    for (Write write : context.history.getWrites()) {
+      int size = context.contents.getBytes(write.contentId).length;
+      if (conflict.versions().stream().anyMatch(version -> version.size() == size)) {
+        context.history.addPossibleParents(
+            resolution, new VersionKey(conflict.path(), write.contentId));
+      }
+    }
   }
 
   private List<ShownVersion> listSiblings(String path) throws IOException {

@@ -64,11 +64,13 @@ final class Workstation {
 
   boolean isResolving;
   boolean hasWatcherFaults;
-  
-/** The former selections, until a wait shows that the device has scanned under the present one. */
-final Set<SelectedPaths> formerSelections = new HashSet<>();
 
-private SelectedPaths selection = SelectedPaths.ALL;
+  /**
+   * The former selections, until a wait shows that the device has scanned under the present one.
+   */
+  final Set<SelectedPaths> formerSelections = new HashSet<>();
+
+  private SelectedPaths selection = SelectedPaths.ALL;
   private long lastUnsyncedSequence;
 
   private final RunContext context;
@@ -114,16 +116,20 @@ private SelectedPaths selection = SelectedPaths.ALL;
 
   /** Returns whether the device keeps {@code path} under each name that it may have. */
   boolean isSelected(String path) {
-    return isSelected(path, selection); }
+    return isSelected(path, selection);
+  }
 
-private boolean isSelected(String path, SelectedPaths paths) { return paths.equals(SelectedPaths.ALL) || context.history.renames.listConnectedPaths(path).stream().allMatch(paths::containsPath);
+  private boolean isSelected(String path, SelectedPaths paths) {
+    return paths.equals(SelectedPaths.ALL)
+        || context.history.renames.listConnectedPaths(path).stream().allMatch(paths::containsPath);
   }
 
   /** Restarts the daemon with {@code newSelection}, as the command does. */
   void changeSelection(SelectedPaths newSelection) {
     if (!newSelection.equals(selection)) {
       context.world.traceMessage(name + " selects " + newSelection);
-      formerSelections.add(selection); selection = newSelection;
+      formerSelections.add(selection);
+      selection = newSelection;
       excuseHiddenDeletes();
       device.setConfig(selection.toConfig());
       device.getNode().crashNode();
@@ -138,7 +144,8 @@ private boolean isSelected(String path, SelectedPaths paths) { return paths.equa
     for (Write write : context.history.listUnacknowledged(name)) {
       if (write.isDelete()
           && (restrictedSequence > 0
-              || !isSelected(write.path) || !formerSelections.stream().allMatch(former -> isSelected(write.path, former))
+              || !isSelected(write.path)
+              || !formerSelections.stream().allMatch(former -> isSelected(write.path, former))
               || context.ignoreActions.mayBeIgnored(write.path))) {
         context.history.markOptional(write);
       }

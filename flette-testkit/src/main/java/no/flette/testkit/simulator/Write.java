@@ -60,6 +60,8 @@ final class Write {
   /** Whether it was made before the daemon had created its present index. */
   boolean precedesIndex;
 
+  boolean isResolution;
+
   Write(long sequence, long timeNanos, String machine, String path, int contentId) {
     this.sequence = sequence;
     completedSequence = sequence;
