@@ -63,7 +63,7 @@ final class MatchProposer {
         .thenCompose(startMillis ->
             awaitProposals()
                 .thenCompose(_ -> recoverChanges(lostChanges))
-                .thenCompose(_ -> visitIndex(entry -> withholdFile(entry, startMillis))));
+                .thenCompose(_ -> visitIndex(entry -> decideUnmatchedFile(entry, startMillis))));
   }
 
   private CompletableFuture<Void> recoverChanges(LostChanges changes) {
@@ -102,8 +102,9 @@ final class MatchProposer {
         .visitVersions();
   }
 
-  private void withholdFile(Entry entry, long historyStartMillis) {
-    if (rebuild.matcher().mustWithhold(entry, historyStartMillis)) {
+  private void decideUnmatchedFile(Entry entry, long historyStartMillis) {
+    proposeMatch(entry.path(), rebuild.matcher().matchMovedCopy(entry));
+ if (rebuild.matcher().mustWithhold(entry, historyStartMillis)) {
       // Its directories may have been deleted with it.
       for (String path = entry.path(); !path.isEmpty(); path = PathKeys.getParent(path)) {
         LocalFile row = index.getEntry(path).local();

@@ -1,5 +1,7 @@
 package no.flette.testkit.scenario;
 
+import java.time.Duration;
+import no.flette.simulation.DelayRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -93,6 +95,31 @@ class LostChangesScenarioTest extends BaseScenarioTest {
     startGamma();
 
     assertEverywhere(Map.of("file", "text"));
+  }
+
+  @Test
+  void joinAfterAnUnpublishedRenamePublishesNoConflictCopy() throws IOException {
+    createConflict("old/plan.dwg");
+    setPaused(gamma, true);
+    gamma.getDisk().renamePath("old", "new");
+    loseIndex();
+    RootMarker.removeMarkers(gamma.getDisk(), getFolderId());
+    startGamma();
+
+    assertThat(alpha.readAllTexts().keySet()).hasSize(3).filteredOn(path -> path.startsWith("new/")).containsExactly("new/plan.dwg");
+  }
+
+  @Test
+  void editBeforeTheHashingReachesItsFileIsNoConflict() throws IOException {
+    String path = "d/".repeat(100) + "plan";
+    writeAndSync(alpha, path, "1");
+    loseIndex();
+    gamma.getNode().setWorkDelay(DelayRange.of(Duration.ofMillis(200), Duration.ofMillis(200)));
+    gamma.startProcess();
+    runFor(5);
+    gamma.writeText(path, "2");
+
+    assertEverywhere(Map.of(path, "2"));
   }
 
   private void loseIndex() {

@@ -1,5 +1,9 @@
 package no.flette.testkit.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -36,5 +40,26 @@ class SpooledRenameScenarioTest extends BaseScenarioTest {
     alpha.writeText("old/plan", "4");
 
     assertEverywhere(Map.of("new/plan", "3", "old/plan", "4"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 5", "true, 5", "false, 0", "true, 0"})
+  void deleteOfAnOfflineSaveFollowsARemoteRename(boolean hasConflict, int delaySeconds) throws IOException {
+    writeFiles(alpha, Map.of("old/kept", "kept", "old/plan", "1"));
+    setPaused(beta, true);
+    beta.writeText("old/plan", "deleted");
+    runFor(5);
+    if (hasConflict) {
+      alpha.writeText("old/plan", "2");
+      alpha.awaitAcknowledged();
+    }
+    alpha.getDisk().renamePath("old", "new");
+    alpha.awaitAcknowledged();
+    beta.getDisk().deleteFile("old/plan");
+    runFor(delaySeconds);
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    assertThat(alpha.readAllTexts()).doesNotContainValue("deleted");
   }
 }
