@@ -103,8 +103,8 @@ final class MatchProposer {
   }
 
   private void decideUnmatchedFile(Entry entry, long historyStartMillis) {
-    proposeMatch(entry.path(), rebuild.matcher().matchMovedCopy(entry));
- if (rebuild.matcher().mustWithhold(entry, historyStartMillis)) {
+    proposeMatch(entry.path(), rebuild.matcher().findLastMatch(entry));
+    if (rebuild.matcher().mustWithhold(entry, historyStartMillis)) {
       // Its directories may have been deleted with it.
       for (String path = entry.path(); !path.isEmpty(); path = PathKeys.getParent(path)) {
         LocalFile row = index.getEntry(path).local();

@@ -14,6 +14,7 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.rebuild.HashingOrder;
 import no.flette.device.rebuild.Rebuild;
+import no.flette.device.reconcile.DeleteRules;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.Step;
@@ -141,6 +142,11 @@ public final class FolderEngine {
       deferScan(task, generation);
       if (task.change != null && stat != null) {
         state.renameCandidates().addTarget(task, entry.local(), stat);
+      } else if (task.change != null
+          && entry.local() != null
+          && DeleteRules.needsRemovalMark(entry.local(), context.filter().classifyEntry(entry))) {
+        // After a long upload, a merged move could make this look like the removal of a duplicate.
+        table.setRow(task, state.markRemoved(entry.local()));
       }
       return;
     }

@@ -74,21 +74,32 @@ public final class FileMatcher {
     owners.forEach(
         owner -> owner.getLive().forEach(version -> findMatches(owner.path(), version, keepBest)));
     Step.Match match = matches.get(entry.path());
-    if (match == null) {
-      match = matchReplacedVersion(entry, file, shownVersions.findDot(entry.path(), file.snapshot()));
-    }
-    return match != null ? match : matchEdit(entry, file);
+    return match != null
+        ? match
+        : matchReplacedVersion(entry, file, shownVersions.findDot(entry.path(), file.snapshot()));
   }
 
   /** An older edit gets no base, because it may be a restored file that predates its record. */
   private Step.@Nullable Match matchEdit(Entry entry, LocalFile file) {
-    if (!index.getMetadata().isRootIntact() || !file.snapshot().isFile()
+    if (!index.getMetadata().isRootIntact()
+        || !file.snapshot().isFile()
         || getModifiedMillis(file) <= index.getMetadata().getRebuildStartMillis()) {
       return null;
     }
     return entry.getLive().stream()
-        .filter(version -> version.item() instanceof Item.File && shownVersions.wasShowing(entry.path(), version.dot()))
-        .map(version -> new Step.Match(new LocalFile(null, DotSet.of(version.dot()), version, file.snapshot(), file.diskName(), true), true))
+        .filter(version ->
+            version.item() instanceof Item.File
+                && shownVersions.wasShowing(entry.path(), version.dot()))
+        .map(version ->
+            new Step.Match(
+                new LocalFile(
+                    null,
+                    DotSet.of(version.dot()),
+                    version,
+                    file.snapshot(),
+                    file.diskName(),
+                    true),
+                true))
         .findAny()
         .orElse(null);
   }
@@ -97,12 +108,21 @@ public final class FileMatcher {
     return TimeUnit.NANOSECONDS.toMillis(file.snapshot().stat().modifiedNanos());
   }
 
-  /** Returns the match that removes a copy whose unpublished move could not be recovered. */
-  public Step.@Nullable Match matchMovedCopy(Entry entry) {
+  /**
+   * Matches a file that no version in the history explains: an edit, or a copy whose unpublished
+   * move could not be recovered.
+   */
+  public Step.@Nullable Match findLastMatch(Entry entry) {
     LocalFile file = entry.local();
-    return file != null && file.hasUnknownBase() && CopyNames.hasMarker(PathKeys.getName(entry.path()))
-        ? matchReplacedVersion(entry, file, shownVersions.findDot(entry.path(), file.snapshot(), ShownVersion.Kind.MOVED))
-        : null;
+    if (file == null || !file.hasUnknownBase()) {
+      return null;
+    }
+    return CopyNames.hasMarker(PathKeys.getName(entry.path()))
+        ? matchReplacedVersion(
+            entry,
+            file,
+            shownVersions.findDot(entry.path(), file.snapshot(), ShownVersion.Kind.MOVED))
+        : matchEdit(entry, file);
   }
 
   /** Reports each unmatched file that shows {@code version} of {@code path}, with its own path. */
@@ -121,9 +141,10 @@ public final class FileMatcher {
     if (file == null || !file.hasUnknownBase() || file.isDirectory()) {
       return false;
     }
-    
+
     return (!shownVersions.isComplete()
-            && getModifiedMillis(file) < Math.min(historyStartMillis, index.getMetadata().getRebuildStartMillis()))
+            && getModifiedMillis(file)
+                < Math.min(historyStartMillis, index.getMetadata().getRebuildStartMillis()))
         || shownVersions.isWithheld(entry.path(), file.snapshot());
   }
 

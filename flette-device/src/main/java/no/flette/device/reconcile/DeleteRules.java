@@ -27,14 +27,19 @@ public final class DeleteRules {
 
   private DeleteRules() {}
 
+  /** Returns whether the absence of {@code file} is a removal that its row lacks. */
+  public static boolean needsRemovalMark(LocalFile file, PathFilter.Verdict verdict) {
+    return !file.isRemoved()
+        && file.presence() != Presence.OUT_OF_SCOPE
+        && verdict == PathFilter.Verdict.SYNCED;
+  }
+
   static Step decideStep(PublishFacts facts) {
     LocalFile file = facts.getLocalState().file();
     if (file == null) {
       return facts.isFresh() ? new Step.UpdateRow(null) : new Step.Observe();
     }
-    if (!file.isRemoved()
-        && file.presence() != Presence.OUT_OF_SCOPE
-        && facts.getVerdict() == PathFilter.Verdict.SYNCED) {
+    if (needsRemovalMark(file, facts.getVerdict())) {
       return new Step.MarkRemoved();
     }
     // The row is the base of the spooled save.

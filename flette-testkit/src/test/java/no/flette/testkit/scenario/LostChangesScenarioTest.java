@@ -1,12 +1,12 @@
 package no.flette.testkit.scenario;
 
-import java.time.Duration;
-import no.flette.simulation.DelayRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import no.flette.device.disk.RootMarker;
+import no.flette.simulation.DelayRange;
 import org.junit.jupiter.api.Test;
 
 /** {@code gamma} loses its index while its user's renames and deletes are not published. */
@@ -106,7 +106,10 @@ class LostChangesScenarioTest extends BaseScenarioTest {
     RootMarker.removeMarkers(gamma.getDisk(), getFolderId());
     startGamma();
 
-    assertThat(alpha.readAllTexts().keySet()).hasSize(3).filteredOn(path -> path.startsWith("new/")).containsExactly("new/plan.dwg");
+    assertThat(alpha.readAllTexts().keySet())
+        .hasSize(3)
+        .filteredOn(path -> path.startsWith("new/"))
+        .containsExactly("new/plan.dwg");
   }
 
   @Test

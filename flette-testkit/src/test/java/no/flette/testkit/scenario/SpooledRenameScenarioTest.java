@@ -2,15 +2,14 @@ package no.flette.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.grid.proto.Frame;
 import org.junit.jupiter.api.Test;
 
-/** A directory is renamed between the commit of an offline save and its acknowledgement. */
+/** A directory is renamed while an offline save in it is being published. */
 class SpooledRenameScenarioTest extends BaseScenarioTest {
   @Test
   void laterSaveAtTheOldPathIsPublished() throws IOException {
@@ -42,24 +41,25 @@ class SpooledRenameScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of("new/plan", "3", "old/plan", "4"));
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, 5", "true, 5", "false, 0", "true, 0"})
-  void deleteOfAnOfflineSaveFollowsARemoteRename(boolean hasConflict, int delaySeconds) throws IOException {
+  @Test
+  void deleteDuringTheUploadOfAnOfflineSaveFollowsARemoteRename() throws IOException {
     writeFiles(alpha, Map.of("old/kept", "kept", "old/plan", "1"));
     setPaused(beta, true);
-    beta.writeText("old/plan", "deleted");
+    beta.getDisk().writeFile("old/plan", createRandomBytes(500_000, 1));
     runFor(5);
-    if (hasConflict) {
-      alpha.writeText("old/plan", "2");
-      alpha.awaitAcknowledged();
-    }
     alpha.getDisk().renamePath("old", "new");
     alpha.awaitAcknowledged();
-    beta.getDisk().deleteFile("old/plan");
-    runFor(delaySeconds);
+    cluster.getWorld().getNetwork().limitUplink(beta.getNode(), 200_000);
     setPaused(beta, false);
+    runFor(2);
+    beta.getDisk().deleteFile("old/plan");
+    // If the old version is copied to the new path, the lock file keeps it there.
+    cluster.getWorld().runUntil(() -> containsText(beta, "1"), Duration.ofSeconds(60));
+    beta.writeText("new/.~lock.plan#", "");
+    runFor(60);
+    beta.getDisk().deleteFile("new/.~lock.plan#");
     syncAfterDelay();
 
-    assertThat(alpha.readAllTexts()).doesNotContainValue("deleted");
+    assertThat(alpha.listEntries()).containsOnlyKeys("new", "new/kept");
   }
 }
