@@ -80,7 +80,8 @@ path instead keeps the writer's context, minus what the writer showed there, unt
 - A delete at the old path was skipped if the new path had a copy. A failed local move downloaded that copy while the delete
   was still settling, and 3 of 1,200 simulator seeds lost the delete. The new path now waits for a removed source.
 - Size and modification time seemed enough without inode numbers. Two files written together were swapped, so small files are hashed.
-- An inode number alone does not identify a file, because ext4 gives it to the next new file. The birth time decides.
+- An inode number alone does not identify a file, because ext4 gives it to the next new file. Comparing its birth time with the indexed change time still failed after a step of the clock: with deletes queued behind a full grid, nine versions landed in unrelated files. Each row now has a 3-byte hash of the birth time.
+- A row that is marked as removed seemed to prove that the user had deleted a moved file. The mark can be from the old path, and 3 of 30,000 seeds lost the file.
 
 ## Cost
 

@@ -165,13 +165,17 @@ final class InodeTree {
   FileStat getStat(Inode inode) {
     boolean isPosix = profile != FileSystemProfile.WINDOWS;
     return new FileStat(
-        inode.type,
-        inode.data.getSize() + inode.symlinkTarget.length(),
-        inode.modifiedNanos,
-        isPosix ? inode.changeNanos : 0,
-        isPosix ? inode.number : 0,
-        isPosix ? inode.permissions : Permissions.of(false, false, inode.permissions.isReadOnly()),
-        isOnOtherMount(inode));
+            inode.type,
+            inode.data.getSize() + inode.symlinkTarget.length(),
+            inode.modifiedNanos,
+            isPosix ? inode.changeNanos : 0,
+            isPosix ? inode.number : 0,
+            isPosix
+                ? inode.permissions
+                : Permissions.of(false, false, inode.permissions.isReadOnly()),
+            isOnOtherMount(inode))
+        .withGeneration(
+            profile == FileSystemProfile.LINUX ? FileStat.computeGeneration(inode.birthNanos) : 0);
   }
 
   static FileSystemException createDiskFullException(String path) {

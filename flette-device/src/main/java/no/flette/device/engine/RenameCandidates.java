@@ -181,7 +181,8 @@ final class RenameCandidates {
     DirectoryInodes.Directory known = index.getMoves().inodes().findDirectory(stat.inode());
     if (known != null && index.isLocalDirectory(known.path())) {
       FileStat before =
-          new FileStat(stat.type(), 0, 0, known.changeNanos(), stat.inode(), false, false);
+          new FileStat(stat.type(), 0, 0, known.changeNanos(), stat.inode(), false, false)
+              .withGeneration(known.generation());
       return findSource(known.path(), before).stream().toList();
     }
     return vanishedDirectories.entrySet().stream()

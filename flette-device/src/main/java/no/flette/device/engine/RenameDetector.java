@@ -121,9 +121,13 @@ final class RenameDetector {
     DirectoryInodes inodes = index.getMoves().inodes();
     DirectoryInodes.Directory known = inodes.findDirectory(stat.inode());
     if (stat.inode() != 0
-        && (known == null || !known.path().equals(path) || known.changeNanos() < stat.changeNanos())
+        && (known == null
+            || !known.path().equals(path)
+            || known.changeNanos() < stat.changeNanos()
+            || known.generation() != stat.generation())
         && inodes.putDirectory(
-            stat.inode(), new DirectoryInodes.Directory(path, stat.changeNanos()))) {
+            stat.inode(),
+            new DirectoryInodes.Directory(path, stat.changeNanos(), stat.generation()))) {
       state.scans().startRenameSearch();
     }
   }

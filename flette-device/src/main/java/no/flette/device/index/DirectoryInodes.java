@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DirectoryInodes {
   /** The directory at {@code path} had the inode when its change time was {@code changeNanos}. */
-  public record Directory(String path, long changeNanos) {}
+  public record Directory(String path, long changeNanos, int generation) {}
 
   private final KeyValueStore store;
   private final Transactions transactions;
@@ -28,7 +28,7 @@ public final class DirectoryInodes {
       return null;
     }
     RowReader row = new RowReader(value);
-    return RowCodec.parseRow(() -> new Directory(row.readText(), row.readLong()));
+    return RowCodec.parseRow(() -> new Directory(row.readText(), row.readLong(), row.readInt()));
   }
 
   /** Returns whether the path had another inode before. */
@@ -39,6 +39,7 @@ public final class DirectoryInodes {
     RowWriter pathRow = new RowWriter();
     pathRow.writeText(directory.path());
     pathRow.writeLong(directory.changeNanos());
+    pathRow.writeNumber(directory.generation());
     store.putValue(Table.DIRECTORY_PATHS.getKey(inode), pathRow.toBytes());
     RowWriter inodeRow = new RowWriter();
     inodeRow.writeNumber(inode);
@@ -59,9 +60,8 @@ public final class DirectoryInodes {
 
   public void movePath(String sourcePath, String targetPath) {
     for (long inode : listInodes(sourcePath).reversed()) {
-      putDirectory(
-          inode,
-          new Directory(targetPath, Objects.requireNonNull(findDirectory(inode)).changeNanos()));
+      Directory moved = Objects.requireNonNull(findDirectory(inode));
+      putDirectory(inode, new Directory(targetPath, moved.changeNanos(), moved.generation()));
     }
   }
 
@@ -79,7 +79,7 @@ public final class DirectoryInodes {
     RowReader row = new RowReader(value);
     return RowCodec.parseRow(() -> List.of(row.readNumber(), row.readNumber())).stream()
         .filter(inode ->
-            findDirectory(inode) instanceof Directory(String other, _) && other.equals(path))
+            findDirectory(inode) instanceof Directory(String other, _, _) && other.equals(path))
         .toList();
   }
 

@@ -82,6 +82,7 @@ public final class RenameProbe {
         && after.modifiedNanos() == before.modifiedNanos()) {
       // Small files that were written together often have the same size and time.
       return after.inode() == before.inode()
+          && (before.generation() == 0 || after.generation() == before.generation())
           && (after.inode() != 0
               || after.size() > Content.MAX_CHUNK_BYTES
               || (workingCopy.takeSnapshot(targetDiskPath) instanceof Snapshot(_, Hash hash, _)
@@ -89,13 +90,22 @@ public final class RenameProbe {
     }
     boolean hasSameInode = after.inode() != 0 && after.inode() == before.inode();
     long birthNanos = hasSameInode ? fileSystem.readBirthNanos(targetDiskPath) : 0;
-    // A lower change time shows a step of the clock, which makes the birth time meaningless.
-    if (birthNanos != 0 && after.changeNanos() >= before.changeNanos()) {
-      // File systems give the number of a deleted inode to the next new one.
-      return birthNanos <= before.changeNanos()
-          || (!source.children().isEmpty() && hasSameChildren(source, targetDiskPath));
+    if (birthNanos == 0) {
+      return isDirectory && hasSameChildren(source, targetDiskPath);
     }
-    return isDirectory && hasSameChildren(source, targetDiskPath);
+    return predatesObservation(birthNanos, before, after)
+        || (!source.children().isEmpty() && hasSameChildren(source, targetDiskPath));
+  }
+
+  /** File systems give the number of a deleted inode to the next new one. */
+  private static boolean predatesObservation(long birthNanos, FileStat before, FileStat after) {
+    if (before.generation() != 0) {
+      return after.generation() == before.generation();
+    }
+    // A lower change time shows a step of the clock, and equal coarse times have no order.
+    return after.changeNanos() >= before.changeNanos()
+        && (birthNanos < before.changeNanos()
+            || (birthNanos == before.changeNanos() && FileStat.computeGeneration(birthNanos) != 0));
   }
 
   /**

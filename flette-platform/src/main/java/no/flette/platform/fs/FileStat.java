@@ -62,8 +62,9 @@ public record FileStat(
     return changeNanos != 0 ? changeNanos : modifiedNanos;
   }
 
+  /** A birth time in whole seconds gives none, because two files can have it in turn. */
   public static int computeGeneration(long birthNanos) {
-    return birthNanos == 0 ? 0 : 1 + Math.floorMod(birthNanos, GENERATION_COUNT);
+    return birthNanos % 1_000_000_000 == 0 ? 0 : 1 + Math.floorMod(birthNanos, GENERATION_COUNT);
   }
 
   public FileStat withGeneration(int newGeneration) {
