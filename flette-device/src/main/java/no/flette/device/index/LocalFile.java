@@ -209,29 +209,16 @@ public record LocalFile(
   }
 
   public LocalFile markRemoved(long wallMillis, DotSet ownerBase) {
-    return new LocalFile(
-        copy,
-        base,
-        version,
-        snapshot,
-        diskName,
-        isUnpublished,
-        Math.max(1, wallMillis),
-        ownerBase,
-        presence);
+    return withAbsence(Math.max(1, wallMillis), ownerBase, presence);
   }
 
   public LocalFile withPresence(Presence newPresence) {
+    return withAbsence(removedMillis, chosenBase, newPresence);
+  }
+
+  private LocalFile withAbsence(long wallMillis, DotSet ownerBase, Presence newPresence) {
     return new LocalFile(
-        copy,
-        base,
-        version,
-        snapshot,
-        diskName,
-        isUnpublished,
-        removedMillis,
-        chosenBase,
-        newPresence);
+        copy, base, version, snapshot, diskName, isUnpublished, wallMillis, ownerBase, newPresence);
   }
 
   public LocalFile markPresent() {
