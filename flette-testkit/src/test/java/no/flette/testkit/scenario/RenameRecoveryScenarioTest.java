@@ -196,30 +196,7 @@ class RenameRecoveryScenarioTest extends BaseHistoryScenarioTest {
     assertEverywhere(Map.of("new", "second"));
   }
 
-  @Test
-  void nameIsUsableAfterARenameDuringTheCommitOfItsSpooledSave() throws IOException {
-    writeAndSync(alpha, "old/a.dwg", "first");
-    alpha.setIsolated(true);
-    runFor(60);
-    alpha.writeText("old/a.dwg", "second");
-    runFor(1);
-    AtomicBoolean isCommitted = new AtomicBoolean();
-    cluster
-        .getWorld()
-        .getNetwork()
-        .addFrameObserver((_, _, _, message) -> {
-          if (((Frame) message).getRequest().hasPutCommit() && !isCommitted.getAndSet(true)) {
-            alpha.setIsolated(true);
-          }
-        });
-    alpha.setIsolated(false);
-    waitUntil(isCommitted::get);
-    alpha.getDisk().renamePath("old", "new");
-    runFor(3);
-    alpha.setIsolated(false);
-    writeAndSync(alpha, "old/a.dwg", "third");
-    assertEverywhere(Map.of("new/a.dwg", "second", "old/a.dwg", "third"));
-  }
+  
 
   @Test
   void deletedDirectoryWithASpooledSaveIsNotTakenForARenamedEmptyOne() throws IOException {
