@@ -110,7 +110,11 @@ final class MoveSteps {
               lane,
               new ArrayDeque<>(moves),
               move -> recordResult(move, remaining.next().orElse(null)),
-              () -> done.complete(null));
+              () -> {
+                // After a power loss, a file that its user has moved back would look unmoved.
+                context.syncIndex(Lane.BULK, () -> {});
+                done.complete(null);
+              });
           return done;
         });
   }

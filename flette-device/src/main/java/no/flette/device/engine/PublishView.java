@@ -19,6 +19,7 @@ import no.flette.device.reconcile.LocalState;
 import no.flette.device.reconcile.PublishFacts;
 import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.reconcile.Step;
+import no.flette.device.reconcile.WaitCondition;
 import no.flette.grid.log.FolderLog;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
@@ -228,9 +229,7 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   @Override
   public @Nullable Partner findSuccessor() {
     for (PathTask target : state.renameCandidates().listTargets(entry)) {
-      // A file that replaces a directory waits for the deletes below it.
-      if (!replacesDirectory(target.path)
-          || PathKeys.findAncestor(task.path, this::replacesDirectory) == null) {
+      if (!awaitsDelete(target, task.path)) {
         return new Partner(target.path, false, target.isExempt);
       }
     }
@@ -243,12 +242,23 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
     return successor != null && state.outbox().containsPath(successor.path);
   }
 
-  private boolean replacesDirectory(String path) {
-    PathTask other = state.table().findTask(path);
-    return other != null
-        && other.change != null
-        && other.change.newFileStat != null
-        && state.context().index().isLocalDirectory(path);
+  /**
+   * A file that replaces a directory waits for the deletes below it, and so for their successors.
+   */
+  private boolean awaitsDelete(PathTask target, String deletedPath) {
+    for (String path = PathKeys.getParent(deletedPath);
+        !path.isEmpty();
+        path = PathKeys.getParent(path)) {
+      if (path.equals(target.path)
+          || state.table().listDependents(path).stream()
+              .filter(other ->
+                  other.isWaitingFor(WaitCondition.RENAME_PARTNER)
+                      && other.getChange().partner == null)
+              .anyMatch(other -> awaitsDelete(target, other.path))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

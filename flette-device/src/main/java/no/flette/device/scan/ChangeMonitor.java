@@ -144,6 +144,7 @@ public final class ChangeMonitor implements Closeable {
       }
     } else {
       writtenDiskPaths.remove(diskPath);
+      scanner.getDetector().getPoller().searchRename();
       if (event.kind() == Watcher.Kind.REMOVED) {
         engine.addRenameSource(
             context.index().getEntry(PathKeys.normalizePath(diskPath)), context.getGeneration());

@@ -41,8 +41,18 @@ public final class DirectoryPoller {
       // No event reports a change of the ignore file, whose rules may cover the new files.
       context.filterLoader().reloadRules();
     }
+    if (watchProblem != null && !polledDirectories.isEmpty()) {
+      scans.startRenameSearch();
+    }
     polledDirectories.forEach(
         directory -> scans.scanDirectory(directory, Lane.BULK, context.getGeneration()));
+  }
+
+  /** Searches the directories without a watch for the other half of a possible rename. */
+  void searchRename() {
+    if (watchProblem != null) {
+      pollDirectories();
+    }
   }
 
   void startPolling(String directory) {

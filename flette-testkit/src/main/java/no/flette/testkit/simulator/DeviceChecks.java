@@ -224,13 +224,20 @@ final class DeviceChecks {
     }
   }
 
-  /** A queued delete moves with the rename of its directory, which records no write for it. */
+  /**
+   * A queued delete moves with the rename of its directory, which records no write for it. That of
+   * a conflict copy is recorded at its owner's path.
+   */
   private boolean mayBeQueuedAt(Write write, String blockedPath) {
     Set<String> paths =
         write.isDelete()
             ? context.history.renames.listConnectedPaths(write.path)
             : Set.of(write.path);
-    return paths.stream().anyMatch(path -> Oracle.areRelated(blockedPath, path));
+    return paths.stream()
+        .anyMatch(path ->
+            Oracle.areRelated(blockedPath, path)
+                || (write.isDelete()
+                    && WorkingCopyReader.removeCopyMarkers(blockedPath).equals(path)));
   }
 
   /** Returns whether {@code file} has the name of a copy, but is an ordinary file. */

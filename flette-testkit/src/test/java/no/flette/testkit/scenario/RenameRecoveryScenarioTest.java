@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
-import no.flette.grid.proto.Frame;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.FileSystemProfile;
@@ -20,6 +19,7 @@ import no.flette.simulation.WatcherFaults;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rename that cannot be published as a move still reaches every device. */
@@ -196,8 +196,6 @@ class RenameRecoveryScenarioTest extends BaseHistoryScenarioTest {
     assertEverywhere(Map.of("new", "second"));
   }
 
-  
-
   @Test
   void deletedDirectoryWithASpooledSaveIsNotTakenForARenamedEmptyOne() throws IOException {
     startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
@@ -215,6 +213,35 @@ class RenameRecoveryScenarioTest extends BaseHistoryScenarioTest {
     beta.setIsolated(false);
     syncAfterDelay();
     assertEverywhere(Map.of("new/b.dwg", "created"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a.dwg, polled/a.dwg", "polled/a.dwg, a.dwg"})
+  void editFollowsARenameWithOneUnwatchedDirectory(String source, String target)
+      throws IOException {
+    // The root and the private directory use up the watches.
+    alpha.getDisk().setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 0, 2));
+    writeFiles(beta, Map.of("polled/kept", "kept", source, "first"));
+    runFor(3);
+    setPaused(beta, true);
+    beta.writeText(source, "second");
+    alpha.getDisk().renamePath(source, target);
+    runFor(15);
+    setPaused(beta, false);
+    assertEverywhere(Map.of("polled/kept", "kept", target, "second"));
+  }
+
+  @Test
+  void renameThatUndoesAnInstalledMoveSurvivesAPowerLoss() throws IOException {
+    writeAndSync(alpha, "old", "text");
+    runFor(30);
+    alpha.getDisk().renamePath("old", "new");
+    waitUntil(() -> beta.listEntries().containsKey("new"));
+    cluster.getWorld().runFor(Duration.ofMillis(200));
+    beta.getDisk().runDurably(() -> beta.getDisk().renamePath("new", "old"));
+    beta.getNode().losePower();
+    cluster.startAll();
+    assertEverywhere(Map.of("old", "text"));
   }
 
   private static void failNextOperation(SimulatedDevice device, String failingPath) {
