@@ -1,27 +1,27 @@
 package no.flette.core;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable, exact set of dots: a version vector with gaps. */
+/**
+ * An immutable, exact set of dots: a version vector with gaps. A union or difference takes time and
+ * memory in proportion to the smaller operand or to the replicas in which the operands differ,
+ * whichever is less, times the logarithm of the size.
+ */
 public final class DotSet {
-  public static final DotSet EMPTY = new DotSet(new long[0]);
+  public static final DotSet EMPTY = new DotSet(DotLeaf.EMPTY);
 
   /** The counters {@code first} to {@code last}, inclusive, of one replica. */
   public record Interval(long replicaId, long first, long last) {}
 
-  private static final int STRIDE = 3;
+  private final DotNode root;
 
-  // Triples of replica ID, first and last counter; sorted, disjoint and not adjacent.
-  private final long[] triples;
-
-  private DotSet(long[] triples) {
-    this.triples = triples;
+  private DotSet(DotNode root) {
+    this.root = root;
   }
 
   public static DotSet of(Dot dot) {
@@ -36,55 +36,63 @@ public final class DotSet {
   }
 
   public static DotSet ofRange(long replicaId, long first, long last) {
-    Builder builder = new Builder(STRIDE);
+    DotLeaf.Builder builder = new DotLeaf.Builder(1);
     builder.appendInterval(replicaId, first, last);
-    return builder.build();
+    return wrapNode(builder.buildLeaf());
   }
 
   /** Returns the union of {@code intervals}, which may overlap and have any order. */
   public static DotSet ofIntervals(Collection<Interval> intervals) {
-    Builder builder = new Builder(intervals.size() * STRIDE);
+    DotLeaf.Builder builder = new DotLeaf.Builder(intervals.size());
     intervals.stream()
         .sorted(Comparator.comparingLong(Interval::replicaId).thenComparingLong(Interval::first))
         .forEachOrdered(interval ->
             builder.appendInterval(interval.replicaId(), interval.first(), interval.last()));
-    return builder.build();
+    return wrapNode(DotBranch.splitLeaf(builder.buildLeaf(), 0));
   }
 
   public boolean isEmpty() {
-    return triples.length == 0;
+    return root.isEmpty();
   }
 
   public int countIntervals() {
-    return triples.length / STRIDE;
+    return root.countIntervals();
   }
 
   /** Returns the number of dots, or {@link Long#MAX_VALUE} if there are more. */
   public long countDots() {
-    long count = 0;
-    for (int i = 0; i < triples.length; i += STRIDE) {
-      count += Math.min(triples[i + 2] - triples[i + 1] + 1, Long.MAX_VALUE - count);
-    }
-    return count;
+    return root.countDots();
   }
 
   public boolean containsDot(Dot dot) {
-    return findIntervalIndex(dot) >= 0;
+    return findLeaf(dot.replicaId()).findIntervalIndex(dot) >= 0;
   }
 
   /** Returns the index in {@link #listIntervals} of the interval with {@code dot}, or -1. */
   public int findIntervalIndex(Dot dot) {
-    int index = findFirstNotBefore(dot.replicaId(), dot.counter());
-    return index < triples.length
-            && triples[index] == dot.replicaId()
-            && triples[index + 1] <= dot.counter()
-        ? index / STRIDE
-        : -1;
+    DotNode node = root;
+    int precedingCount = 0;
+    for (int depth = 0; node instanceof DotBranch; depth++) {
+      int digit = DotBranch.getDigit(dot.replicaId(), depth);
+      for (int lower = 0; lower < digit; lower++) {
+        precedingCount += node.getChild(depth, lower).countIntervals();
+      }
+      node = node.getChild(depth, digit);
+    }
+    int index = ((DotLeaf) node).findIntervalIndex(dot);
+    return index < 0 ? -1 : precedingCount + index;
   }
 
   public Interval getInterval(int index) {
-    int start = index * STRIDE;
-    return new Interval(triples[start], triples[start + 1], triples[start + 2]);
+    DotNode node = root;
+    for (int depth = 0; node instanceof DotBranch; depth++) {
+      int digit = 0;
+      while (index >= node.getChild(depth, digit).countIntervals()) {
+        index -= node.getChild(depth, digit++).countIntervals();
+      }
+      node = node.getChild(depth, digit);
+    }
+    return ((DotLeaf) node).getInterval(index);
   }
 
   public boolean containsAll(DotSet other) {
@@ -95,45 +103,12 @@ public final class DotSet {
     if (isEmpty() || other.isEmpty()) {
       return isEmpty() ? other : this;
     }
-    long[] left = triples;
-    long[] right = other.triples;
-    Builder builder = new Builder(left.length + right.length);
-    for (int i = 0, j = 0; i < left.length || j < right.length; ) {
-      if (j == right.length
-          || (i < left.length
-              && (left[i] != right[j] ? left[i] < right[j] : left[i + 1] < right[j + 1]))) {
-        builder.appendInterval(left[i], left[i + 1], left[i + 2]);
-        i += STRIDE;
-      } else {
-        builder.appendInterval(right[j], right[j + 1], right[j + 2]);
-        j += STRIDE;
-      }
-    }
-    return builder.build();
+    return wrapNode(root.computeUnion(other.root, 0));
   }
 
-  /** Returns the dots not in {@code other}, in time logarithmic in the size of {@code other}. */
+  /** Returns the dots that are not in {@code other}. */
   public DotSet computeDifference(DotSet other) {
-    if (isEmpty() || other.isEmpty()) {
-      return this;
-    }
-    long[] removed = other.triples;
-    Builder builder = new Builder(STRIDE);
-    int start = 0;
-    for (int i = 0; i < triples.length; i += STRIDE) {
-      long replicaId = triples[i];
-      long next = triples[i + 1];
-      long last = triples[i + 2];
-      start = other.advanceToFirstNotBefore(start, replicaId, next);
-      for (int j = start;
-          j < removed.length && removed[j] == replicaId && removed[j + 1] <= last;
-          j += STRIDE) {
-        builder.appendInterval(replicaId, next, removed[j + 1] - 1);
-        next = removed[j + 2] + 1;
-      }
-      builder.appendInterval(replicaId, next, last);
-    }
-    return builder.build();
+    return other.isEmpty() ? this : wrapNode(root.computeDifference(other.root, 0));
   }
 
   public DotSet intersect(DotSet other) {
@@ -142,63 +117,24 @@ public final class DotSet {
 
   /** Returns the dots of one replica. */
   public DotSet restrictTo(long replicaId) {
-    int start = findFirstNotBefore(replicaId, 0);
-    int end = start;
-    while (end < triples.length && triples[end] == replicaId) {
-      end += STRIDE;
-    }
-    return new DotSet(Arrays.copyOfRange(triples, start, end));
+    return wrapNode(findLeaf(replicaId).restrictTo(replicaId));
   }
 
   /** Returns the maximal intervals, ordered by replica ID and counter. */
   public List<Interval> listIntervals() {
-    List<Interval> intervals = new ArrayList<>(triples.length / STRIDE);
-    for (int i = 0; i < triples.length; i += STRIDE) {
-      intervals.add(new Interval(triples[i], triples[i + 1], triples[i + 2]));
-    }
+    List<Interval> intervals = new ArrayList<>(countIntervals());
+    collectIntervals(root, 0, intervals);
     return intervals;
-  }
-
-  /**
-   * Equals {@link #findFirstNotBefore} if the result is at least {@code start}. Tries the next two
-   * intervals first, so that a pass over a set with the same replicas takes linear time.
-   */
-  private int advanceToFirstNotBefore(int start, long replicaId, long counter) {
-    for (int index = start; index <= start + STRIDE; index += STRIDE) {
-      if (index == triples.length || !endsBefore(index, replicaId, counter)) {
-        return index;
-      }
-    }
-    return findFirstNotBefore(replicaId, counter);
-  }
-
-  private boolean endsBefore(int index, long replicaId, long counter) {
-    return triples[index] != replicaId ? triples[index] < replicaId : triples[index + 2] < counter;
-  }
-
-  /** Returns the array index of the first interval that does not end before the given dot. */
-  private int findFirstNotBefore(long replicaId, long counter) {
-    int low = 0;
-    int high = triples.length / STRIDE;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (endsBefore(middle * STRIDE, replicaId, counter)) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low * STRIDE;
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof DotSet set && Arrays.equals(triples, set.triples);
+    return other instanceof DotSet set && root.equals(set.root);
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(triples);
+    return root.hashCode();
   }
 
   @Override
@@ -208,33 +144,27 @@ public final class DotSet {
         .collect(Collectors.joining(", ", "{", "}"));
   }
 
-  /** Coalesces intervals that arrive in order of replica ID and first counter. */
-  private static final class Builder {
-    private long[] triples;
-    private int length;
+  private static DotSet wrapNode(DotNode root) {
+    return root.isEmpty() ? EMPTY : new DotSet(root);
+  }
 
-    Builder(int capacity) {
-      triples = new long[capacity];
+  private static void collectIntervals(DotNode node, int depth, List<Interval> intervals) {
+    if (node instanceof DotLeaf leaf) {
+      for (int index = 0; index < leaf.countIntervals(); index++) {
+        intervals.add(leaf.getInterval(index));
+      }
+    } else {
+      for (int digit = 0; digit < DotBranch.CHILD_COUNT; digit++) {
+        collectIntervals(node.getChild(depth, digit), depth + 1, intervals);
+      }
     }
+  }
 
-    void appendInterval(long replicaId, long first, long last) {
-      if (first > last) {
-        return;
-      }
-      if (length > 0 && triples[length - STRIDE] == replicaId && first - 1 <= triples[length - 1]) {
-        triples[length - 1] = Math.max(triples[length - 1], last);
-        return;
-      }
-      if (length == triples.length) {
-        triples = Arrays.copyOf(triples, length * 2);
-      }
-      triples[length++] = replicaId;
-      triples[length++] = first;
-      triples[length++] = last;
+  private DotLeaf findLeaf(long replicaId) {
+    DotNode node = root;
+    for (int depth = 0; node instanceof DotBranch; depth++) {
+      node = node.getChild(depth, DotBranch.getDigit(replicaId, depth));
     }
-
-    DotSet build() {
-      return length == 0 ? EMPTY : new DotSet(Arrays.copyOf(triples, length));
-    }
+    return (DotLeaf) node;
   }
 }

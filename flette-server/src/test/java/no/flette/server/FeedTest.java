@@ -1,5 +1,11 @@
 package no.flette.server;
 
+import no.flette.grid.proto.Subscribe;
+import no.flette.core.Dot;
+import no.flette.grid.format.WireTypes;
+import no.flette.grid.proto.Request;
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
 import static no.flette.server.TestGrid.CONFIG;
 import static no.flette.server.TestGrid.FIRST_TEN;
 import static no.flette.server.TestGrid.listRange;
@@ -194,5 +200,23 @@ class FeedTest {
       grid.storeSegment(segments.getLast(), FIRST_SERVER);
     }
     return segments;
+  }
+
+  @Test
+  void subscriptionDoesNotCopyTheVectorOfItsCheckpoint() throws IOException {
+    int replicaCount = 100_000;
+    DotSet vector = DotSet.ofDots(grid.random.longs(replicaCount).mapToObj(id -> new Dot(id, 1)).toList());
+    TestCheckpoint checkpoint = grid.storeCheckpoint(grid.createCheckpoint(List.of(), vector));
+    Request.Builder request =
+        Request.newBuilder()
+            .setFolderId(grid.folderId.value())
+            .setSubscribe(Subscribe.newBuilder().setKnown(WireTypes.toProto(DotSet.ofRange(7, 1, 3))).setKnownCheckpointId(WireTypes.toProto(checkpoint.checkpoint().id())));
+    grid.reader.callServer(0, request);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    grid.reader.callServer(0, request);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(replicaCount);
   }
 }

@@ -31,12 +31,12 @@ record TestCheckpoint(SignedCheckpoint checkpoint, ByteString header, Pack pack,
       FolderId folderId,
       long timeMillis,
       List<TestSegment> live,
-      List<TestSegment> dead)
+      DotSet deadDots)
       throws IOException {
     DotSet vector =
-        Stream.concat(live.stream(), dead.stream())
+        live.stream()
             .map(segment -> segment.commit().getDots())
-            .reduce(DotSet.EMPTY, DotSet::computeUnion);
+            .reduce(deadDots, DotSet::computeUnion);
     PackBuilder builder = new PackBuilder(random, PageCodec.PUBLIC_KEYS);
     ChunkRef page =
         builder.appendChunk(

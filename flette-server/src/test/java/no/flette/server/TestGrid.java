@@ -1,5 +1,6 @@
 package no.flette.server;
 
+import no.flette.grid.format.SignedCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -246,7 +247,10 @@ final class TestGrid {
   /** Stores a checkpoint on the first 10 servers. It covers {@code live} and {@code dead}. */
   TestCheckpoint writeCheckpoint(List<TestSegment> live, List<TestSegment> dead)
       throws IOException {
-    TestCheckpoint checkpoint = createCheckpoint(live, dead);
+    return storeCheckpoint(createCheckpoint(live, dead));
+  }
+
+  TestCheckpoint storeCheckpoint(TestCheckpoint checkpoint) throws IOException {
     for (int number : FIRST_TEN) {
       writer.callServer(number, checkpoint.createPutShares(number));
       assertThat(
@@ -261,13 +265,15 @@ final class TestGrid {
 
   TestCheckpoint createCheckpoint(List<TestSegment> live, List<TestSegment> dead)
       throws IOException {
+    return createCheckpoint(live, TestSegment.collectDots(dead));
+  }
+
+  TestCheckpoint createCheckpoint(List<TestSegment> live, DotSet deadDots) throws IOException {
     return TestCheckpoint.createCheckpoint(
         random,
         writer.identity,
         folderId,
-        writer.node.getEnvironment().clock().getWallMillis(),
-        live,
-        dead);
+        writer.node.getEnvironment().clock().getWallMillis(), live, deadDots);
   }
 
   List<CheckpointStatus> listCheckpoints(int number) throws IOException {

@@ -1,5 +1,6 @@
 package no.flette.server;
 
+import no.flette.core.DotSet;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -26,6 +27,10 @@ import no.flette.grid.trust.Replica;
 /** A signed segment with one record and one pack of random bytes, whose first part is the body. */
 record TestSegment(
     SignedCommit commit, ByteString header, PackRange range, List<byte[]> fragments) {
+  static DotSet collectDots(List<TestSegment> segments) {
+    return SignedCommit.collectDots(segments.stream().map(TestSegment::commit).toList());
+  }
+
   static TestSegment createSegment(
       RandomGenerator random,
       Identity identity,

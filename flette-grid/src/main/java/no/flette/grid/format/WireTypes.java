@@ -24,7 +24,9 @@ public final class WireTypes {
   /** Low enough that the sum of two counters does not overflow. */
   public static final long MAX_COUNTER = 1L << 61;
 
-  public static final int MAX_INTERVAL_COUNT = 1 << 20;
+  /** At about 11 bytes each, these fit in a {@link BaseVector}. */
+  public static final int MAX_INTERVAL_COUNT = 1 << 21;
+
   public static final int MAX_SERVER_NUMBER = 254;
 
   private static final int PACK_ID_BYTES = 2 * Long.BYTES;

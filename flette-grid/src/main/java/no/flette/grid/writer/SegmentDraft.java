@@ -1,5 +1,6 @@
 package no.flette.grid.writer;
 
+import no.flette.grid.format.FormatException;
 import static no.flette.grid.format.ContextCodec.MAX_CONTEXT_BYTES;
 
 import com.google.protobuf.ByteString;
@@ -59,6 +60,8 @@ record SegmentDraft(
       FolderKeys keys,
       RandomGenerator random)
       throws IOException {
+    // No reader could decode a larger base vector.
+    FormatException.checkRange("interval count of the folder's version vector", segment.context().countIntervals(), 0, WireTypes.MAX_INTERVAL_COUNT);
     boolean hasOnlyDeletes = segment.records().stream().allMatch(record -> record.item() == null);
     PackBuilder builder =
         hasOnlyDeletes

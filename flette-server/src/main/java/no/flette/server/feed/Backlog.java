@@ -28,12 +28,11 @@ public final class Backlog {
   }
 
   /** Returns the commits that {@code known} does not cover. */
-  static Backlog findUnknown(CommitIndex commits, FolderId folderId, DotSet known) {
+  static Backlog findUnknown(CommitIndex commits, FolderId folderId, KnownDots known) {
     Backlog backlog = new Backlog(commits, folderId);
     for (Dot last : commits.listLastDots(folderId)) {
       backlog.addHead(
-          DotSet.ofRange(last.replicaId(), 1, last.counter())
-              .computeDifference(known)
+          known.findUnknownDots(DotSet.ofRange(last.replicaId(), 1, last.counter()))
               .listIntervals(),
           1);
     }

@@ -45,7 +45,7 @@ public final class Subscription {
   private final CommitIndex commits;
   private final RpcChannel channel;
   private final FolderId folderId;
-  private final DotSet known;
+  private final KnownDots known;
   private final AnnouncerRule announcerRule;
   private final Backlog backlog;
   private final Queue<Admission> queue = new ArrayDeque<>();
@@ -66,7 +66,7 @@ public final class Subscription {
       CommitIndex commits,
       RpcChannel channel,
       FolderId folderId,
-      DotSet known,
+      KnownDots known,
       AnnouncerRule announcerRule) {
     this.scheduler = scheduler;
     this.log = log;
@@ -121,7 +121,7 @@ public final class Subscription {
 
   private void enqueueCommit(Admission admission) {
     SignedCommit commit = admission.commit();
-    if (known.containsAll(commit.getDots())) {
+    if (known.containsCommit(commit)) {
       return;
     }
     if (!admission.announcement().getIsLive()
@@ -212,7 +212,7 @@ public final class Subscription {
         commits.listFolderLog(folderId, logSequence + 1, FeedBatches.MAX_ANNOUNCEMENT_COUNT);
     for (int index = 0; index < rows.size() && !batch.isFull(); index++) {
       SignedCommit commit = commits.getCommit(CommitKey.of(rows.get(index))).commit();
-      if (!known.containsAll(commit.getDots())) {
+      if (!known.containsCommit(commit)) {
         batch.addCommit(commit);
       }
       logSequence = rows.get(index).getSequence();

@@ -1,5 +1,6 @@
 package no.flette.server.service;
 
+import no.flette.server.feed.KnownDots;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -194,15 +195,8 @@ public final class Session implements RpcChannel.Handler {
   }
 
   private Response openFeed(FolderId folderId, Subscribe request) throws IOException {
-    DotSet known = WireTypes.fromProto(request.getKnown());
-    if (!request.getKnownCheckpointId().isEmpty()) {
-      known =
-          known.computeUnion(
-              checkpoints
-                  .requireCheckpoint(folderId, request.getKnownCheckpointId())
-                  .parsed()
-                  .vector());
-    }
+    DotSet checkpointDots = request.getKnownCheckpointId().isEmpty() ? DotSet.EMPTY : checkpoints.requireCheckpoint(folderId, request.getKnownCheckpointId()).parsed().vector();
+    KnownDots known = new KnownDots(checkpointDots, WireTypes.fromProto(request.getKnown()));
     Subscription subscription =
         new Subscription(
             context.scheduler(),
