@@ -1,5 +1,10 @@
 package no.flette.server;
 
+import no.flette.grid.proto.Request;
+import java.util.Collections;
+import no.flette.grid.proto.FindCommits;
+import no.flette.grid.proto.CommitMatches;
+import no.flette.grid.proto.CheckpointStatus;
 import static no.flette.server.TestGrid.CONFIG;
 import static no.flette.server.TestGrid.FIRST_TEN;
 import static no.flette.server.TestGrid.listRange;
@@ -109,6 +114,37 @@ class RecoveryTest {
     VerifyReport report = grid.verifyShares();
     assertThat(report.segmentCount()).isEqualTo(3);
     assertThat(report.problems()).isEmpty();
+  }
+
+  @Test
+  void wipedServerAnswersABarrierFromACheckpointAndImportsItsHistoryLater() throws IOException {
+    TestGrid grid = TestGrid.startGrid(11, CONFIG);
+    List<TestSegment> history = new ArrayList<>();
+    for (int index = 0; index < 1400; index++) {
+      history.add(grid.writeSegment(10, listRange(index % 2, index % 2 + 10)));
+    }
+    TestSegment uncovered = history.remove(1001);
+    TestCheckpoint checkpoint = grid.writeCheckpoint(List.of(), history);
+    TestSegment recent = grid.writeSegment(10, listRange(1, 11));
+    Request.Builder search = Request.newBuilder().setFolderId(grid.folderId.value()).setFindCommits(FindCommits.getDefaultInstance());
+
+    grid.wipeAndStartServers(List.of(0));
+    grid.reader.subscribeToServer(0, DotSet.EMPTY, 1000);
+    grid.world.awaitResult(grid.reader.sendBarrier(0));
+
+    assertThat(List.of(uncovered, recent)).allMatch(grid.reader::hasAnnouncement);
+    assertThat(grid.reader.checkpoints).extracting(CheckpointStatus::getCheckpoint).contains(checkpoint.checkpoint().signed());
+    CommitMatches partial = grid.reader.callServer(0, search).getCommitMatches();
+    assertThat(partial.getLastCountersCount()).isLessThan(history.size() / 2);
+    assertThat(partial.getIsRecovering()).isTrue();
+
+    grid.crashServers(List.of(0));
+    grid.startServers(List.of(0));
+    grid.runForSeconds(20);
+    CommitMatches complete = grid.reader.callServer(0, search).getCommitMatches();
+    assertThat(complete.getIsRecovering()).isFalse();
+    assertThat(Collections.frequency(complete.getIsPinnedList(), true)).isEqualTo(700);
+    assertThat(grid.hasShare(0, history.get(1000))).isTrue();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package no.flette.grid.client;
 
+import no.flette.grid.proto.Response;
+import no.flette.grid.placement.QuorumRule;
 import static no.flette.grid.format.FormatException.checkRange;
 import static no.flette.grid.placement.Placement.HOLDER_COUNT;
 
@@ -31,8 +33,7 @@ import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one query to every reachable server, and merges their sorted answers as they arrive. An
- * acknowledged commit is on 10 of N servers, so the result is complete if N-9 servers finish.
+ * Sends one query to every reachable server, and merges their sorted answers as they arrive. The result is complete if the servers that finish satisfy the {@link QuorumRule}.
  */
 final class CommitListing {
   /** A server is not asked for its next page while this many of its matches are buffered. */
@@ -55,6 +56,10 @@ final class CommitListing {
     Dot cursor = new Dot(0, 0);
     int bufferedCount;
     boolean isRecovering;
+
+ /** From the first page, so the server had their commits throughout the scan. */
+ List<ServerSet> coveredSites = List.of();
+
     @Nullable Attempt attempt;
 
     Source(GridServer server) {
@@ -66,18 +71,18 @@ final class CommitListing {
   private final List<FindCommits.Token> tokens;
   private final Runnable onProgress;
   private final AttemptGroup attempts;
-  private final int serverCount;
+  private final QuorumRule quorumRule;
   private final Map<Integer, Source> sources = new LinkedHashMap<>();
   private final NavigableMap<Dot, Match> matches = new TreeMap<>(SERVER_ORDER);
   private final BitSet answeredNumbers = new BitSet();
-  private int completeCount;
+  private final Map<Integer, List<ServerSet>> completeAnswers = new TreeMap<>();
 
   CommitListing(
       ServerPool pool, FolderId folderId, List<FindCommits.Token> tokens, Runnable onProgress) {
     this.folderId = folderId;
     this.tokens = tokens;
     this.onProgress = onProgress;
-    this.serverCount = pool.getServerCount();
+    this.quorumRule = pool.getQuorumRule();
     this.attempts = new AttemptGroup(pool, Lane.BULK, Direction.DOWNLOAD, this::dropOverdueSources);
     pool.listReachableServers()
         .forEach(server -> sources.put(server.getNumber(), new Source(server)));
@@ -125,11 +130,11 @@ final class CommitListing {
   }
 
   List<String> listProblems() {
-    return completeCount >= getRequiredCount()
+    return quorumRule.hasQuorum(completeAnswers)
         ? List.of()
         : List.of(
             "%d of %d servers searched their whole log; a complete view requires %d"
-                .formatted(completeCount, serverCount, getRequiredCount()));
+                .formatted(completeAnswers.size(), quorumRule.servers().numbers().size(), quorumRule.getSufficientCount()));
   }
 
   void close() {
@@ -137,9 +142,7 @@ final class CommitListing {
     attempts.close();
   }
 
-  private int getRequiredCount() {
-    return Math.max(1, serverCount - (HOLDER_COUNT - 1));
-  }
+  
 
   private void requestPage(Source source) {
     Attempt attempt = attempts.startAttempt(source.server);
@@ -162,7 +165,7 @@ final class CommitListing {
           source.attempt = null;
           try {
             if (sources.containsKey(source.server.getNumber())) {
-              addPage(source, response.getCommitMatches());
+              addPage(source, response);
             }
           } catch (FormatException _) {
             sources.remove(source.server.getNumber());
@@ -175,7 +178,8 @@ final class CommitListing {
         });
   }
 
-  private void addPage(Source source, CommitMatches page) throws FormatException {
+  private void addPage(Source source, Response response) throws FormatException {
+ CommitMatches page = response.getCommitMatches();
     int number = source.server.getNumber();
     int count = page.getReplicaIdsCount();
     checkRange("last counter count", page.getLastCountersCount(), count, count);
@@ -194,12 +198,17 @@ final class CommitListing {
       match.sourceNumbers().set(number);
       match.holderNumbers().set(number, page.getIsPinned(index));
     }
-    answeredNumbers.set(number);
+    if (!answeredNumbers.get(number)) {
+ source.coveredSites = WireTypes.toServerSets(response.getCoveredSitesList());
+}
+answeredNumbers.set(number);
     source.bufferedCount += count;
     source.isRecovering |= page.getIsRecovering();
     if (page.getIsComplete()) {
       sources.remove(number);
-      completeCount += source.isRecovering ? 0 : 1;
+      if (!source.isRecovering) {
+ completeAnswers.put(number, source.coveredSites);
+}
     } else {
       Dot scanned = new Dot(page.getScannedReplicaId(), page.getScannedCounter());
       requireAfter(scanned, source.cursor);
@@ -220,7 +229,13 @@ final class CommitListing {
         sources.values().stream()
             .filter(source -> source.attempt != null && source.attempt.isOverdue())
             .toList();
-    if (completeCount + sources.size() - overdue.size() >= getRequiredCount()) {
+    Map<Integer, List<ServerSet>> expectedAnswers = new TreeMap<>(completeAnswers);
+    sources.forEach((number, source) -> {
+      if (!overdue.contains(source)) {
+        expectedAnswers.put(number, answeredNumbers.get(number) ? source.coveredSites : quorumRule.strictSites());
+      }
+    });
+    if (quorumRule.hasQuorum(expectedAnswers)) {
       sources.values().removeAll(overdue);
       onProgress.run();
     }

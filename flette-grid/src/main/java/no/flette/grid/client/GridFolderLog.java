@@ -203,6 +203,11 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   }
 
   @Override
+  public Optional<String> findSiteProblem() {
+    return pool.findSiteProblem();
+  }
+
+  @Override
   public CompletableFuture<PreparedSegment> prepareSegment(
       Lane lane,
       DotSet context,

@@ -88,6 +88,9 @@ public interface FolderLog {
    */
   Optional<String> findWriteProblem();
 
+  /** Returns why commits can be published but not acknowledged now, if there is a reason. */
+  Optional<String> findSiteProblem();
+
   /** Returns whether some merged commit is on no server and in no checkpoint. */
   boolean hasLostCommits();
 

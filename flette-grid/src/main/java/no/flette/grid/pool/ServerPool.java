@@ -1,5 +1,6 @@
 package no.flette.grid.pool;
 
+import no.flette.grid.placement.QuorumRule;
 import static no.flette.grid.placement.Placement.HOLDER_COUNT;
 
 import java.io.IOException;
@@ -167,6 +168,10 @@ public final class ServerPool {
     return streamWritableNumbers().toList();
   }
 
+  public QuorumRule getQuorumRule() {
+    return store.getMembership().getQuorumRule();
+  }
+
   Sites getSites() {
     return store.getMembership().getSites();
   }
@@ -209,6 +214,16 @@ public final class ServerPool {
     return Optional.of(
         "%d of %d servers are reachable%s; writing requires %d%s"
             .formatted(reachableCount, servers.size(), draining, HOLDER_COUNT, hint));
+  }
+
+  /** Returns why commits are not acknowledged although enough servers accept them. */
+  public Optional<String> findSiteProblem() {
+    List<Integer> writable = listWritableNumbers();
+    int usableCount = getQuorumRule().limitHolders(writable).size();
+    return writable.size() < HOLDER_COUNT || usableCount >= HOLDER_COUNT
+        ? Optional.empty()
+        : Optional.of("all but %d of the reachable servers are at one site; an acknowledgement requires %d outside it"
+            .formatted(usableCount - Sites.MAX_HOLDER_COUNT, HOLDER_COUNT - Sites.MAX_HOLDER_COUNT));
   }
 
   /** Returns the reachable servers by health, then by load on {@code lane}, then randomly. */

@@ -1,5 +1,10 @@
 package no.flette.grid.reader;
 
+import no.flette.core.ServerSet;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.TreeMap;
+import no.flette.grid.placement.QuorumRule;
 import static no.flette.grid.placement.Placement.HOLDER_COUNT;
 
 import java.io.IOException;
@@ -17,7 +22,7 @@ import no.flette.platform.Scheduler;
 
 /**
  * Establishes that the feeds have announced every acknowledged commit, or a checkpoint that covers
- * it. Such a commit is on 10 of N servers, so any N-9 feeds include one of them.
+ * it. The {@link QuorumRule} decides which feeds suffice.
  */
 public final class Barriers {
   private static final int MAX_WAITING_COUNT = 256;
@@ -25,35 +30,52 @@ public final class Barriers {
   private final class Round {
     private final CompletableFuture<Void> result = new CompletableFuture<>();
     private final Set<Feed> askedFeeds = new LinkedHashSet<>();
-    private final Set<GridServer> answeredServers = new LinkedHashSet<>();
+    private final Map<GridServer, List<ServerSet>> coveredSitesByServer = new LinkedHashMap<>();
 
-    private final boolean isPartial;
+    private final Set<Feed> provisionalFeeds = new LinkedHashSet<>();
+private final boolean isPartial;
 
     Round(boolean isPartial) {
       this.isPartial = isPartial;
     }
 
     private boolean hasEnoughAnswers() {
-      return !answeredServers.isEmpty()
-          && (isPartial
-              ? answeredServers.containsAll(pool.listReachableServers())
-              : answeredServers.size() >= pool.getServerCount() - (HOLDER_COUNT - 1));
+      if (isPartial) {
+        return !coveredSitesByServer.isEmpty() && coveredSitesByServer.keySet().containsAll(pool.listReachableServers());
+      }
+      Map<Integer, List<ServerSet>> answers = new TreeMap<>();
+      coveredSitesByServer.forEach((server, sites) -> answers.put(server.getNumber(), sites));
+      return pool.getQuorumRule().hasQuorum(answers);
+    }
+
+    /** Returns whether {@code server} has answered, and may cover more sites later. */
+    private boolean hasProvisionalAnswer(GridServer server) {
+      List<ServerSet> sites = coveredSitesByServer.get(server);
+      return sites != null && !pool.getQuorumRule().coversOtherSites(server.getNumber(), sites);
+    }
+
+    private boolean needsAnswer(GridServer server) {
+      return !coveredSitesByServer.containsKey(server) || hasProvisionalAnswer(server);
     }
 
     void advanceRound() {
       // The pool has one open GridServer per number, so these have distinct numbers.
-      answeredServers.removeIf(GridServer::isClosed);
+      coveredSitesByServer.keySet().removeIf(GridServer::isClosed);
       if (hasEnoughAnswers()) {
         rounds.remove(this);
         inbox.completeWhenMerged(catalog.getCoveredDots(), isPartial, result);
         return;
       }
       for (Feed feed : feeds.listSubscribedFeeds()) {
-        if (!answeredServers.contains(feed.getServer()) && askedFeeds.add(feed)) {
+        if (needsAnswer(feed.getServer()) && askedFeeds.add(feed)) {
           scheduler.observeFuture(
               feed.awaitBarrier(isPartial),
-              _ -> {
-                answeredServers.add(feed.getServer());
+              sites -> {
+                coveredSitesByServer.put(feed.getServer(), sites);
+                if (hasProvisionalAnswer(feed.getServer())) {
+                  provisionalFeeds.add(feed);
+                  retryTimer.scheduleRetry();
+                }
                 if (rounds.contains(this)) {
                   advanceRound();
                 }
@@ -81,7 +103,7 @@ public final class Barriers {
     this.scheduler = pool.getEnvironment().scheduler();
     this.feeds = feeds;
     this.inbox = inbox;
-    this.retryTimer = new RetryTimer(scheduler, ServerPool.RETRY_DELAYS, this::advanceAll);
+    this.retryTimer = new RetryTimer(scheduler, ServerPool.RETRY_DELAYS, this::retryRounds);
   }
 
   /** Implements {@code FolderLog.awaitBarrier} and {@code FolderLog.awaitPartialBarrier}. */
@@ -96,6 +118,14 @@ public final class Barriers {
     retryTimer.resetTimer();
     advanceAll();
     return round.result;
+  }
+
+  private void retryRounds() {
+    for (Round round : rounds) {
+      round.askedFeeds.removeAll(round.provisionalFeeds);
+      round.provisionalFeeds.clear();
+    }
+    advanceAll();
   }
 
   /** Asks the feeds that a waiting barrier has not asked yet. */

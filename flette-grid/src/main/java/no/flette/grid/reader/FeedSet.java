@@ -1,5 +1,7 @@
 package no.flette.grid.reader;
 
+import no.flette.grid.format.FormatException;
+import no.flette.core.ServerSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
@@ -70,11 +72,19 @@ public final class FeedSet {
       return channel.sendRequest(request.setFolderId(folderId).build());
     }
 
-    /** Completes when the feed has announced all that the server held at this call. */
-    CompletableFuture<Void> awaitBarrier(boolean isPartial) {
+    /** Completes when the feed has announced all that the server held at this call.
+ @return the sites that the server covers */
+ CompletableFuture<List<ServerSet>> awaitBarrier(boolean isPartial) {
       return sendRequest(
               Request.newBuilder().setBarrier(Barrier.newBuilder().setIsPartial(isPartial)))
-          .thenCompose(_ -> awaitAnnouncements());
+          .thenCompose(response -> {
+            try {
+              List<ServerSet> coveredSites = WireTypes.toServerSets(response.getCoveredSitesList());
+              return awaitAnnouncements().thenApply(_ -> coveredSites);
+            } catch (FormatException e) {
+              return CompletableFuture.failedFuture(e);
+            }
+          });
     }
 
     /** A checkpoint that is dropped while its header is requested is followed by a newer one. */

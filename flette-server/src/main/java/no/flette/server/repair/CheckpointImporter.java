@@ -1,5 +1,7 @@
 package no.flette.server.repair;
 
+import no.flette.grid.checkpoint.CheckpointEvidence;
+import java.util.TreeMap;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -27,6 +29,9 @@ import no.flette.server.store.StoredCheckpoint;
  * a base here only if other servers confirm it, and a copy's age starts at 0.
  */
 final class CheckpointImporter {
+  /** Per folder. A peer may lack the newest. */
+  private static final int MAX_CONFIRMED_COUNT = 3;
+
   private final Peers peers;
   private final CheckpointPolls polls;
   private final Recovery recovery;
@@ -35,12 +40,28 @@ final class CheckpointImporter {
   // All peers report a new checkpoint at about the same time, and one transfer is enough.
   private final Map<Hash, CompletableFuture<Void>> transfers = new LinkedHashMap<>();
 
-  CheckpointImporter(CheckpointPolls polls, CheckpointIndex checkpoints, Recovery recovery) {
+  private final Map<Integer, List<CheckpointStatus>> listingsByPeer = new TreeMap<>();
+
+CheckpointImporter(CheckpointPolls polls, CheckpointIndex checkpoints, Recovery recovery) {
     this.peers = polls.peers();
     this.polls = polls;
     this.recovery = recovery;
     this.checkpoints = checkpoints;
     this.checkpointLog = polls.checkpointLog();
+    recovery.addListener(listingsByPeer::clear);
+  }
+
+  /**
+   * Returns the first word of the ID of each checkpoint that can replace commits in a recovery.
+   * Devices trust it, and 3 peers have its pages, so it is dropped only for one that supersedes it.
+   */
+  List<Long> listConfirmedIds() {
+    return checkpoints.listFolders().stream()
+        .flatMap(folderId -> checkpoints.listCheckpoints(folderId).reversed().stream()
+            .filter(stored -> stored.isTrusted() && CheckpointEvidence.collectEvidence(stored.parsed().checkpoint(), listingsByPeer.values()).isReadable())
+            .limit(MAX_CONFIRMED_COUNT))
+        .map(stored -> stored.getId().word0())
+        .toList();
   }
 
   /** Completes when each checkpoint of {@code peer}, or one that supersedes it, is durable here. */
@@ -51,7 +72,10 @@ final class CheckpointImporter {
             Request.newBuilder()
                 .setListCheckpoints(ListCheckpoints.newBuilder().setIsForAllFolders(true)))
         .thenCompose(response -> {
-          CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
+          if (recovery.isRecovering()) {
+ listingsByPeer.put(peer, response.getCheckpoints().getEntriesList());
+}
+CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
           for (CheckpointStatus status :
               orderForImport(response.getCheckpoints().getEntriesList())) {
             result = result.thenCompose(_ -> importCheckpoint(peer, status));

@@ -1,5 +1,10 @@
 package no.flette.server.repair;
 
+import java.time.Duration;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static no.flette.grid.format.FormatException.checkRange;
 
 import java.io.IOException;
@@ -34,13 +39,19 @@ import org.slf4j.LoggerFactory;
 final class CommitImporter {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitImporter.class);
 
-  private record VerifiedSegment(SignedCommit commit, ParsedHeader header) {}
+  /** After this time a commit is requested from another peer too. */
+ private static final Duration HEDGE_DELAY = Duration.ofSeconds(3);
+
+private record VerifiedSegment(SignedCommit commit, ParsedHeader header) {}
 
   private final Scheduler scheduler;
   private final Peers peers;
   private final CommitIndex commits;
   private final CheckpointIndex checkpoints;
   private final CommitLog commitLog;
+
+  // Up to 10 peers list a commit at once. Each future completes when its import ends or is overdue.
+  private final Map<CommitKey, CompletableFuture<Void>> imports = new HashMap<>();
 
   CommitImporter(Scheduler scheduler, Peers peers, ShareStore store, CommitLog commitLog) {
     this.scheduler = scheduler;
@@ -50,11 +61,19 @@ final class CommitImporter {
     this.commitLog = commitLog;
   }
 
-  /** Completes when each commit of {@code page} is durable, and pinned if it should be. */
-  CompletableFuture<Void> importPage(int peer, LogPage page, Availability availability) {
+  /** Completes when each of {@code entries} is durable, and pinned if it should be. */
+  CompletableFuture<Void> importEntries(int peer, List<LogPage.Entry> entries, Availability availability) {
     List<CommitKey> keys = new ArrayList<>();
-    for (LogPage.Entry entry : page.getEntriesList()) {
+    List<LogPage.Entry> deferredEntries = new ArrayList<>();
+    Set<CompletableFuture<Void>> steps = new LinkedHashSet<>();
+    for (LogPage.Entry entry : entries) {
       CommitKey key = CommitKey.of(entry.getKey());
+      CompletableFuture<Void> running = imports.get(key);
+      if (running != null) {
+        deferredEntries.add(entry);
+        steps.add(running);
+        continue;
+      }
       if (checkpoints.getBaseVector(key.folderId()).containsDot(key.getLastDot())
           || peers.getMembership().isPurged(key.folderId())
           || commits.isStoredAsHolder(key, entry.getHolders())) {
@@ -66,7 +85,25 @@ final class CommitImporter {
         keys.add(key);
       }
     }
-    return importCommits(peer, keys, availability);
+    if (!keys.isEmpty()) {
+      steps.add(startImport(peer, keys, availability));
+    }
+    return Futures.awaitAll(List.copyOf(steps))
+        .thenCompose(_ -> deferredEntries.isEmpty() ? CompletableFuture.completedFuture(null) : importEntries(peer, deferredEntries, availability));
+  }
+
+  private CompletableFuture<Void> startImport(int peer, List<CommitKey> keys, Availability availability) {
+    CompletableFuture<Void> importEnd = new CompletableFuture<>();
+    keys.forEach(key -> imports.put(key, importEnd));
+    Runnable endImport = () -> {
+      keys.forEach(key -> imports.remove(key, importEnd));
+      importEnd.complete(null);
+    };
+    Scheduler.Timer timer = scheduler.scheduleTask(HEDGE_DELAY, endImport);
+    return importCommits(peer, keys, availability).whenComplete((_, _) -> {
+      timer.cancel();
+      endImport.run();
+    });
   }
 
   private CompletableFuture<Void> importCommits(

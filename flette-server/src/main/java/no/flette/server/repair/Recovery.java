@@ -52,6 +52,18 @@ public final class Recovery {
     return hasPeerCheckpoints || !isRecovering;
   }
 
+  /**
+   * Returns whether this server may lack commits that it should hold, because it has caught up from
+   * checkpoints that cover them.
+   */
+  public boolean hasSkippedHistory() {
+    List<Integer> skippedPeers = peers.listNumbers().stream().filter(peer -> store.getRepairProgress().getPeerCursor(peer).getHasSkippedHistory()).toList();
+    Map<Integer, Evidence> others = new TreeMap<>(evidence);
+    skippedPeers.forEach(others::remove);
+    return skippedPeers.stream().anyMatch(peers::isReachable)
+        || (!skippedPeers.isEmpty() && !RecoveryRule.hasQuorum(peers.getMembership().getQuorumRule(), others, Evidence::isIntact));
+  }
+
   /** Records that the checkpoints of an intact peer are durable on this server. */
   void confirmCheckpoints() {
     hasPeerCheckpoints = true;
@@ -84,14 +96,12 @@ public final class Recovery {
     return isRecovering && !evidence.containsKey(peer);
   }
 
-  /** Records that every commit up to the end of {@code page} is durable on this server. */
-  void addEvidence(int peer, LogPage page) {
+  /** Records that this server has each commit of {@code peer}, or a checkpoint that covers it. */
+ void addEvidence(int peer, Evidence latest) {
     Evidence previous = evidence.get(peer);
     boolean wasNew =
-        previous != null
-            ? previous.wasNew()
-            : !page.getIsIntact() || page.getCursor().getSequence() == 0;
-    evidence.put(peer, new Evidence(page.getIsRecovering(), page.getIsIntact(), wasNew));
+        previous != null ? previous.wasNew() : latest.wasNew();
+    evidence.put(peer, new Evidence(latest.isRecovering(), latest.isIntact(), wasNew, latest.coveredSites()));
     checkCompletion();
   }
 
@@ -102,7 +112,7 @@ public final class Recovery {
     List<Integer> numbers = peers.listNumbers();
     evidence.keySet().retainAll(numbers);
     boolean isExhaustive = !isConnecting && evidence.keySet().containsAll(peers.listReachable());
-    if (!RecoveryRule.isCaughtUp(numbers.size() + 1, evidence.values(), isExhaustive)) {
+    if (!RecoveryRule.isCaughtUp(peers.getMembership().getQuorumRule(), evidence, isExhaustive)) {
       return;
     }
     LOGGER.info("Caught up with {} of {} peers", evidence.size(), numbers.size());

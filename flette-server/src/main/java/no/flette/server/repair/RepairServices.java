@@ -40,6 +40,7 @@ public final class RepairServices {
   private final CheckpointLog checkpointLog;
   private final Recovery recovery;
   private final LogNotifier notifier;
+ private final SiteCoverage siteCoverage;
   private final CommitImporter importer;
   private final CheckpointImporter checkpointImporter;
   private final Rebuilder rebuilder;
@@ -65,6 +66,7 @@ public final class RepairServices {
     this.checkpointLog = checkpointLog;
     recovery = new Recovery(scheduler, peers, store);
     notifier = new LogNotifier(scheduler);
+ siteCoverage = new SiteCoverage(peers, store, notifier::reportChange);
     importer = new CommitImporter(scheduler, peers, store, commitLog);
     checkpointImporter =
         new CheckpointImporter(
@@ -121,7 +123,11 @@ public final class RepairServices {
     return recovery;
   }
 
-  public LogNotifier getNotifier() {
+  public SiteCoverage getSiteCoverage() {
+ return siteCoverage;
+ }
+
+public LogNotifier getNotifier() {
     return notifier;
   }
 
@@ -194,7 +200,7 @@ public final class RepairServices {
 
   /** A substitute's shares do not count: the next candidate takes those while this one is full. */
   private boolean lacksListedShares() {
-    return !recovery.isIntact()
+    return !recovery.isIntact() || recovery.hasSkippedHistory()
         || store.getExtents().countDamagedExtents(1) > 0
         || store
             .getRepairQueue()
@@ -229,8 +235,9 @@ public final class RepairServices {
   }
 
   private void handlePeersChange() {
+    boolean needsEvidence = siteCoverage.applyMembership();
     recovery.checkCompletion();
-    followers.values().forEach(LogFollower::resumeFollowing);
+    followers.values().forEach(needsEvidence ? LogFollower::markBehind : LogFollower::resumeFollowing);
     handlePinChange();
     damageSweep.requestPass();
     peerListeners.forEach(Runnable::run);
@@ -246,7 +253,6 @@ public final class RepairServices {
                 store.getRepairProgress(),
                 importer,
                 checkpointImporter,
-                recovery,
-                peer));
+                recovery, siteCoverage, peer));
   }
 }

@@ -1,5 +1,7 @@
 package no.flette.server.service;
 
+import no.flette.server.repair.Recovery;
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.grid.FolderId;
@@ -20,6 +22,7 @@ final class CommitSearch {
 
   private final ServerContext context;
   private final CommitFilter filter;
+ private final List<ByteString> coveredSites;
   private final CommitMatches.Builder page = CommitMatches.newBuilder();
   private final CompletableFuture<Response> result = new CompletableFuture<>();
   private CommitKey cursor;
@@ -28,6 +31,7 @@ final class CommitSearch {
   private CommitSearch(ServerContext context, CommitFilter filter, CommitKey cursor) {
     this.context = context;
     this.filter = filter;
+ this.coveredSites = context.repairServices().getSiteCoverage().encodeCoveredSites();
     this.cursor = cursor;
   }
 
@@ -38,7 +42,8 @@ final class CommitSearch {
             context,
             new CommitFilter(request.getTokensList()),
             new CommitKey(folderId, request.getAfterReplicaId(), request.getAfterCounter()));
-    search.page.setIsRecovering(context.repairServices().getRecovery().isRecovering());
+    Recovery recovery = context.repairServices().getRecovery();
+ search.page.setIsRecovering(recovery.isRecovering() || recovery.hasSkippedHistory());
     search.scanSlice();
     return search.result;
   }
@@ -62,7 +67,7 @@ final class CommitSearch {
         || rowCount >= MAX_PAGE_ROW_COUNT
         || page.getReplicaIdsCount() >= TARGET_MATCH_COUNT) {
       page.setScannedReplicaId(cursor.replicaId()).setScannedCounter(cursor.lastCounter());
-      result.complete(Response.newBuilder().setCommitMatches(page).build());
+      result.complete(Response.newBuilder().setCommitMatches(page).addAllCoveredSites(coveredSites).build());
     } else {
       context.scheduler().execute(this::scanSlice);
     }

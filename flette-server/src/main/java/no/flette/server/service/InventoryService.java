@@ -1,5 +1,6 @@
 package no.flette.server.service;
 
+import no.flette.grid.proto.ListRecentCommits;
 import static no.flette.grid.format.FormatException.checkRange;
 
 import com.google.protobuf.ByteString;
@@ -56,17 +57,16 @@ final class InventoryService {
             WireTypes.toServerSet(request.getAvailableServers()),
             WireTypes.toServerSet(request.getFullServers()),
             new Sites(request.getSiteIds()));
-    LogCursor cursor =
-        isInLog(request.getAfter()) ? request.getAfter() : LogCursor.getDefaultInstance();
+    
     LogPage.Builder page = LogPage.newBuilder();
-    List<LogRow> rows = commits.listLog(cursor.getSequence() + 1, MAX_KEY_COUNT);
+    List<LogRow> rows = commits.listLog(resolveSequence(request.getAfter()) + 1, MAX_KEY_COUNT);
     for (LogRow row : rows) {
       CommitKey key = CommitKey.of(row);
       ServerSet listed = WireTypes.toServerSet(row.getHolders());
       DotSet baseVector = context.store().getCheckpoints().getBaseVector(key.folderId());
       if (!baseVector.containsDot(key.getLastDot())
           && (request.getIsUnfiltered()
-              || Holders.shouldHold(peerNumber, key.folderId(), listed, availability))) {
+              || Holders.shouldStoreCommit(peerNumber, key.folderId(), listed, availability))) {
         page.addEntries(
             LogPage.Entry.newBuilder().setKey(key.toProto()).setHolders(row.getHolders()));
       }
@@ -74,11 +74,19 @@ final class InventoryService {
     boolean isComplete = rows.size() < MAX_KEY_COUNT;
     return page.setCursor(createCursor(isComplete ? commits.getHead() : rows.getLast()))
         .setIsComplete(isComplete)
+.setHead(createCursor(commits.getHead()))
+.addAllCoveredSites(context.repairServices().getSiteCoverage().encodeCoveredSites())
+.setStrictSite(context.repairServices().getSiteCoverage().encodeStrictSite())
         .setDiskState(context.repairServices().getDiskState())
         .setCheckpointDigest(context.store().getCheckpoints().getDigest())
         .setIsRecovering(context.repairServices().getRecovery().isRecovering())
         .setIsIntact(context.repairServices().getRecovery().isIntact())
         .build();
+  }
+
+  Response listRecentCommits(ListRecentCommits request) {
+    RecentCommitScan scan = new RecentCommitScan(context.store(), Set.copyOf(request.getCheckpointIdsList()), resolveSequence(request.getAfter()));
+    return Response.newBuilder().setRecentCommits(scan.scanPage(CommitKey.of(request.getAfterKey()))).build();
   }
 
   Response getSegments(GetSegments request) throws FormatException {
@@ -134,6 +142,10 @@ final class InventoryService {
     return context
         .readStatus()
         .thenApply(status -> Response.newBuilder().setStatus(status).build());
+  }
+
+  private long resolveSequence(LogCursor cursor) {
+    return isInLog(cursor) ? cursor.getSequence() : 0;
   }
 
   /** A cursor from before a wipe or a rollback of this server fails this check. */

@@ -165,7 +165,7 @@ public final class Session implements RpcChannel.Handler {
       case GET_SHARES -> shares.getShares(lane, folderId, request.getGetShares());
       case REPLICATE -> shares.replicateRanges(lane, folderId, request.getReplicate());
       case PREPARE -> segments.prepareSegment(folderId, request.getPrepare());
-      case PUT_COMMIT -> segments.putCommit(folderId, request.getPutCommit());
+      case PUT_COMMIT -> segments.putCommit(folderId, request.getPutCommit()).thenApply(this::addStrictSite);
       case ABORT -> segments.abortSegment(folderId, request.getAbort());
       case PUT_CHECKPOINT -> checkpoints.putCheckpoint(folderId, request.getPutCheckpoint());
       case BARRIER -> awaitBarrier(folderId, request.getBarrier().getIsPartial());
@@ -187,7 +187,8 @@ public final class Session implements RpcChannel.Handler {
       case LIST_PREPARED -> segments.listPrepared(folderId);
       case LIST_DEVICES -> context.contacts().listContacts(context.membership().getMembership());
       case READ_LOG -> readLog(request.getReadLog());
-      case GET_SEGMENTS -> inventory.getSegments(request.getGetSegments());
+      case LIST_RECENT_COMMITS -> inventory.listRecentCommits(request.getListRecentCommits());
+case GET_SEGMENTS -> inventory.getSegments(request.getGetSegments());
       case LIST_SEGMENTS -> inventory.listSegments(folderId, request.getListSegments());
 
       default -> throw new FormatException("request type " + request.getBodyCase() + " is unknown");
@@ -219,11 +220,18 @@ public final class Session implements RpcChannel.Handler {
     CompletableFuture<Void> ready = isPartial ? CompletableFuture.completedFuture(null) : recovered;
     return ready.thenCompose(_ -> {
       Subscription subscription = subscriptions.get(folderId);
+      // Built first, so that the barrier includes the commits by which this server covers a site.
+      Response response = Response.newBuilder().addAllCoveredSites(context.repairServices().getSiteCoverage().encodeCoveredSites()).build();
       return subscription == null
           ? RpcChannel.refuseRequest(
               Failure.Code.MALFORMED, "Barrier needs a subscription to folder " + folderId)
-          : subscription.awaitBarrier().thenApply(_ -> Response.getDefaultInstance());
+          : subscription.awaitBarrier().thenApply(_ -> response);
     });
+  }
+
+  /** Runs after the commit is in the log: a peer reads the commit, or the writer learns the site. */
+  private Response addStrictSite(Response response) {
+    return response.toBuilder().setStrictSite(context.repairServices().getSiteCoverage().encodeStrictSite()).build();
   }
 
   private Response readLog(ReadLog request) throws FormatException {

@@ -1,5 +1,10 @@
 package no.flette.server.store;
 
+import no.flette.grid.format.FormatException;
+import no.flette.core.ServerSet;
+import no.flette.grid.format.WireTypes;
+import java.util.List;
+import no.flette.server.proto.CoveredSitesRow;
 import java.util.Objects;
 import no.flette.server.proto.PeerCursorRow;
 import no.flette.server.proto.ScrubRow;
@@ -20,6 +25,21 @@ public final class RepairProgress {
 
   public void markIntact() {
     index.putKey(Table.INTACT.encodeKey());
+    index.commitWrites();
+  }
+
+  public List<ServerSet> listCoveredSites() {
+    byte[] key = Table.COVERED_SITES.encodeKey();
+    CoveredSitesRow row = index.getMessage(key, CoveredSitesRow.parser());
+    try {
+      return row == null ? List.of() : WireTypes.toServerSets(row.getSitesList());
+    } catch (FormatException _) {
+      throw index.invalidateIndex(key);
+    }
+  }
+
+  public void saveCoveredSites(List<ServerSet> sites) {
+    index.putMessage(Table.COVERED_SITES.encodeKey(), CoveredSitesRow.newBuilder().addAllSites(WireTypes.toServerSetProtos(sites)).build());
     index.commitWrites();
   }
 

@@ -34,6 +34,8 @@ public enum Table {
   PEER_CURSOR('U'),
   /** No words: present once this disk has completed a recovery. */
   INTACT('N'),
+  /** No words: the sites that this server covers. */
+  COVERED_SITES('c'),
   /** No words: the progress of the scrubber. */
   SCRUB('B'),
   /** Folder, first word of the checkpoint ID. */

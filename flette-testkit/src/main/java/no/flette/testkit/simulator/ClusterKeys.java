@@ -22,7 +22,7 @@ final class ClusterKeys {
   private static final Map<String, Identity> IDENTITIES = new ConcurrentHashMap<>();
   private static final Map<Shape, Membership> MEMBERSHIPS = new ConcurrentHashMap<>();
 
-  private record Shape(int serverCount, int deviceCount, Duration retention) {}
+  private record Shape(int serverCount, int siteCount, int deviceCount, Duration retention) {}
 
   private ClusterKeys() {}
 
@@ -40,10 +40,10 @@ final class ClusterKeys {
   }
 
   /** Returns a membership with one folder that every device can write. */
-  static Membership getMembership(int serverCount, int deviceCount, Duration retention) {
+  static Membership getMembership(int serverCount, int siteCount, int deviceCount, Duration retention) {
     return MEMBERSHIPS.computeIfAbsent(
-        new Shape(serverCount, deviceCount, retention),
-        _ -> createMembership(serverCount, deviceCount, retention));
+        new Shape(serverCount, siteCount, deviceCount, retention),
+        _ -> createMembership(serverCount, siteCount, deviceCount, retention));
   }
 
   static void addServer(MembershipEdit edit, int number) throws IOException {
@@ -51,11 +51,14 @@ final class ClusterKeys {
     edit.addServer(number, new Address(name, SERVER_PORT), getIdentity(name).getFingerprint());
   }
 
-  private static Membership createMembership(int serverCount, int deviceCount, Duration retention) {
+  private static Membership createMembership(int serverCount, int siteCount, int deviceCount, Duration retention) {
     try {
       MembershipEdit edit = ADMINISTRATOR.startEdit(ADMINISTRATOR.createMembership());
       for (int number = 0; number < serverCount; number++) {
         addServer(edit, number);
+      }
+      for (int number = 0; number < siteCount * SimulatedCluster.SITE_SIZE; number++) {
+        edit.setServerSite(number, "site-" + number / SimulatedCluster.SITE_SIZE);
       }
       FolderId folder =
           edit.createFolder(SimulatedCluster.FOLDER, retention, new SplittableRandom(0));

@@ -70,6 +70,13 @@ final class FaultInjector {
     deviceFaults.addFaults(faults);
     double share = context.chooseElement(List.of(0.1, 0.3, 1.0));
     faults.keySet().stream().filter(_ -> context.drawChance(share)).forEach(enabledNames::add);
+    if (context.scenario.siteCount() > 0) {
+      faults.put("site outage", () -> stopServers(chooseSite()));
+      faults.put("site partition", this::partitionSite);
+      for (int count = 1 + enabledNames.size() / 10; count > 0; count--) {
+        enabledNames.addAll(List.of("site outage", "site partition", "site partition"));
+      }
+    }
   }
 
   void injectFault() throws IOException {
@@ -176,15 +183,7 @@ final class FaultInjector {
     faults.put("server power loss", () -> chooseServers().forEach(s -> s.getNode().losePower()));
     faults.put(
         "server outage",
-        () -> {
-          for (SimulatedServer server : chooseServers()) {
-            Supervisor supervisor =
-                serverSupervisors.get(context.cluster.getServers().indexOf(server));
-            supervisor.setHeld(true);
-            server.getNode().crashNode();
-            recoverLater(() -> supervisor.setHeld(false));
-          }
-        });
+        () -> stopServers(chooseServers()));
     faults.put(
         "server power loss at a step",
         () -> {
@@ -216,6 +215,33 @@ final class FaultInjector {
         });
     faults.put("server index damage", () -> chooseServerToDamage().getNode().damageStores());
     faults.put("server corruption", () -> corruptFiles(chooseServerToDamage()));
+  }
+
+  private void stopServers(List<SimulatedServer> servers) {
+    for (SimulatedServer server : servers) {
+      Supervisor supervisor = serverSupervisors.get(context.cluster.getServers().indexOf(server));
+      supervisor.setHeld(true);
+      server.getNode().crashNode();
+      recoverLater(() -> supervisor.setHeld(false));
+    }
+  }
+
+  private List<SimulatedServer> chooseSite() {
+ return context.listSiteServers(context.random.nextInt(context.scenario.siteCount()));
+}
+
+/** Cuts off a site together with some devices, which can still write to it. */
+  private void partitionSite() {
+    List<SimulatedNode> inside = new ArrayList<>();
+    chooseSite().forEach(server -> inside.add(server.getNode()));
+    context.workstations.stream().filter(_ -> context.drawChance(0.5)).forEach(workstation -> inside.add(workstation.device.getNode()));
+    context.world.traceMessage(inside + " are cut off");
+    List<SimulatedNode> outside = listSupervisors().stream().map(supervisor -> supervisor.host.getNode()).filter(node -> !inside.contains(node)).toList();
+    inside.forEach(node -> outside.forEach(other -> network.partitionNodes(node, other)));
+    recoverLater(() -> inside.forEach(node -> outside.forEach(other -> {
+      network.unblockLink(node, other);
+      network.unblockLink(other, node);
+    })));
   }
 
   /** Starts or ends a drain. At least 10 servers stay active, as writes require. */
@@ -281,11 +307,12 @@ final class FaultInjector {
   }
 
   private SimulatedServer chooseServerToDamage() {
+ // A lost site may have had 7 shares of a version, so the others must be intact.
+ List<SimulatedServer> candidates = context.scenario.hasSiteLoss() && context.scenario.hasAudit() ? context.listSiteServers(0) : context.cluster.getServers();
     SimulatedServer server =
         context.chooseElement(
             damagedServers.size() < MAX_DAMAGED_SERVER_COUNT
-                ? context.cluster.getServers()
-                : List.copyOf(damagedServers));
+                ? candidates : List.copyOf(damagedServers));
     damagedServers.add(server);
     return server;
   }

@@ -34,7 +34,9 @@ public final class SimulatedCluster {
 
   public static final Duration DEFAULT_RETENTION = Duration.ofDays(30);
 
-  private static final Duration READY_TIMEOUT = Duration.ofSeconds(60);
+  static final int SITE_SIZE = 10;
+
+private static final Duration READY_TIMEOUT = Duration.ofSeconds(60);
 
   /** A change that the administrator signs. */
   public interface MembershipChange {
@@ -57,8 +59,13 @@ public final class SimulatedCluster {
 
   /** The same with the given retention of the folder. */
   public SimulatedCluster(long seed, int serverCount, int deviceCount, Duration retention) {
-    world = new SimulatedWorld(seed);
-    initialMembership = ClusterKeys.getMembership(serverCount, deviceCount, retention);
+    this(seed, serverCount, 0, deviceCount, retention);
+  }
+
+  /** The first servers form {@code siteCount} sites of {@link #SITE_SIZE}. */
+  SimulatedCluster(long seed, int serverCount, int siteCount, int deviceCount, Duration retention) {
+  world = new SimulatedWorld(seed);
+    initialMembership = ClusterKeys.getMembership(serverCount, siteCount, deviceCount, retention);
     latestMembership = initialMembership;
     for (int number = 0; number < serverCount; number++) {
       servers.add(new SimulatedServer(this, ClusterKeys.getServerName(number)));

@@ -26,6 +26,9 @@ public final class Simulation {
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration COLLECTION_TIME = Duration.ofSeconds(10);
 
+/** The servers must have read a site once before barriers can complete without it. */
+private static final Duration SITE_COVERAGE_TIME = Duration.ofSeconds(2);
+
   /**
    * The outcome of a run.
    *
@@ -158,6 +161,9 @@ public final class Simulation {
       server.setConfig(config);
     }
     context.cluster.startServers();
+ if (scenario.hasSiteLoss()) {
+ world.runFor(SITE_COVERAGE_TIME);
+}
     for (int index = 0; index < scenario.profiles().size(); index++) {
       SimulatedDevice device = context.cluster.getDevice(index);
       device.getNode().setFileSystemProfile(scenario.profiles().get(index));
@@ -226,7 +232,7 @@ public final class Simulation {
         });
   }
 
-  /** P1: after a power loss everywhere, a new device reads without the writers and 7 servers. */
+  /** P1: after a power loss everywhere, a new device reads without the writers, and without 7 servers or a site. */
   private void auditDurability() throws IOException {
     Set<SimulatedServer> lost = chooseLostServers();
     world.traceMessage("audit without " + lost);
@@ -246,10 +252,16 @@ public final class Simulation {
     Workstation reader = new Workstation(context, context.getSpareDevice());
     reader.supervisor.setHeld(false);
     reader.checks.awaitAcknowledgedVersions(this::checkSafety);
+    if (scenario.hasSiteLoss()) {
+      context.awaitSynced(List.of(reader));
+    }
   }
 
   /** Prefers the holders of the newest commit, whose shares have had no time to spread. */
   private Set<SimulatedServer> chooseLostServers() {
+ if (scenario.hasSiteLoss()) {
+ return new LinkedHashSet<>(context.listSiteServers(0));
+}
     List<SimulatedServer> servers = context.cluster.getServers();
     List<SimulatedServer> candidates = new ArrayList<>(servers);
     candidates.removeIf(server -> !context.wire.getLatestHolders().contains(server.toString()));

@@ -1,5 +1,14 @@
 package no.flette.testkit.scenario;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
+import no.flette.grid.proto.Frame;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import no.flette.testkit.simulator.SimulatedDevice;
+import no.flette.simulation.SimulatedNetwork;
+import java.util.function.Function;
+import no.flette.device.DeviceApi;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -82,14 +91,22 @@ class SiteScenarioTest extends BaseScenarioTest {
 
   @ParameterizedTest
   @EnumSource
-  void repairSpreadsSavesThatOnlyOneSiteAcknowledged(Outage outage) throws IOException {
+  void repairSpreadsSavesThatOnlyOneSiteAccepted(Outage outage) throws IOException {
     startDefaultCluster();
-    switch (outage) {
+    beta.startProcess();
+ cluster.awaitSynced();
+switch (outage) {
       case CRASHED -> applyToRemoteNodes(SimulatedNode::crashNode);
       case PAUSED -> applyToRemoteNodes(node -> node.setPaused(true));
       case STALLED_DISKS -> delayRemoteDisks(Duration.ofSeconds(40));
     }
-    saveFiles("plan");
+    for (Map.Entry<String, String> save : listSaves("plan")) {
+      expected.put(save.getKey(), save.getValue());
+      alpha.writeText(save.getKey(), save.getValue());
+      waitUntil(() -> containsText(beta, save.getValue()));
+    }
+    alpha.getNode().crashNode();
+    beta.getNode().crashNode();
 
     applyToRemoteNodes(node -> {
       node.setPaused(false);
@@ -145,6 +162,138 @@ class SiteScenarioTest extends BaseScenarioTest {
     assertNewDeviceReadsAllFiles();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void barriersCheckpointsAndCollectionCompleteWithoutASite(int lostSite) throws IOException {
+    startWithoutSites(Duration.ofSeconds(20));
+    nameSites();
+    saveFiles("before");
+    runFor(5);
+
+    wipeSite(lostSite);
+    saveFiles("after");
+    alpha.awaitSynced();
+    runFor(REPAIR_AFTER_SECONDS + 90);
+
+    assertThat(alpha.awaitResult(() -> alpha.createInspector().readStatus()).servers()).allMatch(server -> server.commitCount() == 0);
+    assertThat(verifyShares().problems()).isEmpty();
+    assertNewDeviceReadsAllFiles();
+    gamma.awaitSynced();
+  }
+
+  @Test
+  void serversAndDevicesRecoverWithoutASite() throws IOException {
+    startDefaultCluster();
+    saveFiles("plan");
+    runFor(5);
+    wipeSite(0);
+
+    List<SimulatedServer> survivors = cluster.getServers().subList(SITE_SIZE, 3 * SITE_SIZE);
+    applyToRemoteNodes(SimulatedNode::losePower);
+    startServers(survivors);
+    // More than 2 in turn, so each must have taken over the coverage of the lost site.
+    for (SimulatedServer server : survivors.subList(0, 4)) {
+      server.getNode().wipeStores();
+      startServers(List.of(server));
+      runFor(3);
+    }
+    alpha.getNode().wipeStores();
+    alpha.startProcess();
+    saveFile("new.txt", "needs a search of the history");
+
+    alpha.awaitSynced();
+    assertNewDeviceReadsAllFiles();
+  }
+
+  @Test
+  void siteThatIsCutOffSyncsLocallyAndAcknowledgesOnItsReturn() throws IOException {
+    startDefaultCluster();
+    cluster.startAll();
+    runFor(5);
+    cutOffFirstSite(alpha, beta);
+
+    alpha.writeText("inside.txt", "inside");
+    CompletableFuture<Void> acknowledgement = startWait(alpha, DeviceApi::awaitAcknowledged);
+    waitUntil(() -> containsText(beta, "inside"));
+    gamma.writeText("outside.txt", "outside");
+    gamma.awaitSynced();
+    runFor(REPAIR_AFTER_SECONDS + 30);
+
+    assertThat(acknowledgement).isNotDone();
+    assertThat(alpha.getFolderStatus().toString()).contains("requires 3 outside it");
+    cluster.getWorld().getNetwork().healPartitions();
+    waitUntil(acknowledgement::isDone);
+    assertEverywhere(Map.of("inside.txt", "inside", "outside.txt", "outside"));
+  }
+
+  @Test
+  void barrierNeedsASiteUntilItsEarlierCommitsAreCopied() throws IOException {
+    startWithoutSites(SimulatedCluster.DEFAULT_RETENTION);
+    cutOffFirstSite(alpha);
+    saveFile("plan.txt", "acknowledged by one site");
+    nameSites();
+    SimulatedServer remote = cluster.getServer(SITE_SIZE);
+    remote.awaitResult(() -> remote.getMembershipStore().mergeStatements(cluster.getServer(0).getMembershipStore().getMembership().listStatements()));
+
+    gamma.startProcess();
+    CompletableFuture<Void> sync = startWait(gamma, DeviceApi::awaitSynced);
+    runFor(REPAIR_AFTER_SECONDS + 30);
+    assertThat(sync).isNotDone();
+
+    cluster.getWorld().getNetwork().healPartitions();
+    listServers(0).forEach(server -> cluster.getWorld().getNetwork().partitionNodes(server.getNode(), gamma.getNode()));
+    cluster.getWorld().awaitResult(sync);
+    assertThat(gamma.readAllTexts()).isEqualTo(expected);
+  }
+
+  @Test
+  void writerThatHasNotHeardOfTheSitesGetsNoAcknowledgementFromOne() throws IOException {
+    startWithoutSites(SimulatedCluster.DEFAULT_RETENTION);
+    SimulatedNetwork network = cluster.getWorld().getNetwork();
+    applyToRemoteNodes(remote -> network.partitionNodes(alpha.getNode(), remote));
+    Set<SimulatedNode> holders = new LinkedHashSet<>();
+    network.addFrameObserver((_, receiver, _, message) -> {
+      if (((Frame) message).getRequest().hasPutCommit() && holders.add(receiver)) {
+        receiver.setWorkDelay(DelayRange.of(Duration.ofSeconds(3), Duration.ofSeconds(3)));
+      }
+    });
+    alpha.writeText("plan.txt", "in flight");
+    CompletableFuture<Void> acknowledgement = startWait(alpha, DeviceApi::awaitAcknowledged);
+    waitUntil(() -> holders.size() == SITE_SIZE);
+
+    // The holders answer after they have the names, and the writer reads the answers first.
+    alpha.getNode().setPaused(true);
+    runFor(1);
+    holders.forEach(holder -> holder.setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY));
+    nameSites();
+    cutOffFirstSite();
+    runFor(2);
+    alpha.getNode().setPaused(false);
+    runFor(30);
+
+    assertThat(acknowledgement).isNotDone();
+  }
+
+  private static CompletableFuture<Void> startWait(SimulatedDevice device, Function<DeviceApi, CompletableFuture<Void>> wait) throws IOException {
+    return device.awaitResult(() -> CompletableFuture.completedFuture(List.of(wait.apply(device.getProgram())))).getFirst();
+  }
+
+  private void startServers(List<SimulatedServer> servers) throws IOException {
+    for (SimulatedServer server : servers) {
+      server.startProcess();
+    }
+    waitUntil(() -> servers.stream().allMatch(SimulatedServer::isReady));
+  }
+
+  /** Separates site 0 and {@code devices} from the other sites and {@code gamma}. */
+  private void cutOffFirstSite(SimulatedDevice... devices) {
+    SimulatedNetwork network = cluster.getWorld().getNetwork();
+    Stream.concat(listServers(0).stream(), Stream.of(devices)).forEach(host -> {
+      network.partitionNodes(host.getNode(), gamma.getNode());
+      applyToRemoteNodes(remote -> network.partitionNodes(host.getNode(), remote));
+    });
+  }
+
   private void startWithoutSites(Duration retention) throws IOException {
     SimulatedCluster created = new SimulatedCluster(1, SITE_COUNT * SITE_SIZE, 3, retention);
     ServerConfig config =
@@ -165,12 +314,16 @@ class SiteScenarioTest extends BaseScenarioTest {
     });
   }
 
-  /** Saves a file with inline shares, a file with a pack, and an edit that reuses its chunks. */
   private void saveFiles(String prefix) throws IOException {
+    for (Map.Entry<String, String> save : listSaves(prefix)) {
+      saveFile(save.getKey(), save.getValue());
+    }
+  }
+
+  /** Returns a file with inline shares, a file with a pack, and an edit that reuses its chunks. */
+  private List<Map.Entry<String, String>> listSaves(String prefix) {
     String text = HexFormat.of().formatHex(createRandomBytes(600_000, expected.size()));
-    saveFile(prefix + ".txt", prefix);
-    saveFile(prefix + ".dwg", text);
-    saveFile(prefix + ".dwg", text + "appended");
+    return List.of(Map.entry(prefix + ".txt", prefix), Map.entry(prefix + ".dwg", text), Map.entry(prefix + ".dwg", text + "appended"));
   }
 
   private void saveFile(String path, String text) throws IOException {
