@@ -29,7 +29,8 @@ final class DotBranch extends DotNode {
 
   /** The digits order the replica IDs as signed numbers. */
   static int getDigit(long replicaId, int depth) {
-    return (int) ((replicaId ^ Long.MIN_VALUE) << (depth * DIGIT_BITS) >>> (Long.SIZE - DIGIT_BITS));
+    return (int)
+        ((replicaId ^ Long.MIN_VALUE) << (depth * DIGIT_BITS) >>> (Long.SIZE - DIGIT_BITS));
   }
 
   /** Returns the canonical node at {@code depth} for a leaf of any size. */

@@ -96,7 +96,9 @@ final class DotLeaf extends DotNode {
       long next = getFirst(i);
       long last = getLast(i);
       for (int j = other.findFirstNotBefore(replicaId, next);
-          j < other.intervalCount && other.getReplicaId(j) == replicaId && other.getFirst(j) <= last;
+          j < other.intervalCount
+              && other.getReplicaId(j) == replicaId
+              && other.getFirst(j) <= last;
           j++) {
         builder.appendInterval(replicaId, next, other.getFirst(j) - 1);
         next = other.getLast(j) + 1;

@@ -11,14 +11,6 @@ public record ServerSet(List<Integer> numbers) {
     numbers = List.copyOf(isAscending(numbers) ? numbers : new TreeSet<>(numbers));
   }
 
-  public boolean containsAll(ServerSet other) {
-    return numbers.containsAll(other.numbers);
-  }
-
-  public ServerSet computeDifference(ServerSet other) {
-    return new ServerSet(numbers.stream().filter(number -> !other.numbers.contains(number)).toList());
-  }
-
   private static boolean isAscending(List<Integer> numbers) {
     for (int index = 1; index < numbers.size(); index++) {
       if (numbers.get(index - 1) >= numbers.get(index)) {

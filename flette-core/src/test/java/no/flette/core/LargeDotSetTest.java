@@ -28,7 +28,10 @@ class LargeDotSetTest {
     DotSet actual = DotSet.EMPTY;
     for (int step = 0; step < 200; step++) {
       List<Dot> dots =
-          Stream.generate(() -> new Dot(replicaIds[random.nextInt(replicaCount)], counterOffset + 1 + random.nextInt(counterCount)))
+          Stream.generate(() ->
+                  new Dot(
+                      replicaIds[random.nextInt(replicaCount)],
+                      counterOffset + 1 + random.nextInt(counterCount)))
               .limit(1 << random.nextInt(13))
               .toList();
       if (random.nextBoolean()) {
@@ -41,12 +44,16 @@ class LargeDotSetTest {
 
       assertThat(Fixtures.expandDots(actual)).isEqualTo(expected);
       assertThat(actual.countDots()).isEqualTo(expected.size());
-      assertThat(actual).isEqualTo(DotSet.ofDots(expected)).hasSameHashCodeAs(DotSet.ofDots(expected));
+      assertThat(actual)
+          .isEqualTo(DotSet.ofDots(expected))
+          .hasSameHashCodeAs(DotSet.ofDots(expected));
       Dot probe = dots.getFirst();
       assertThat(actual.containsDot(probe)).isEqualTo(expected.contains(probe));
       assertThat(actual.findIntervalIndex(probe) >= 0).isEqualTo(expected.contains(probe));
       assertThat(actual.restrictTo(probe.replicaId()))
-          .isEqualTo(DotSet.ofDots(expected.stream().filter(dot -> dot.replicaId() == probe.replicaId()).toList()));
+          .isEqualTo(
+              DotSet.ofDots(
+                  expected.stream().filter(dot -> dot.replicaId() == probe.replicaId()).toList()));
       assertIndexesIntervalsInOrder(actual);
     }
   }
@@ -58,7 +65,8 @@ class LargeDotSetTest {
 
   /** The operands are built separately, as a base vector and the knowledge are. */
   private long measureMergeBytes(int replicaCount) {
-    List<Interval> intervals = random.longs(replicaCount).mapToObj(id -> new Interval(id, 1, 300)).toList();
+    List<Interval> intervals =
+        random.longs(replicaCount).mapToObj(id -> new Interval(id, 1, 300)).toList();
     DotSet base = DotSet.ofIntervals(intervals);
     DotSet knowledge = DotSet.ofIntervals(intervals);
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -78,7 +86,8 @@ class LargeDotSetTest {
     for (int index = 0; index < intervals.size(); index++) {
       Interval interval = intervals.get(index);
       assertThat(set.getInterval(index)).isEqualTo(interval);
-      assertThat(set.findIntervalIndex(new Dot(interval.replicaId(), interval.last()))).isEqualTo(index);
+      assertThat(set.findIntervalIndex(new Dot(interval.replicaId(), interval.last())))
+          .isEqualTo(index);
     }
   }
 }

@@ -1,25 +1,25 @@
 package no.flette.server;
 
-import no.flette.grid.proto.Subscribe;
-import no.flette.core.Dot;
-import no.flette.grid.format.WireTypes;
-import no.flette.grid.proto.Request;
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
 import static no.flette.server.TestGrid.CONFIG;
 import static no.flette.server.TestGrid.FIRST_TEN;
 import static no.flette.server.TestGrid.listRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.grid.format.FeedBatches;
+import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.Announcement;
+import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
+import no.flette.grid.proto.Subscribe;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -205,12 +205,16 @@ class FeedTest {
   @Test
   void subscriptionDoesNotCopyTheVectorOfItsCheckpoint() throws IOException {
     int replicaCount = 100_000;
-    DotSet vector = DotSet.ofDots(grid.random.longs(replicaCount).mapToObj(id -> new Dot(id, 1)).toList());
+    DotSet vector =
+        DotSet.ofDots(grid.random.longs(replicaCount).mapToObj(id -> new Dot(id, 1)).toList());
     TestCheckpoint checkpoint = grid.storeCheckpoint(grid.createCheckpoint(List.of(), vector));
     Request.Builder request =
         Request.newBuilder()
             .setFolderId(grid.folderId.value())
-            .setSubscribe(Subscribe.newBuilder().setKnown(WireTypes.toProto(DotSet.ofRange(7, 1, 3))).setKnownCheckpointId(WireTypes.toProto(checkpoint.checkpoint().id())));
+            .setSubscribe(
+                Subscribe.newBuilder()
+                    .setKnown(WireTypes.toProto(DotSet.ofRange(7, 1, 3)))
+                    .setKnownCheckpointId(WireTypes.toProto(checkpoint.checkpoint().id())));
     grid.reader.callServer(0, request);
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 

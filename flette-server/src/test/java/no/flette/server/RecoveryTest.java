@@ -1,10 +1,5 @@
 package no.flette.server;
 
-import no.flette.grid.proto.Request;
-import java.util.Collections;
-import no.flette.grid.proto.FindCommits;
-import no.flette.grid.proto.CommitMatches;
-import no.flette.grid.proto.CheckpointStatus;
 import static no.flette.server.TestGrid.CONFIG;
 import static no.flette.server.TestGrid.FIRST_TEN;
 import static no.flette.server.TestGrid.listRange;
@@ -13,11 +8,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
 import no.flette.grid.inspect.GridStatus;
 import no.flette.grid.inspect.VerifyReport;
+import no.flette.grid.proto.CheckpointStatus;
+import no.flette.grid.proto.CommitMatches;
+import no.flette.grid.proto.FindCommits;
+import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.SimulatedNode;
@@ -126,14 +126,19 @@ class RecoveryTest {
     TestSegment uncovered = history.remove(1001);
     TestCheckpoint checkpoint = grid.writeCheckpoint(List.of(), history);
     TestSegment recent = grid.writeSegment(10, listRange(1, 11));
-    Request.Builder search = Request.newBuilder().setFolderId(grid.folderId.value()).setFindCommits(FindCommits.getDefaultInstance());
+    Request.Builder search =
+        Request.newBuilder()
+            .setFolderId(grid.folderId.value())
+            .setFindCommits(FindCommits.getDefaultInstance());
 
     grid.wipeAndStartServers(List.of(0));
     grid.reader.subscribeToServer(0, DotSet.EMPTY, 1000);
     grid.world.awaitResult(grid.reader.sendBarrier(0));
 
     assertThat(List.of(uncovered, recent)).allMatch(grid.reader::hasAnnouncement);
-    assertThat(grid.reader.checkpoints).extracting(CheckpointStatus::getCheckpoint).contains(checkpoint.checkpoint().signed());
+    assertThat(grid.reader.checkpoints)
+        .extracting(CheckpointStatus::getCheckpoint)
+        .contains(checkpoint.checkpoint().signed());
     CommitMatches partial = grid.reader.callServer(0, search).getCommitMatches();
     assertThat(partial.getLastCountersCount()).isLessThan(history.size() / 2);
     assertThat(partial.getIsRecovering()).isTrue();

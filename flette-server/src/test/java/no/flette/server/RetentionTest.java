@@ -120,7 +120,12 @@ class RetentionTest {
     for (int count = 0; count < 2; count++) {
       TestCheckpoint checkpoint =
           TestCheckpoint.createCheckpoint(
-              grid.random, grid.writer.identity, grid.folderId, timeMillis, live, TestSegment.collectDots(dead));
+              grid.random,
+              grid.writer.identity,
+              grid.folderId,
+              timeMillis,
+              live,
+              TestSegment.collectDots(dead));
       for (int number : FIRST_TEN) {
         grid.writer.callServer(number, checkpoint.createPutShares(number));
       }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import no.flette.core.ChunkRef;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;

@@ -1,6 +1,5 @@
 package no.flette.server;
 
-import no.flette.grid.format.SignedCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -273,7 +272,9 @@ final class TestGrid {
         random,
         writer.identity,
         folderId,
-        writer.node.getEnvironment().clock().getWallMillis(), live, deadDots);
+        writer.node.getEnvironment().clock().getWallMillis(),
+        live,
+        deadDots);
   }
 
   List<CheckpointStatus> listCheckpoints(int number) throws IOException {

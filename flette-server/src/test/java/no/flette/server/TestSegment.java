@@ -1,10 +1,10 @@
 package no.flette.server;
 
-import no.flette.core.DotSet;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import no.flette.core.ChunkRef;
+import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.PackId;
 import no.flette.core.PackRange;

@@ -57,8 +57,7 @@ public final class EngineStatus {
         .context()
         .log()
         .findWriteProblem()
-        .or(() -> state.context().log().findSiteProblem())
-.or(() -> state.outbox().findLastFailure().filter(_ -> getQueuedCount() > 0));
+        .or(() -> state.outbox().findLastFailure().filter(_ -> getQueuedCount() > 0));
   }
 
   /** Returns the oldest changes that are neither acknowledged nor blocked, and the latest saves. */

@@ -1,7 +1,5 @@
 package no.flette.grid.client;
 
-import no.flette.grid.proto.Response;
-import no.flette.grid.placement.QuorumRule;
 import static no.flette.grid.format.FormatException.checkRange;
 import static no.flette.grid.placement.Placement.HOLDER_COUNT;
 
@@ -21,6 +19,7 @@ import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.WireTypes;
+import no.flette.grid.placement.QuorumRule;
 import no.flette.grid.pool.AttemptGroup;
 import no.flette.grid.pool.AttemptGroup.Attempt;
 import no.flette.grid.pool.Direction;
@@ -29,11 +28,13 @@ import no.flette.grid.pool.ServerPool;
 import no.flette.grid.proto.CommitMatches;
 import no.flette.grid.proto.FindCommits;
 import no.flette.grid.proto.Request;
+import no.flette.grid.proto.Response;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one query to every reachable server, and merges their sorted answers as they arrive. The result is complete if the servers that finish satisfy the {@link QuorumRule}.
+ * Sends one query to every reachable server, and merges their sorted answers as they arrive. The
+ * result is complete if the servers that finish satisfy the {@link QuorumRule}.
  */
 final class CommitListing {
   /** A server is not asked for its next page while this many of its matches are buffered. */
@@ -56,10 +57,7 @@ final class CommitListing {
     Dot cursor = new Dot(0, 0);
     int bufferedCount;
     boolean isRecovering;
-
- /** From the first page, so the server had their commits throughout the scan. */
- List<ServerSet> coveredSites = List.of();
-
+    ServerSet writtenOff = ServerSet.EMPTY;
     @Nullable Attempt attempt;
 
     Source(GridServer server) {
@@ -75,7 +73,7 @@ final class CommitListing {
   private final Map<Integer, Source> sources = new LinkedHashMap<>();
   private final NavigableMap<Dot, Match> matches = new TreeMap<>(SERVER_ORDER);
   private final BitSet answeredNumbers = new BitSet();
-  private final Map<Integer, List<ServerSet>> completeAnswers = new TreeMap<>();
+  private final Map<Integer, ServerSet> completeAnswers = new TreeMap<>();
 
   CommitListing(
       ServerPool pool, FolderId folderId, List<FindCommits.Token> tokens, Runnable onProgress) {
@@ -130,19 +128,21 @@ final class CommitListing {
   }
 
   List<String> listProblems() {
+    int serverCount = quorumRule.servers().numbers().size();
     return quorumRule.hasQuorum(completeAnswers)
         ? List.of()
         : List.of(
             "%d of %d servers searched their whole log; a complete view requires %d"
-                .formatted(completeAnswers.size(), quorumRule.servers().numbers().size(), quorumRule.getSufficientCount()));
+                .formatted(
+                    completeAnswers.size(),
+                    serverCount,
+                    QuorumRule.getSufficientCount(serverCount)));
   }
 
   void close() {
     sources.clear();
     attempts.close();
   }
-
-  
 
   private void requestPage(Source source) {
     Attempt attempt = attempts.startAttempt(source.server);
@@ -179,7 +179,7 @@ final class CommitListing {
   }
 
   private void addPage(Source source, Response response) throws FormatException {
- CommitMatches page = response.getCommitMatches();
+    CommitMatches page = response.getCommitMatches();
     int number = source.server.getNumber();
     int count = page.getReplicaIdsCount();
     checkRange("last counter count", page.getLastCountersCount(), count, count);
@@ -198,17 +198,15 @@ final class CommitListing {
       match.sourceNumbers().set(number);
       match.holderNumbers().set(number, page.getIsPinned(index));
     }
-    if (!answeredNumbers.get(number)) {
- source.coveredSites = WireTypes.toServerSets(response.getCoveredSitesList());
-}
-answeredNumbers.set(number);
+    source.writtenOff = WireTypes.toServerSet(response.getWrittenOffServers());
+    answeredNumbers.set(number);
     source.bufferedCount += count;
     source.isRecovering |= page.getIsRecovering();
     if (page.getIsComplete()) {
       sources.remove(number);
       if (!source.isRecovering) {
- completeAnswers.put(number, source.coveredSites);
-}
+        completeAnswers.put(number, source.writtenOff);
+      }
     } else {
       Dot scanned = new Dot(page.getScannedReplicaId(), page.getScannedCounter());
       requireAfter(scanned, source.cursor);
@@ -229,10 +227,10 @@ answeredNumbers.set(number);
         sources.values().stream()
             .filter(source -> source.attempt != null && source.attempt.isOverdue())
             .toList();
-    Map<Integer, List<ServerSet>> expectedAnswers = new TreeMap<>(completeAnswers);
+    Map<Integer, ServerSet> expectedAnswers = new TreeMap<>(completeAnswers);
     sources.forEach((number, source) -> {
       if (!overdue.contains(source)) {
-        expectedAnswers.put(number, answeredNumbers.get(number) ? source.coveredSites : quorumRule.strictSites());
+        expectedAnswers.put(number, source.writtenOff);
       }
     });
     if (quorumRule.hasQuorum(expectedAnswers)) {

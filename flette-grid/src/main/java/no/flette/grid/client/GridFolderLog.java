@@ -203,11 +203,6 @@ final class GridFolderLog implements FolderLog, ServerPool.Listener {
   }
 
   @Override
-  public Optional<String> findSiteProblem() {
-    return pool.findSiteProblem();
-  }
-
-  @Override
   public CompletableFuture<PreparedSegment> prepareSegment(
       Lane lane,
       DotSet context,

@@ -147,19 +147,6 @@ public final class WireTypes {
     return new PackId(buffer.getLong(), buffer.getLong());
   }
 
-  public static List<ByteString> toServerSetProtos(List<ServerSet> sets) {
-    return sets.stream().map(WireTypes::toProto).toList();
-  }
-
-  public static List<ServerSet> toServerSets(List<ByteString> protos) throws FormatException {
-    checkRange("server set count", protos.size(), 0, MAX_SERVER_NUMBER + 1);
-    List<ServerSet> sets = new ArrayList<>();
-    for (ByteString bytes : protos) {
-      sets.add(toServerSet(bytes));
-    }
-    return List.copyOf(sets);
-  }
-
   public static ServerSet toServerSet(ByteString bytes) throws FormatException {
     checkRange("server count", bytes.size(), 0, MAX_SERVER_NUMBER + 1);
     List<Integer> numbers = new ArrayList<>(bytes.size());

@@ -88,9 +88,6 @@ public interface FolderLog {
    */
   Optional<String> findWriteProblem();
 
-  /** Returns why commits can be published but not acknowledged now, if there is a reason. */
-  Optional<String> findSiteProblem();
-
   /** Returns whether some merged commit is on no server and in no checkpoint. */
   boolean hasLostCommits();
 
@@ -125,8 +122,9 @@ public interface FolderLog {
   CompletableFuture<Void> publishCommit(ByteString commit);
 
   /**
-   * Completes when every segment acknowledged anywhere before this call has been merged. Waits as
-   * long as too few feeds are reachable to establish that. The caller may cancel the future.
+   * Completes when every segment acknowledged anywhere before this call has been merged, unless a
+   * majority of the servers has written off all its holders. Waits as long as too few feeds are
+   * reachable to establish that. The caller may cancel the future.
    */
   CompletableFuture<Void> awaitBarrier();
 

@@ -46,12 +46,6 @@ public record Sites(ByteString ids) {
     return findExcessIndex(holders) >= 0;
   }
 
-  /** Returns whether more than 7 of {@code holders} are at a site other than the server's. */
-  public boolean exceedsLimitElsewhere(int serverNumber, List<Integer> holders) {
-    int excessIndex = findExcessIndex(holders);
-    return excessIndex >= 0 && getSiteId(holders.get(excessIndex)) != getSiteId(serverNumber);
-  }
-
   public List<Integer> selectHolders(List<Integer> order) {
     return selectHolders(order, _ -> true);
   }

@@ -1,6 +1,5 @@
 package no.flette.grid.pool;
 
-import no.flette.grid.placement.QuorumRule;
 import static no.flette.grid.placement.Placement.HOLDER_COUNT;
 
 import java.io.IOException;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Runs an idempotent write until it has succeeded on 10 distinct servers. A server that fails or is
  * overdue is substituted by the best one not tried yet, and the first 10 successes within the
  * {@linkplain Sites site limit} win. If the usable servers cannot meet that limit, any 10 do, and
- * repair adds shares at other sites. An acknowledgement never waives it for a {@linkplain QuorumRule strict} site.
+ * repair adds shares at other sites.
  */
 public final class QuorumWrite {
   /** The write to one server. */
@@ -30,11 +29,6 @@ public final class QuorumWrite {
 
     /** Called once for each tried server that is not a holder, after its attempt has ended. */
     default void releaseServer(GridServer server, boolean hasQuorum) {}
-
-    /** Returns whether barriers rely on the holders. */
-    default boolean isAcknowledgement() {
-      return false;
-    }
   }
 
   /** How long the site limit may delay a write with 7 holders, so that it cannot block a save. */
@@ -123,8 +117,7 @@ public final class QuorumWrite {
   }
 
   private List<Integer> selectHolders(List<Integer> order) {
-    List<Integer> allowed = action.isAcknowledgement() ? pool.getQuorumRule().limitHolders(order) : order;
-    return hasSiteLimit ? pool.selectHolders(allowed) : Sites.NONE.selectHolders(allowed);
+    return hasSiteLimit ? pool.selectHolders(order) : Sites.NONE.selectHolders(order);
   }
 
   /** Also hedges timely attempts: a server that replicates stored ranges is never compared. */

@@ -1,6 +1,5 @@
 package no.flette.grid.pool;
 
-import no.flette.grid.placement.QuorumRule;
 import static no.flette.grid.placement.Placement.HOLDER_COUNT;
 
 import java.io.IOException;
@@ -17,6 +16,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import no.flette.core.ServerSet;
+import no.flette.grid.placement.QuorumRule;
 import no.flette.grid.placement.Sites;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.rpc.ServerLink;
@@ -169,7 +170,7 @@ public final class ServerPool {
   }
 
   public QuorumRule getQuorumRule() {
-    return store.getMembership().getQuorumRule();
+    return new QuorumRule(new ServerSet(List.copyOf(servers.keySet())));
   }
 
   Sites getSites() {
@@ -214,16 +215,6 @@ public final class ServerPool {
     return Optional.of(
         "%d of %d servers are reachable%s; writing requires %d%s"
             .formatted(reachableCount, servers.size(), draining, HOLDER_COUNT, hint));
-  }
-
-  /** Returns why commits are not acknowledged although enough servers accept them. */
-  public Optional<String> findSiteProblem() {
-    List<Integer> writable = listWritableNumbers();
-    int usableCount = getQuorumRule().limitHolders(writable).size();
-    return writable.size() < HOLDER_COUNT || usableCount >= HOLDER_COUNT
-        ? Optional.empty()
-        : Optional.of("all but %d of the reachable servers are at one site; an acknowledgement requires %d outside it"
-            .formatted(usableCount - Sites.MAX_HOLDER_COUNT, HOLDER_COUNT - Sites.MAX_HOLDER_COUNT));
   }
 
   /** Returns the reachable servers by health, then by load on {@code lane}, then randomly. */

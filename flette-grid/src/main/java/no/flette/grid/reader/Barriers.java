@@ -1,19 +1,18 @@
 package no.flette.grid.reader;
 
-import no.flette.core.ServerSet;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.TreeMap;
-import no.flette.grid.placement.QuorumRule;
-import static no.flette.grid.placement.Placement.HOLDER_COUNT;
-
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import no.flette.core.ServerSet;
 import no.flette.grid.checkpoint.CheckpointCatalog;
+import no.flette.grid.placement.QuorumRule;
 import no.flette.grid.pool.GridServer;
 import no.flette.grid.pool.ServerPool;
 import no.flette.grid.reader.FeedSet.Feed;
@@ -26,56 +25,62 @@ import no.flette.platform.Scheduler;
  */
 public final class Barriers {
   private static final int MAX_WAITING_COUNT = 256;
+  private static final Duration WRITE_OFF_POLL_INTERVAL = Duration.ofSeconds(5);
 
   private final class Round {
     private final CompletableFuture<Void> result = new CompletableFuture<>();
     private final Set<Feed> askedFeeds = new LinkedHashSet<>();
-    private final Map<GridServer, List<ServerSet>> coveredSitesByServer = new LinkedHashMap<>();
 
-    private final Set<Feed> provisionalFeeds = new LinkedHashSet<>();
-private final boolean isPartial;
+    /** Those that have answered since the last poll. */
+    private final Set<GridServer> answeredServers = new LinkedHashSet<>();
+
+    private final Map<GridServer, ServerSet> writeOffsByServer = new LinkedHashMap<>();
+    private final boolean isPartial;
+    private boolean isPollScheduled;
 
     Round(boolean isPartial) {
       this.isPartial = isPartial;
     }
 
     private boolean hasEnoughAnswers() {
-      if (isPartial) {
-        return !coveredSitesByServer.isEmpty() && coveredSitesByServer.keySet().containsAll(pool.listReachableServers());
-      }
-      Map<Integer, List<ServerSet>> answers = new TreeMap<>();
-      coveredSitesByServer.forEach((server, sites) -> answers.put(server.getNumber(), sites));
-      return pool.getQuorumRule().hasQuorum(answers);
+      Map<Integer, ServerSet> answers = new TreeMap<>();
+      writeOffsByServer.forEach(
+          (server, writtenOff) -> answers.put(server.getNumber(), writtenOff));
+      return !answers.isEmpty()
+          && (isPartial
+              ? writeOffsByServer.keySet().containsAll(pool.listReachableServers())
+              : pool.getQuorumRule().hasQuorum(answers));
     }
 
-    /** Returns whether {@code server} has answered, and may cover more sites later. */
-    private boolean hasProvisionalAnswer(GridServer server) {
-      List<ServerSet> sites = coveredSitesByServer.get(server);
-      return sites != null && !pool.getQuorumRule().coversOtherSites(server.getNumber(), sites);
-    }
-
-    private boolean needsAnswer(GridServer server) {
-      return !coveredSitesByServer.containsKey(server) || hasProvisionalAnswer(server);
+    /** Asks again, because the majority that has answered may have written off the others since. */
+    private void pollWriteOffs() {
+      isPollScheduled = false;
+      askedFeeds.removeIf(feed -> answeredServers.contains(feed.getServer()));
+      answeredServers.clear();
+      advanceAll();
     }
 
     void advanceRound() {
       // The pool has one open GridServer per number, so these have distinct numbers.
-      coveredSitesByServer.keySet().removeIf(GridServer::isClosed);
+      writeOffsByServer.keySet().removeIf(GridServer::isClosed);
       if (hasEnoughAnswers()) {
         rounds.remove(this);
         inbox.completeWhenMerged(catalog.getCoveredDots(), isPartial, result);
         return;
       }
+      if (!isPartial
+          && !isPollScheduled
+          && pool.getQuorumRule().isMajority(writeOffsByServer.size())) {
+        isPollScheduled = true;
+        scheduler.scheduleTask(WRITE_OFF_POLL_INTERVAL, this::pollWriteOffs);
+      }
       for (Feed feed : feeds.listSubscribedFeeds()) {
-        if (needsAnswer(feed.getServer()) && askedFeeds.add(feed)) {
+        if (!answeredServers.contains(feed.getServer()) && askedFeeds.add(feed)) {
           scheduler.observeFuture(
               feed.awaitBarrier(isPartial),
-              sites -> {
-                coveredSitesByServer.put(feed.getServer(), sites);
-                if (hasProvisionalAnswer(feed.getServer())) {
-                  provisionalFeeds.add(feed);
-                  retryTimer.scheduleRetry();
-                }
+              writtenOff -> {
+                answeredServers.add(feed.getServer());
+                writeOffsByServer.put(feed.getServer(), writtenOff);
                 if (rounds.contains(this)) {
                   advanceRound();
                 }
@@ -103,7 +108,7 @@ private final boolean isPartial;
     this.scheduler = pool.getEnvironment().scheduler();
     this.feeds = feeds;
     this.inbox = inbox;
-    this.retryTimer = new RetryTimer(scheduler, ServerPool.RETRY_DELAYS, this::retryRounds);
+    this.retryTimer = new RetryTimer(scheduler, ServerPool.RETRY_DELAYS, this::advanceAll);
   }
 
   /** Implements {@code FolderLog.awaitBarrier} and {@code FolderLog.awaitPartialBarrier}. */
@@ -118,14 +123,6 @@ private final boolean isPartial;
     retryTimer.resetTimer();
     advanceAll();
     return round.result;
-  }
-
-  private void retryRounds() {
-    for (Round round : rounds) {
-      round.askedFeeds.removeAll(round.provisionalFeeds);
-      round.provisionalFeeds.clear();
-    }
-    advanceAll();
   }
 
   /** Asks the feeds that a waiting barrier has not asked yet. */

@@ -1,7 +1,5 @@
 package no.flette.grid.reader;
 
-import no.flette.grid.format.FormatException;
-import no.flette.core.ServerSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
@@ -9,8 +7,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.DotSet;
+import no.flette.core.ServerSet;
 import no.flette.grid.checkpoint.CheckpointCatalog;
 import no.flette.grid.format.FeedBatches;
+import no.flette.grid.format.FormatException;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.pool.GridServer;
@@ -72,15 +72,18 @@ public final class FeedSet {
       return channel.sendRequest(request.setFolderId(folderId).build());
     }
 
-    /** Completes when the feed has announced all that the server held at this call.
- @return the sites that the server covers */
- CompletableFuture<List<ServerSet>> awaitBarrier(boolean isPartial) {
+    /**
+     * Completes when the feed has announced all that the server held at this call.
+     *
+     * @return the peers that the server has written off
+     */
+    CompletableFuture<ServerSet> awaitBarrier(boolean isPartial) {
       return sendRequest(
               Request.newBuilder().setBarrier(Barrier.newBuilder().setIsPartial(isPartial)))
           .thenCompose(response -> {
             try {
-              List<ServerSet> coveredSites = WireTypes.toServerSets(response.getCoveredSitesList());
-              return awaitAnnouncements().thenApply(_ -> coveredSites);
+              ServerSet writtenOff = WireTypes.toServerSet(response.getWrittenOffServers());
+              return awaitAnnouncements().thenApply(_ -> writtenOff);
             } catch (FormatException e) {
               return CompletableFuture.failedFuture(e);
             }

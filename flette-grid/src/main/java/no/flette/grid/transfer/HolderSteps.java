@@ -96,7 +96,7 @@ public record HolderSteps(
   }
 
   /** Stores the commit, first preparing its segment on a substitute or a wiped holder. */
-  public CompletableFuture<Response> putCommit(Signed commit, ByteString header) {
+  public CompletableFuture<Void> putCommit(Signed commit, ByteString header) {
     Request.Builder request =
         Request.newBuilder().setPutCommit(PutCommit.newBuilder().setCommit(commit));
     return sendRequest(getPriority(), request)
@@ -106,7 +106,8 @@ public record HolderSteps(
               ? prepareSegment(header, List.of())
                   .thenCompose(_ -> sendRequest(getPriority(), request))
               : CompletableFuture.failedFuture(failure);
-        });
+        })
+        .thenAccept(_ -> {});
   }
 
   /** If a request reported {@code missing} ranges, replicates them and repeats it. */

@@ -1,6 +1,5 @@
 package no.flette.grid.trust;
 
-import no.flette.grid.placement.QuorumRule;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -53,7 +52,6 @@ public final class Membership {
   private final NavigableMap<Integer, ServerInfo> serversByNumber;
   private final List<ServerInfo> servers;
   private final Sites sites;
-  private final QuorumRule quorumRule;
   private final Hash digest;
 
   Membership(Authority authority, SignatureVerifier verifier, List<SignedStatement> entries) {
@@ -66,8 +64,6 @@ public final class Membership {
     serversByNumber = index.indexServersByNumber();
     servers = List.copyOf(serversByNumber.values());
     sites = Sites.fromServers(groupServersBySite().values());
-    quorumRule = QuorumRule.fromServers(new ServerSet(List.copyOf(serversByNumber.keySet())),
-        new ServerSet(servers.stream().filter(server -> !server.isDraining()).map(ServerInfo::number).toList()), groupServersBySite().values());
     ByteBuffer digests = ByteBuffer.allocate((statements.size() + 1) * Hash.BYTES);
     authority.signingKey().copyTo(digests);
     statements.keySet().forEach(statementDigest -> digests.put(statementDigest.toBytes()));
@@ -192,10 +188,6 @@ public final class Membership {
                 Collectors.mapping(
                     ServerInfo::number,
                     Collectors.collectingAndThen(Collectors.toList(), ServerSet::new))));
-  }
-
-  public QuorumRule getQuorumRule() {
-    return quorumRule;
   }
 
   public Sites getSites() {

@@ -1,7 +1,5 @@
 package no.flette.grid.writer;
 
-import no.flette.grid.proto.Response;
-import no.flette.grid.format.WireTypes;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -33,8 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class CommitPublisher {
   private static final int MAX_CONCURRENT_RETRY_COUNT = 32;
 
-  /** {@code isAnnounced} tells whether a server has stored the commit in this run. */
-  private record Publication(PendingCommit pending, CompletableFuture<Void> result, boolean isAnnounced) {}
+  private record Publication(PendingCommit pending, CompletableFuture<Void> result) {}
 
   private final ServerPool pool;
   private final Scheduler scheduler;
@@ -59,7 +56,7 @@ public final class CommitPublisher {
   public CompletableFuture<Void> publishCommit(ByteString bytes) {
     Publication publication;
     try {
-      publication = new Publication(PendingCommit.parseCommit(bytes), new CompletableFuture<>(), false);
+      publication = new Publication(PendingCommit.parseCommit(bytes), new CompletableFuture<>());
     } catch (FormatException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -75,9 +72,8 @@ public final class CommitPublisher {
   }
 
   private void retryFailed() {
-    // A site that is cut off for days accumulates commits, and sending them again gains nothing.
-    boolean isCutOff = pool.findSiteProblem().isPresent();
-    failed.removeIf(publication -> !(isCutOff && publication.isAnnounced()) && due.add(publication));
+    due.addAll(failed);
+    failed.clear();
     startRetries();
   }
 
@@ -97,7 +93,6 @@ public final class CommitPublisher {
   private void sendCommit(Publication publication, Runnable onRoundEnd) {
     SignedCommit commit = publication.pending().commit();
     BitSet lackingServers = new BitSet();
-    BitSet storingServers = new BitSet();
     QuorumWrite.Action action =
         new QuorumWrite.Action() {
           @Override
@@ -105,9 +100,7 @@ public final class CommitPublisher {
             return transfer
                 .createSteps(attempt, Lane.INTERACTIVE, commit.holders())
                 .putCommit(commit.signed(), publication.pending().header())
-.thenCompose(response -> requireKnownSite(attempt.getServer(), response))
                 .whenComplete((_, error) -> {
- storingServers.set(attempt.getServer().getNumber(), error == null);
                   if (error != null
                       && Futures.requireIoException(error) instanceof MissingRangesException) {
                     lackingServers.set(attempt.getServer().getNumber());
@@ -116,11 +109,6 @@ public final class CommitPublisher {
           }
 
           @Override
- public boolean isAcknowledgement() {
- return true;
- }
-
-@Override
           public void releaseServer(GridServer server, boolean hasQuorum) {
             // Without a quorum every prepared copy is still needed. Abort never affects a commit.
             if (hasQuorum) {
@@ -146,18 +134,10 @@ public final class CommitPublisher {
                 .result()
                 .completeExceptionally(new SegmentLostException(commit.getDots(), error));
           } else {
-            recordFailure(new Publication(publication.pending(), publication.result(), !storingServers.isEmpty()), error);
+            recordFailure(publication, error);
           }
           onRoundEnd.run();
         });
-  }
-
-  /** Other servers may already rely on a strict site that this device has not heard of. */
-  private CompletableFuture<Void> requireKnownSite(GridServer server, Response response) {
-    return response.getStrictSite().isEmpty()
-            || response.getStrictSite().equals(WireTypes.toProto(pool.getQuorumRule().getStrictSite(server.getNumber())))
-        ? CompletableFuture.completedFuture(null)
-        : CompletableFuture.failedFuture(new IOException(server + " has another version of the membership of its site"));
   }
 
   private void recordFailure(Publication publication, IOException error) {

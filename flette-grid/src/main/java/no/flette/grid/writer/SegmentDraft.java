@@ -1,6 +1,5 @@
 package no.flette.grid.writer;
 
-import no.flette.grid.format.FormatException;
 import static no.flette.grid.format.ContextCodec.MAX_CONTEXT_BYTES;
 
 import com.google.protobuf.ByteString;
@@ -24,6 +23,7 @@ import no.flette.grid.coding.PackBuilder;
 import no.flette.grid.format.BaseVector;
 import no.flette.grid.format.ChunkSalts;
 import no.flette.grid.format.ContextCodec;
+import no.flette.grid.format.FormatException;
 import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.ParsedHeader;
 import no.flette.grid.format.SegmentCodec;
@@ -61,7 +61,11 @@ record SegmentDraft(
       RandomGenerator random)
       throws IOException {
     // No reader could decode a larger base vector.
-    FormatException.checkRange("interval count of the folder's version vector", segment.context().countIntervals(), 0, WireTypes.MAX_INTERVAL_COUNT);
+    FormatException.checkRange(
+        "interval count of the folder's version vector",
+        segment.context().countIntervals(),
+        0,
+        WireTypes.MAX_INTERVAL_COUNT);
     boolean hasOnlyDeletes = segment.records().stream().allMatch(record -> record.item() == null);
     PackBuilder builder =
         hasOnlyDeletes

@@ -1,19 +1,19 @@
 package no.flette.grid.format;
 
-import no.flette.core.LogRecord;
-import java.util.SplittableRandom;
-import no.flette.core.Segment;
-import no.flette.core.Dot;
-import no.flette.core.SegmentMerge;
-import java.util.random.RandomGenerator;
-import no.flette.core.DotSet;
-import no.flette.core.ServerSet;
-import java.util.List;
-import no.flette.core.CommittedSegment;
-import java.util.ArrayList;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import no.flette.core.CommittedSegment;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
 import no.flette.core.DotSet.Interval;
+import no.flette.core.LogRecord;
+import no.flette.core.Segment;
+import no.flette.core.SegmentMerge;
+import no.flette.core.ServerSet;
 
 /**
  * Prints the heap of one server's vectors with 1,000 devices, and a device's time per merge. The
@@ -29,9 +29,11 @@ public final class VectorBenchmark {
 
   private static final int MERGE_COUNT = 2000;
 
-  private static final List<LogRecord> RECORDS = List.of(new LogRecord("plan.dwg", null, 0, 0, DotSet.EMPTY, DotSet.EMPTY));
+  private static final List<LogRecord> RECORDS =
+      List.of(new LogRecord("plan.dwg", null, 0, 0, DotSet.EMPTY, DotSet.EMPTY));
 
   private final RandomGenerator random = new SplittableRandom(1);
+  private final List<DotSet> retained = new ArrayList<>();
 
   private VectorBenchmark() {}
 
@@ -48,7 +50,6 @@ public final class VectorBenchmark {
   }
 
   private long measureServerBytes(int replicaCount) {
-    List<DotSet> retained = new ArrayList<>();
     for (int folder = 0; folder < FOLDER_COUNT; folder++) {
       List<Interval> intervals = new ArrayList<>(createIntervals(replicaCount));
       for (int checkpoint = 0; checkpoint < CHECKPOINT_COUNT; checkpoint++) {
@@ -60,9 +61,11 @@ public final class VectorBenchmark {
       }
     }
     System.gc();
-    long usedBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-    Reference.reachabilityFence(retained);
-    return usedBytes;
+    try {
+      return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    } finally {
+      Reference.reachabilityFence(retained);
+    }
   }
 
   /** Each segment's context is a base vector plus the advance of each writer. */
@@ -79,13 +82,19 @@ public final class VectorBenchmark {
       if (!factored.findMissingContext(knowledge).isEmpty()) {
         throw new AssertionError("the context of " + dot + " is not in the knowledge");
       }
-      knowledge = new SegmentMerge(new CommittedSegment(factored.toSegment(), "writer", ServerSet.EMPTY), knowledge).getKnowledge();
+      knowledge =
+          new SegmentMerge(
+                  new CommittedSegment(factored.toSegment(), "writer", ServerSet.EMPTY), knowledge)
+              .getKnowledge();
       additions = additions.computeUnion(DotSet.of(dot));
     }
     return (System.nanoTime() - startNanos) / 1000 / MERGE_COUNT;
   }
 
   private List<Interval> createIntervals(int count) {
-    return random.longs(count).mapToObj(id -> new Interval(id, 1, random.nextInt(1, 3000))).toList();
+    return random
+        .longs(count)
+        .mapToObj(id -> new Interval(id, 1, random.nextInt(1, 3000)))
+        .toList();
   }
 }

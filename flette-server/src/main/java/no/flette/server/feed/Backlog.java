@@ -32,7 +32,8 @@ public final class Backlog {
     Backlog backlog = new Backlog(commits, folderId);
     for (Dot last : commits.listLastDots(folderId)) {
       backlog.addHead(
-          known.findUnknownDots(DotSet.ofRange(last.replicaId(), 1, last.counter()))
+          known
+              .findUnknownDots(DotSet.ofRange(last.replicaId(), 1, last.counter()))
               .listIntervals(),
           1);
     }

@@ -1,7 +1,8 @@
 package no.flette.server.feed;
 
-import no.flette.grid.format.SignedCommit;
 import no.flette.core.DotSet;
+import no.flette.grid.format.SignedCommit;
+
 /**
  * What a subscriber knew when it subscribed. The parts stay separate, because their union would
  * copy a leaf of the vector for each replica in {@code otherDots}.

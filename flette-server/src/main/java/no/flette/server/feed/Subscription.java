@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import no.flette.core.DotSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.FeedBatches;
 import no.flette.grid.format.SignedCommit;

@@ -1,16 +1,16 @@
 package no.flette.server.repair;
 
-import no.flette.grid.checkpoint.CheckpointEvidence;
-import java.util.TreeMap;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.core.Hash;
 import no.flette.grid.FolderId;
+import no.flette.grid.checkpoint.CheckpointEvidence;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.ParsedCheckpoint;
 import no.flette.grid.format.SignedCheckpoint;
@@ -42,7 +42,7 @@ final class CheckpointImporter {
 
   private final Map<Integer, List<CheckpointStatus>> listingsByPeer = new TreeMap<>();
 
-CheckpointImporter(CheckpointPolls polls, CheckpointIndex checkpoints, Recovery recovery) {
+  CheckpointImporter(CheckpointPolls polls, CheckpointIndex checkpoints, Recovery recovery) {
     this.peers = polls.peers();
     this.polls = polls;
     this.recovery = recovery;
@@ -57,9 +57,14 @@ CheckpointImporter(CheckpointPolls polls, CheckpointIndex checkpoints, Recovery 
    */
   List<Long> listConfirmedIds() {
     return checkpoints.listFolders().stream()
-        .flatMap(folderId -> checkpoints.listCheckpoints(folderId).reversed().stream()
-            .filter(stored -> stored.isTrusted() && CheckpointEvidence.collectEvidence(stored.parsed().checkpoint(), listingsByPeer.values()).isReadable())
-            .limit(MAX_CONFIRMED_COUNT))
+        .flatMap(folderId ->
+            checkpoints.listCheckpoints(folderId).reversed().stream()
+                .filter(stored ->
+                    stored.isTrusted()
+                        && CheckpointEvidence.collectEvidence(
+                                stored.parsed().checkpoint(), listingsByPeer.values())
+                            .isReadable())
+                .limit(MAX_CONFIRMED_COUNT))
         .map(stored -> stored.getId().word0())
         .toList();
   }
@@ -73,9 +78,9 @@ CheckpointImporter(CheckpointPolls polls, CheckpointIndex checkpoints, Recovery 
                 .setListCheckpoints(ListCheckpoints.newBuilder().setIsForAllFolders(true)))
         .thenCompose(response -> {
           if (recovery.isRecovering()) {
- listingsByPeer.put(peer, response.getCheckpoints().getEntriesList());
-}
-CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
+            listingsByPeer.put(peer, response.getCheckpoints().getEntriesList());
+          }
+          CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
           for (CheckpointStatus status :
               orderForImport(response.getCheckpoints().getEntriesList())) {
             result = result.thenCompose(_ -> importCheckpoint(peer, status));

@@ -1,15 +1,13 @@
 package no.flette.server.repair;
 
-import java.time.Duration;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static no.flette.grid.format.FormatException.checkRange;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.ParsedHeader;
@@ -40,9 +38,9 @@ final class CommitImporter {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommitImporter.class);
 
   /** After this time a commit is requested from another peer too. */
- private static final Duration HEDGE_DELAY = Duration.ofSeconds(3);
+  private static final Duration HEDGE_DELAY = Duration.ofSeconds(3);
 
-private record VerifiedSegment(SignedCommit commit, ParsedHeader header) {}
+  private record VerifiedSegment(SignedCommit commit, ParsedHeader header) {}
 
   private final Scheduler scheduler;
   private final Peers peers;
@@ -62,10 +60,11 @@ private record VerifiedSegment(SignedCommit commit, ParsedHeader header) {}
   }
 
   /** Completes when each of {@code entries} is durable, and pinned if it should be. */
-  CompletableFuture<Void> importEntries(int peer, List<LogPage.Entry> entries, Availability availability) {
+  CompletableFuture<Void> importEntries(
+      int peer, List<LogPage.Entry> entries, Availability availability) {
     List<CommitKey> keys = new ArrayList<>();
     List<LogPage.Entry> deferredEntries = new ArrayList<>();
-    Set<CompletableFuture<Void>> steps = new LinkedHashSet<>();
+    List<CompletableFuture<Void>> steps = new ArrayList<>();
     for (LogPage.Entry entry : entries) {
       CommitKey key = CommitKey.of(entry.getKey());
       CompletableFuture<Void> running = imports.get(key);
@@ -88,22 +87,28 @@ private record VerifiedSegment(SignedCommit commit, ParsedHeader header) {}
     if (!keys.isEmpty()) {
       steps.add(startImport(peer, keys, availability));
     }
-    return Futures.awaitAll(List.copyOf(steps))
-        .thenCompose(_ -> deferredEntries.isEmpty() ? CompletableFuture.completedFuture(null) : importEntries(peer, deferredEntries, availability));
+    return Futures.awaitAll(steps)
+        .thenCompose(_ ->
+            deferredEntries.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : importEntries(peer, deferredEntries, availability));
   }
 
-  private CompletableFuture<Void> startImport(int peer, List<CommitKey> keys, Availability availability) {
+  private CompletableFuture<Void> startImport(
+      int peer, List<CommitKey> keys, Availability availability) {
     CompletableFuture<Void> importEnd = new CompletableFuture<>();
     keys.forEach(key -> imports.put(key, importEnd));
-    Runnable endImport = () -> {
-      keys.forEach(key -> imports.remove(key, importEnd));
-      importEnd.complete(null);
-    };
+    Runnable endImport =
+        () -> {
+          keys.forEach(key -> imports.remove(key, importEnd));
+          importEnd.complete(null);
+        };
     Scheduler.Timer timer = scheduler.scheduleTask(HEDGE_DELAY, endImport);
-    return importCommits(peer, keys, availability).whenComplete((_, _) -> {
-      timer.cancel();
-      endImport.run();
-    });
+    return importCommits(peer, keys, availability)
+        .whenComplete((_, _) -> {
+          timer.cancel();
+          endImport.run();
+        });
   }
 
   private CompletableFuture<Void> importCommits(

@@ -32,14 +32,6 @@ public final class Holders {
     return availability.sites().selectHolders(order).contains(server);
   }
 
-  /**
-   * Returns whether {@code server} stores the commit, with or without its shares. A barrier without
-   * a site finds the commits that depend on that site on any server outside it.
-   */
-  public static boolean shouldStoreCommit(int server, FolderId folderId, ServerSet listed, Availability availability) {
-    return availability.sites().exceedsLimitElsewhere(server, listed.numbers()) || shouldHold(server, folderId, listed, availability);
-  }
-
   /** Returns {@code servers} in descending order of preference. */
   static List<Integer> orderServers(FolderId folderId, ServerSet listed, ServerSet servers) {
     List<Integer> order = new ArrayList<>(listed.numbers());

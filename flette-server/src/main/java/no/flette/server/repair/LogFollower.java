@@ -1,21 +1,20 @@
 package no.flette.server.repair;
 
-import no.flette.grid.format.FormatException;
-import no.flette.grid.proto.SegmentKey;
-import no.flette.core.ServerSet;
-import no.flette.grid.proto.Response;
-import no.flette.grid.proto.ListRecentCommits;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import no.flette.core.ServerSet;
+import no.flette.grid.format.FormatException;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.Failure;
+import no.flette.grid.proto.ListRecentCommits;
 import no.flette.grid.proto.LogCursor;
 import no.flette.grid.proto.LogPage;
 import no.flette.grid.proto.ReadLog;
 import no.flette.grid.proto.Request;
+import no.flette.grid.proto.Response;
 import no.flette.grid.rpc.RemoteException;
 import no.flette.platform.Scheduler;
 import no.flette.server.proto.PeerCursorRow;
@@ -31,10 +30,11 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The cursor is stored on this server's disk and advances only past durable commits, so a wipe
  * or a rollback rewinds it exactly as far as needed. When a server stops being available or becomes
- * full, or the sites change, older entries are read again with a second cursor, behind any new entries.
+ * full, or the sites change, older entries are read again with a second cursor, behind any new
+ * entries.
  *
- * <p>A recovering server that is far behind imports only the commits beyond its checkpoints, and moves
- * the cursor to the end. The second cursor then reads what it has skipped.
+ * <p>A recovering server that is far behind imports only the commits beyond its checkpoints, and
+ * moves the cursor to the end. The second cursor then reads what it has skipped.
  */
 final class LogFollower {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogFollower.class);
@@ -45,7 +45,7 @@ final class LogFollower {
   private static final int MAX_REPLAYED_COUNT = 256;
 
   /** A page whose entries are durable here. */
-  private record ImportedPage(LogPage page, RecoveryRule.Evidence evidence, ServerSet strictSite) {}
+  private record ImportedPage(LogPage page, ServerSet writtenOff) {}
 
   private final Scheduler scheduler;
   private final Peers peers;
@@ -53,7 +53,6 @@ final class LogFollower {
   private final CommitImporter importer;
   private final CheckpointImporter checkpointImporter;
   private final Recovery recovery;
- private final SiteCoverage siteCoverage;
   private final int peer;
   private PeerCursorRow state;
   private long checkpointDigest;
@@ -66,14 +65,14 @@ final class LogFollower {
       RepairProgress progress,
       CommitImporter importer,
       CheckpointImporter checkpointImporter,
-      Recovery recovery, SiteCoverage siteCoverage, int peer) {
+      Recovery recovery,
+      int peer) {
     this.scheduler = scheduler;
     this.peers = peers;
     this.progress = progress;
     this.importer = importer;
     this.checkpointImporter = checkpointImporter;
     this.recovery = recovery;
- this.siteCoverage = siteCoverage;
     this.peer = peer;
     this.state = progress.getPeerCursor(peer);
   }
@@ -122,17 +121,15 @@ final class LogFollower {
             .setFullServers(WireTypes.toProto(availability.full()))
             .setSiteIds(availability.sites().ids());
     byte self = (byte) peers.getSelfNumber();
-    boolean hasNewSites = !next.getSiteIds().equals(state.getSiteIds());
- isBehind |= hasNewSites;
-boolean needsRescan =
+    boolean needsRescan =
         getHoldingLevel(next, self) > getHoldingLevel(state, self)
-            || hasNewSites;
+            || !next.getSiteIds().equals(state.getSiteIds());
     for (byte number : state.getAvailableServers()) {
       needsRescan |=
           number != self && getHoldingLevel(next, number) < getHoldingLevel(state, number);
     }
     if (needsRescan && state.getCursor().getSequence() > 0) {
-      next.setRescanCursor(LogCursor.getDefaultInstance()).setHasOutdatedSites(state.getHasOutdatedSites() || hasNewSites);
+      next.setRescanCursor(LogCursor.getDefaultInstance());
     }
     state = next.build();
   }
@@ -157,16 +154,14 @@ boolean needsRescan =
   private CompletableFuture<ImportedPage> importPage(LogPage page, Availability availability) {
     ImportedPage imported;
     try {
-      imported = new ImportedPage(page,
-          new RecoveryRule.Evidence(page.getIsRecovering(), page.getIsIntact(), !page.getIsIntact() || page.getCursor().getSequence() == 0, WireTypes.toServerSets(page.getCoveredSitesList())),
-          WireTypes.toServerSet(page.getStrictSite()));
+      imported = new ImportedPage(page, WireTypes.toServerSet(page.getWrittenOffServers()));
     } catch (FormatException e) {
       return CompletableFuture.failedFuture(e);
     }
     peers.setDiskState(peer, page.getDiskState());
     return importCheckpoints(page)
         .thenCompose(_ -> importer.importEntries(peer, page.getEntriesList(), availability))
-.thenApply(_ -> imported);
+        .thenApply(_ -> imported);
   }
 
   /** Precedes the commits, because the peer omits those that its base covers. */
@@ -183,31 +178,30 @@ boolean needsRescan =
   }
 
   private void finishPage(boolean isRescan, ImportedPage imported, Availability availability) {
- LogPage page = imported.page();
+    LogPage page = imported.page();
     PeerCursorRow.Builder next = state.toBuilder();
     if (!isRescan) {
       next.setCursor(page.getCursor());
     } else if (page.getIsComplete()) {
-      next.clearRescanCursor().clearHasSkippedHistory().clearHasOutdatedSites();
+      next.clearRescanCursor().clearHasSkippedHistory();
     } else {
       next.setRescanCursor(page.getCursor());
     }
     saveState(next.build());
-    if (page.getIsComplete() && !state.getHasOutdatedSites() && availability.sites().equals(peers.getMembership().getSites())) {
-      siteCoverage.addEvidence(peer, imported.evidence(), imported.strictSite());
-    }
     if (isRescan) {
       scheduler.scheduleTask(RESCAN_PAGE_DELAY, this::finishStep);
       return;
     }
     if (page.getIsComplete()) {
-      recovery.addEvidence(peer, imported.evidence());
+      recovery.addEvidence(peer, page, imported.writtenOff());
     } else {
       isBehind = true;
     }
-    if (recovery.needsUnfilteredLog(peer) && page.getHead().getSequence() - page.getCursor().getSequence() > MAX_REPLAYED_COUNT
+    if (recovery.needsUnfilteredLog(peer)
+        && page.getHead().getSequence() - page.getCursor().getSequence() > MAX_REPLAYED_COUNT
         && !checkpointImporter.listConfirmedIds().isEmpty()) {
-      importRecentCommits(ListRecentCommits.newBuilder().setAfter(state.getCursor()), page.getHead(), availability);
+      importRecentCommits(
+          ListRecentCommits.newBuilder().setAfter(state.getCursor()), page.getHead(), availability);
     } else {
       finishStep();
     }
@@ -215,19 +209,24 @@ boolean needsRescan =
 
   /**
    * The peer had every commit up to {@code head} before the listing began. If it is rolled back
-   * meanwhile, it rejects {@code head} as a cursor. 
+   * meanwhile, it rejects {@code head} as a cursor.
    */
-  private void importRecentCommits(ListRecentCommits.Builder request, LogCursor head, Availability availability) {
+  private void importRecentCommits(
+      ListRecentCommits.Builder request, LogCursor head, Availability availability) {
     if (recovery.isRecovering()) {
- request.clearCheckpointIds().addAllCheckpointIds(checkpointImporter.listConfirmedIds());
-}
+      request.clearCheckpointIds().addAllCheckpointIds(checkpointImporter.listConfirmedIds());
+    }
     scheduler.observeFuture(
-        peers.sendRequest(peer, Request.newBuilder().setListRecentCommits(request))
+        peers
+            .sendRequest(peer, Request.newBuilder().setListRecentCommits(request))
             .thenApply(Response::getRecentCommits)
-            .thenCompose(page -> importer.importEntries(peer, page.getEntriesList(), availability).thenApply(_ -> page)),
+            .thenCompose(page ->
+                importer
+                    .importEntries(peer, page.getEntriesList(), availability)
+                    .thenApply(_ -> page)),
         page -> {
-          if (page.hasScannedKey() ) {
- importRecentCommits(request.setAfterKey(page.getScannedKey()), head, availability);
+          if (page.hasScannedKey()) {
+            importRecentCommits(request.setAfterKey(page.getScannedKey()), head, availability);
           } else {
             skipHistory(head);
           }
@@ -238,7 +237,8 @@ boolean needsRescan =
   private void skipHistory(LogCursor head) {
     PeerCursorRow.Builder next = state.toBuilder().setCursor(head).setHasSkippedHistory(true);
     // An unfinished rescan may be ahead of the cursor or behind it.
-    next.setRescanCursor(state.hasRescanCursor() ? LogCursor.getDefaultInstance() : state.getCursor());
+    next.setRescanCursor(
+        state.hasRescanCursor() ? LogCursor.getDefaultInstance() : state.getCursor());
     saveState(next.build());
     finishStep();
   }

@@ -108,6 +108,12 @@ public final class Peers {
     return selectPeers(peer -> peer.isIncompatible);
   }
 
+  /** Returns the missing peers, and those of {@code missedEarlier} that are still not present. */
+  ServerSet findMissingServers(ServerSet missedEarlier) {
+    return selectPeers(peer ->
+        peer.isMissing || (!peer.isPresent() && missedEarlier.numbers().contains(peer.number)));
+  }
+
   boolean isReachable(int number) {
     Peer peer = peers.get(number);
     return peer != null && peer.link.isUp();

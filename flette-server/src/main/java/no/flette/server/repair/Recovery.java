@@ -1,11 +1,14 @@
 package no.flette.server.repair;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import no.flette.core.ServerSet;
+import no.flette.grid.placement.QuorumRule;
 import no.flette.grid.proto.LogPage;
 import no.flette.platform.Scheduler;
 import no.flette.server.repair.RecoveryRule.Evidence;
@@ -23,16 +26,19 @@ public final class Recovery {
   private final Scheduler scheduler;
   private final Peers peers;
   private final ShareStore store;
+  private final WriteOffs writeOffs;
   private final Map<Integer, Evidence> evidence = new TreeMap<>();
+  private final Map<Integer, ServerSet> writeOffsByPeer = new TreeMap<>();
   private final Set<Runnable> listeners = new LinkedHashSet<>();
   private boolean isRecovering = true;
   private boolean isConnecting = true;
   private boolean hasPeerCheckpoints;
 
-  Recovery(Scheduler scheduler, Peers peers, ShareStore store) {
+  Recovery(Scheduler scheduler, Peers peers, ShareStore store, WriteOffs writeOffs) {
     this.scheduler = scheduler;
     this.peers = peers;
     this.store = store;
+    this.writeOffs = writeOffs;
   }
 
   public boolean isRecovering() {
@@ -57,11 +63,15 @@ public final class Recovery {
    * checkpoints that cover them.
    */
   public boolean hasSkippedHistory() {
-    List<Integer> skippedPeers = peers.listNumbers().stream().filter(peer -> store.getRepairProgress().getPeerCursor(peer).getHasSkippedHistory()).toList();
+    List<Integer> skippedPeers =
+        peers.listNumbers().stream()
+            .filter(peer -> store.getRepairProgress().getPeerCursor(peer).getHasSkippedHistory())
+            .toList();
     Map<Integer, Evidence> others = new TreeMap<>(evidence);
+    others.keySet().retainAll(peers.listNumbers());
     skippedPeers.forEach(others::remove);
-    return skippedPeers.stream().anyMatch(peers::isReachable)
-        || (!skippedPeers.isEmpty() && !RecoveryRule.hasQuorum(peers.getMembership().getQuorumRule(), others, Evidence::isIntact));
+    return !skippedPeers.isEmpty()
+        && (skippedPeers.stream().anyMatch(peers::isReachable) || !isCaughtUpWith(others));
   }
 
   /** Records that the checkpoints of an intact peer are durable on this server. */
@@ -96,12 +106,15 @@ public final class Recovery {
     return isRecovering && !evidence.containsKey(peer);
   }
 
-  /** Records that this server has each commit of {@code peer}, or a checkpoint that covers it. */
- void addEvidence(int peer, Evidence latest) {
+  /** Records that each commit up to the end of {@code page}, or a checkpoint of it, is durable. */
+  void addEvidence(int peer, LogPage page, ServerSet writtenOff) {
+    writeOffsByPeer.put(peer, writtenOff);
     Evidence previous = evidence.get(peer);
     boolean wasNew =
-        previous != null ? previous.wasNew() : latest.wasNew();
-    evidence.put(peer, new Evidence(latest.isRecovering(), latest.isIntact(), wasNew, latest.coveredSites()));
+        previous != null
+            ? previous.wasNew()
+            : !page.getIsIntact() || page.getCursor().getSequence() == 0;
+    evidence.put(peer, new Evidence(page.getIsRecovering(), page.getIsIntact(), wasNew));
     checkCompletion();
   }
 
@@ -111,8 +124,7 @@ public final class Recovery {
     }
     List<Integer> numbers = peers.listNumbers();
     evidence.keySet().retainAll(numbers);
-    boolean isExhaustive = !isConnecting && evidence.keySet().containsAll(peers.listReachable());
-    if (!RecoveryRule.isCaughtUp(peers.getMembership().getQuorumRule(), evidence, isExhaustive)) {
+    if (!isCaughtUpWith(evidence)) {
       return;
     }
     LOGGER.info("Caught up with {} of {} peers", evidence.size(), numbers.size());
@@ -123,5 +135,17 @@ public final class Recovery {
     isRecovering = false;
     List.copyOf(listeners).forEach(Runnable::run);
     listeners.clear();
+  }
+
+  private boolean isCaughtUpWith(Map<Integer, Evidence> evidenceByPeer) {
+    List<Integer> numbers = new ArrayList<>(peers.listNumbers());
+    numbers.add(peers.getSelfNumber());
+    Map<Integer, ServerSet> answers = new TreeMap<>(writeOffsByPeer);
+    answers.keySet().retainAll(evidenceByPeer.keySet());
+    answers.put(peers.getSelfNumber(), writeOffs.getServers());
+    boolean isExhaustive =
+        !isConnecting && evidenceByPeer.keySet().containsAll(peers.listReachable());
+    return RecoveryRule.isCaughtUp(numbers.size(), evidenceByPeer.values(), isExhaustive)
+        || (isExhaustive && new QuorumRule(new ServerSet(numbers)).areOthersWrittenOff(answers));
   }
 }

@@ -1,5 +1,6 @@
 package no.flette.server.repair;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import no.flette.core.ServerSet;
 import no.flette.grid.format.SignedCommit;
+import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.DiskState;
 import no.flette.grid.proto.SegmentKey;
 import no.flette.platform.Clock;
@@ -40,7 +42,7 @@ public final class RepairServices {
   private final CheckpointLog checkpointLog;
   private final Recovery recovery;
   private final LogNotifier notifier;
- private final SiteCoverage siteCoverage;
+  private final WriteOffs writeOffs;
   private final CommitImporter importer;
   private final CheckpointImporter checkpointImporter;
   private final Rebuilder rebuilder;
@@ -64,9 +66,9 @@ public final class RepairServices {
     this.peers = peers;
     this.store = store;
     this.checkpointLog = checkpointLog;
-    recovery = new Recovery(scheduler, peers, store);
+    writeOffs = new WriteOffs(peers, store);
+    recovery = new Recovery(scheduler, peers, store, writeOffs);
     notifier = new LogNotifier(scheduler);
- siteCoverage = new SiteCoverage(peers, store, notifier::reportChange);
     importer = new CommitImporter(scheduler, peers, store, commitLog);
     checkpointImporter =
         new CheckpointImporter(
@@ -123,11 +125,11 @@ public final class RepairServices {
     return recovery;
   }
 
-  public SiteCoverage getSiteCoverage() {
- return siteCoverage;
- }
+  public ByteString encodeWriteOffs() {
+    return WireTypes.toProto(writeOffs.getServers());
+  }
 
-public LogNotifier getNotifier() {
+  public LogNotifier getNotifier() {
     return notifier;
   }
 
@@ -200,7 +202,8 @@ public LogNotifier getNotifier() {
 
   /** A substitute's shares do not count: the next candidate takes those while this one is full. */
   private boolean lacksListedShares() {
-    return !recovery.isIntact() || recovery.hasSkippedHistory()
+    return !recovery.isIntact()
+        || recovery.hasSkippedHistory()
         || store.getExtents().countDamagedExtents(1) > 0
         || store
             .getRepairQueue()
@@ -235,9 +238,11 @@ public LogNotifier getNotifier() {
   }
 
   private void handlePeersChange() {
-    boolean needsEvidence = siteCoverage.applyMembership();
+    if (writeOffs.updateServers()) {
+      notifier.reportChange();
+    }
     recovery.checkCompletion();
-    followers.values().forEach(needsEvidence ? LogFollower::markBehind : LogFollower::resumeFollowing);
+    followers.values().forEach(LogFollower::resumeFollowing);
     handlePinChange();
     damageSweep.requestPass();
     peerListeners.forEach(Runnable::run);
@@ -253,6 +258,7 @@ public LogNotifier getNotifier() {
                 store.getRepairProgress(),
                 importer,
                 checkpointImporter,
-                recovery, siteCoverage, peer));
+                recovery,
+                peer));
   }
 }

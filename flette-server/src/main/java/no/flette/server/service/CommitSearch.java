@@ -1,7 +1,5 @@
 package no.flette.server.service;
 
-import no.flette.server.repair.Recovery;
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.grid.FolderId;
@@ -11,6 +9,7 @@ import no.flette.grid.proto.Commit;
 import no.flette.grid.proto.CommitMatches;
 import no.flette.grid.proto.FindCommits;
 import no.flette.grid.proto.Response;
+import no.flette.server.repair.Recovery;
 import no.flette.server.store.CommitIndex;
 import no.flette.server.store.CommitKey;
 
@@ -22,7 +21,6 @@ final class CommitSearch {
 
   private final ServerContext context;
   private final CommitFilter filter;
- private final List<ByteString> coveredSites;
   private final CommitMatches.Builder page = CommitMatches.newBuilder();
   private final CompletableFuture<Response> result = new CompletableFuture<>();
   private CommitKey cursor;
@@ -31,7 +29,6 @@ final class CommitSearch {
   private CommitSearch(ServerContext context, CommitFilter filter, CommitKey cursor) {
     this.context = context;
     this.filter = filter;
- this.coveredSites = context.repairServices().getSiteCoverage().encodeCoveredSites();
     this.cursor = cursor;
   }
 
@@ -43,7 +40,7 @@ final class CommitSearch {
             new CommitFilter(request.getTokensList()),
             new CommitKey(folderId, request.getAfterReplicaId(), request.getAfterCounter()));
     Recovery recovery = context.repairServices().getRecovery();
- search.page.setIsRecovering(recovery.isRecovering() || recovery.hasSkippedHistory());
+    search.page.setIsRecovering(recovery.isRecovering() || recovery.hasSkippedHistory());
     search.scanSlice();
     return search.result;
   }
@@ -67,7 +64,11 @@ final class CommitSearch {
         || rowCount >= MAX_PAGE_ROW_COUNT
         || page.getReplicaIdsCount() >= TARGET_MATCH_COUNT) {
       page.setScannedReplicaId(cursor.replicaId()).setScannedCounter(cursor.lastCounter());
-      result.complete(Response.newBuilder().setCommitMatches(page).addAllCoveredSites(coveredSites).build());
+      result.complete(
+          Response.newBuilder()
+              .setCommitMatches(page)
+              .setWrittenOffServers(context.repairServices().encodeWriteOffs())
+              .build());
     } else {
       context.scheduler().execute(this::scanSlice);
     }

@@ -1,6 +1,5 @@
 package no.flette.server.service;
 
-import no.flette.grid.proto.ListRecentCommits;
 import static no.flette.grid.format.FormatException.checkRange;
 
 import com.google.protobuf.ByteString;
@@ -17,6 +16,7 @@ import no.flette.grid.format.WireTypes;
 import no.flette.grid.placement.Sites;
 import no.flette.grid.proto.CheckSegments;
 import no.flette.grid.proto.GetSegments;
+import no.flette.grid.proto.ListRecentCommits;
 import no.flette.grid.proto.ListSegments;
 import no.flette.grid.proto.LogCursor;
 import no.flette.grid.proto.LogPage;
@@ -57,7 +57,7 @@ final class InventoryService {
             WireTypes.toServerSet(request.getAvailableServers()),
             WireTypes.toServerSet(request.getFullServers()),
             new Sites(request.getSiteIds()));
-    
+
     LogPage.Builder page = LogPage.newBuilder();
     List<LogRow> rows = commits.listLog(resolveSequence(request.getAfter()) + 1, MAX_KEY_COUNT);
     for (LogRow row : rows) {
@@ -66,7 +66,7 @@ final class InventoryService {
       DotSet baseVector = context.store().getCheckpoints().getBaseVector(key.folderId());
       if (!baseVector.containsDot(key.getLastDot())
           && (request.getIsUnfiltered()
-              || Holders.shouldStoreCommit(peerNumber, key.folderId(), listed, availability))) {
+              || Holders.shouldHold(peerNumber, key.folderId(), listed, availability))) {
         page.addEntries(
             LogPage.Entry.newBuilder().setKey(key.toProto()).setHolders(row.getHolders()));
       }
@@ -74,9 +74,8 @@ final class InventoryService {
     boolean isComplete = rows.size() < MAX_KEY_COUNT;
     return page.setCursor(createCursor(isComplete ? commits.getHead() : rows.getLast()))
         .setIsComplete(isComplete)
-.setHead(createCursor(commits.getHead()))
-.addAllCoveredSites(context.repairServices().getSiteCoverage().encodeCoveredSites())
-.setStrictSite(context.repairServices().getSiteCoverage().encodeStrictSite())
+        .setHead(createCursor(commits.getHead()))
+        .setWrittenOffServers(context.repairServices().encodeWriteOffs())
         .setDiskState(context.repairServices().getDiskState())
         .setCheckpointDigest(context.store().getCheckpoints().getDigest())
         .setIsRecovering(context.repairServices().getRecovery().isRecovering())
@@ -85,8 +84,14 @@ final class InventoryService {
   }
 
   Response listRecentCommits(ListRecentCommits request) {
-    RecentCommitScan scan = new RecentCommitScan(context.store(), Set.copyOf(request.getCheckpointIdsList()), resolveSequence(request.getAfter()));
-    return Response.newBuilder().setRecentCommits(scan.scanPage(CommitKey.of(request.getAfterKey()))).build();
+    RecentCommitScan scan =
+        new RecentCommitScan(
+            context.store(),
+            Set.copyOf(request.getCheckpointIdsList()),
+            resolveSequence(request.getAfter()));
+    return Response.newBuilder()
+        .setRecentCommits(scan.scanPage(CommitKey.of(request.getAfterKey())))
+        .build();
   }
 
   Response getSegments(GetSegments request) throws FormatException {

@@ -1,16 +1,17 @@
 package no.flette.server.service;
 
-import no.flette.server.store.CommitIndex;
-import no.flette.server.store.StoredCommit;
-import no.flette.server.store.StoredCheckpoint;
-import org.jspecify.annotations.Nullable;
-import no.flette.server.store.CommitKey;
-import no.flette.server.store.ShareStore;
+import java.util.Set;
+import no.flette.core.DotSet;
 import no.flette.grid.format.WireTypes;
 import no.flette.grid.proto.LogPage;
-import no.flette.core.DotSet;
-import java.util.Set;
 import no.flette.grid.proto.RecentCommits;
+import no.flette.server.store.CommitIndex;
+import no.flette.server.store.CommitKey;
+import no.flette.server.store.ShareStore;
+import no.flette.server.store.StoredCheckpoint;
+import no.flette.server.store.StoredCommit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Lists the commits beyond some checkpoints. What they cover costs one index seek per replica,
  * whatever the number of its commits.
@@ -35,14 +36,18 @@ record RecentCommitScan(ShareStore store, Set<Long> checkpointIds, long afterSeq
       if (covered != null) {
         scannedKey = new CommitKey(scannedKey.folderId(), covered.replicaId(), covered.last());
       } else if (stored.sequence() > afterSequence) {
-        page.addEntries(LogPage.Entry.newBuilder().setKey(scannedKey.toProto()).setHolders(WireTypes.toProto(stored.commit().holders())));
+        page.addEntries(
+            LogPage.Entry.newBuilder()
+                .setKey(scannedKey.toProto())
+                .setHolders(WireTypes.toProto(stored.commit().holders())));
       }
     }
     return page.setScannedKey(scannedKey.toProto()).build();
   }
 
   private DotSet.@Nullable Interval findCoveringInterval(CommitKey key) {
-    for (StoredCheckpoint stored : store.getCheckpoints().listCheckpoints(key.folderId()).reversed()) {
+    for (StoredCheckpoint stored :
+        store.getCheckpoints().listCheckpoints(key.folderId()).reversed()) {
       DotSet vector = stored.parsed().vector();
       int index = vector.findIntervalIndex(key.getLastDot());
       if (index >= 0 && (stored.isBase() || checkpointIds.contains(stored.getId().word0()))) {

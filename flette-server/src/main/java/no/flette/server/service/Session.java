@@ -1,6 +1,5 @@
 package no.flette.server.service;
 
-import no.flette.server.feed.KnownDots;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +29,7 @@ import no.flette.grid.trust.ServerInfo;
 import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import no.flette.server.feed.AnnouncerRule;
+import no.flette.server.feed.KnownDots;
 import no.flette.server.feed.Subscription;
 import no.flette.server.store.DiskFullException;
 
@@ -165,7 +165,7 @@ public final class Session implements RpcChannel.Handler {
       case GET_SHARES -> shares.getShares(lane, folderId, request.getGetShares());
       case REPLICATE -> shares.replicateRanges(lane, folderId, request.getReplicate());
       case PREPARE -> segments.prepareSegment(folderId, request.getPrepare());
-      case PUT_COMMIT -> segments.putCommit(folderId, request.getPutCommit()).thenApply(this::addStrictSite);
+      case PUT_COMMIT -> segments.putCommit(folderId, request.getPutCommit());
       case ABORT -> segments.abortSegment(folderId, request.getAbort());
       case PUT_CHECKPOINT -> checkpoints.putCheckpoint(folderId, request.getPutCheckpoint());
       case BARRIER -> awaitBarrier(folderId, request.getBarrier().getIsPartial());
@@ -188,7 +188,7 @@ public final class Session implements RpcChannel.Handler {
       case LIST_DEVICES -> context.contacts().listContacts(context.membership().getMembership());
       case READ_LOG -> readLog(request.getReadLog());
       case LIST_RECENT_COMMITS -> inventory.listRecentCommits(request.getListRecentCommits());
-case GET_SEGMENTS -> inventory.getSegments(request.getGetSegments());
+      case GET_SEGMENTS -> inventory.getSegments(request.getGetSegments());
       case LIST_SEGMENTS -> inventory.listSegments(folderId, request.getListSegments());
 
       default -> throw new FormatException("request type " + request.getBodyCase() + " is unknown");
@@ -196,7 +196,13 @@ case GET_SEGMENTS -> inventory.getSegments(request.getGetSegments());
   }
 
   private Response openFeed(FolderId folderId, Subscribe request) throws IOException {
-    DotSet checkpointDots = request.getKnownCheckpointId().isEmpty() ? DotSet.EMPTY : checkpoints.requireCheckpoint(folderId, request.getKnownCheckpointId()).parsed().vector();
+    DotSet checkpointDots =
+        request.getKnownCheckpointId().isEmpty()
+            ? DotSet.EMPTY
+            : checkpoints
+                .requireCheckpoint(folderId, request.getKnownCheckpointId())
+                .parsed()
+                .vector();
     KnownDots known = new KnownDots(checkpointDots, WireTypes.fromProto(request.getKnown()));
     Subscription subscription =
         new Subscription(
@@ -220,18 +226,15 @@ case GET_SEGMENTS -> inventory.getSegments(request.getGetSegments());
     CompletableFuture<Void> ready = isPartial ? CompletableFuture.completedFuture(null) : recovered;
     return ready.thenCompose(_ -> {
       Subscription subscription = subscriptions.get(folderId);
-      // Built first, so that the barrier includes the commits by which this server covers a site.
-      Response response = Response.newBuilder().addAllCoveredSites(context.repairServices().getSiteCoverage().encodeCoveredSites()).build();
+      Response response =
+          Response.newBuilder()
+              .setWrittenOffServers(context.repairServices().encodeWriteOffs())
+              .build();
       return subscription == null
           ? RpcChannel.refuseRequest(
               Failure.Code.MALFORMED, "Barrier needs a subscription to folder " + folderId)
           : subscription.awaitBarrier().thenApply(_ -> response);
     });
-  }
-
-  /** Runs after the commit is in the log: a peer reads the commit, or the writer learns the site. */
-  private Response addStrictSite(Response response) {
-    return response.toBuilder().setStrictSite(context.repairServices().getSiteCoverage().encodeStrictSite()).build();
   }
 
   private Response readLog(ReadLog request) throws FormatException {

@@ -64,13 +64,19 @@ public final class CommitIndex {
   /** Returns the first commit with one of the counters {@code first} to {@code last}, inclusive. */
   public @Nullable StoredCommit findFirstCommit(
       FolderId folderId, long replicaId, long first, long last) {
-    StoredCommit stored = findFirstFrom(Table.COMMIT.encodeKey(folderId.value(), replicaId), Table.COMMIT.encodeKey(folderId.value(), replicaId, first));
-    return stored != null && first <= last && stored.commit().firstDot().counter() <= last ? stored : null;
+    StoredCommit stored =
+        findFirstFrom(
+            Table.COMMIT.encodeKey(folderId.value(), replicaId),
+            Table.COMMIT.encodeKey(folderId.value(), replicaId, first));
+    return stored != null && first <= last && stored.commit().firstDot().counter() <= last
+        ? stored
+        : null;
   }
 
   /** Returns the commit that follows {@code after} in the key order of all folders. */
   public @Nullable StoredCommit findNextCommit(CommitKey after) {
-    return findFirstFrom(Table.COMMIT.encodeKey(), Index.getSuccessor(after.encodeKey(Table.COMMIT)));
+    return findFirstFrom(
+        Table.COMMIT.encodeKey(), Index.getSuccessor(after.encodeKey(Table.COMMIT)));
   }
 
   /** Returns the commit that has the dot of {@code key}. */
@@ -278,7 +284,9 @@ public final class CommitIndex {
 
   private @Nullable StoredCommit findFirstFrom(byte[] prefix, byte[] fromKey) {
     List<Row> rows = index.scanPrefix(prefix, fromKey, 1);
-    return rows.isEmpty() ? null : parseCommit(rows.getFirst().key(), index.parseRow(rows.getFirst(), CommitRow.parser()));
+    return rows.isEmpty()
+        ? null
+        : parseCommit(rows.getFirst().key(), index.parseRow(rows.getFirst(), CommitRow.parser()));
   }
 
   private CommitRow getRow(CommitKey key) {

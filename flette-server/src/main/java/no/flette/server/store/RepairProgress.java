@@ -1,13 +1,12 @@
 package no.flette.server.store;
 
-import no.flette.grid.format.FormatException;
-import no.flette.core.ServerSet;
-import no.flette.grid.format.WireTypes;
-import java.util.List;
-import no.flette.server.proto.CoveredSitesRow;
 import java.util.Objects;
+import no.flette.core.ServerSet;
+import no.flette.grid.format.FormatException;
+import no.flette.grid.format.WireTypes;
 import no.flette.server.proto.PeerCursorRow;
 import no.flette.server.proto.ScrubRow;
+import no.flette.server.proto.WriteOffsRow;
 import org.jspecify.annotations.Nullable;
 
 /** How far recovery, anti-entropy and scrubbing have come. Losing it only repeats work. */
@@ -28,18 +27,20 @@ public final class RepairProgress {
     index.commitWrites();
   }
 
-  public List<ServerSet> listCoveredSites() {
-    byte[] key = Table.COVERED_SITES.encodeKey();
-    CoveredSitesRow row = index.getMessage(key, CoveredSitesRow.parser());
+  public ServerSet getWrittenOffServers() {
+    byte[] key = Table.WRITE_OFFS.encodeKey();
+    WriteOffsRow row = index.getMessage(key, WriteOffsRow.parser());
     try {
-      return row == null ? List.of() : WireTypes.toServerSets(row.getSitesList());
+      return row == null ? ServerSet.EMPTY : WireTypes.toServerSet(row.getServers());
     } catch (FormatException _) {
       throw index.invalidateIndex(key);
     }
   }
 
-  public void saveCoveredSites(List<ServerSet> sites) {
-    index.putMessage(Table.COVERED_SITES.encodeKey(), CoveredSitesRow.newBuilder().addAllSites(WireTypes.toServerSetProtos(sites)).build());
+  public void saveWrittenOffServers(ServerSet servers) {
+    index.putMessage(
+        Table.WRITE_OFFS.encodeKey(),
+        WriteOffsRow.newBuilder().setServers(WireTypes.toProto(servers)).build());
     index.commitWrites();
   }
 

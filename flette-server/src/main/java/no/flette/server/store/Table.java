@@ -34,8 +34,8 @@ public enum Table {
   PEER_CURSOR('U'),
   /** No words: present once this disk has completed a recovery. */
   INTACT('N'),
-  /** No words: the sites that this server covers. */
-  COVERED_SITES('c'),
+  /** No words: the peers that this server has written off. */
+  WRITE_OFFS('w'),
   /** No words: the progress of the scrubber. */
   SCRUB('B'),
   /** Folder, first word of the checkpoint ID. */

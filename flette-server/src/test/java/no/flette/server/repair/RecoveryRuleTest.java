@@ -1,10 +1,5 @@
 package no.flette.server.repair;
 
-import no.flette.core.ServerSet;
-import no.flette.grid.placement.QuorumRule;
-import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -47,17 +42,13 @@ class RecoveryRuleTest {
       boolean isExhaustive,
       boolean expected) {
     List<RecoveryRule.Evidence> evidence = new ArrayList<>();
-    evidence.addAll(Collections.nCopies(readyCount, new RecoveryRule.Evidence(false, true, false, List.of())));
+    evidence.addAll(Collections.nCopies(readyCount, new RecoveryRule.Evidence(false, true, false)));
     evidence.addAll(
-        Collections.nCopies(restartedCount, new RecoveryRule.Evidence(true, true, false, List.of())));
-    evidence.addAll(Collections.nCopies(wipedCount, new RecoveryRule.Evidence(true, false, true, List.of())));
-    evidence.addAll(Collections.nCopies(emptyCount, new RecoveryRule.Evidence(false, true, true, List.of())));
+        Collections.nCopies(restartedCount, new RecoveryRule.Evidence(true, true, false)));
+    evidence.addAll(Collections.nCopies(wipedCount, new RecoveryRule.Evidence(true, false, true)));
+    evidence.addAll(Collections.nCopies(emptyCount, new RecoveryRule.Evidence(false, true, true)));
 
-    Map<Integer, RecoveryRule.Evidence> evidenceByPeer = new TreeMap<>();
-    evidence.forEach(peer -> evidenceByPeer.put(evidenceByPeer.size(), peer));
-    QuorumRule rule = new QuorumRule(new ServerSet(IntStream.range(0, serverCount).boxed().toList()), List.of());
-
-    assertThat(RecoveryRule.isCaughtUp(rule, evidenceByPeer, isExhaustive))
+    assertThat(RecoveryRule.isCaughtUp(serverCount, evidence, isExhaustive))
         .as(description)
         .isEqualTo(expected);
   }

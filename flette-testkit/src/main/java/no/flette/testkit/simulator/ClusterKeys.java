@@ -40,7 +40,8 @@ final class ClusterKeys {
   }
 
   /** Returns a membership with one folder that every device can write. */
-  static Membership getMembership(int serverCount, int siteCount, int deviceCount, Duration retention) {
+  static Membership getMembership(
+      int serverCount, int siteCount, int deviceCount, Duration retention) {
     return MEMBERSHIPS.computeIfAbsent(
         new Shape(serverCount, siteCount, deviceCount, retention),
         _ -> createMembership(serverCount, siteCount, deviceCount, retention));
@@ -51,7 +52,8 @@ final class ClusterKeys {
     edit.addServer(number, new Address(name, SERVER_PORT), getIdentity(name).getFingerprint());
   }
 
-  private static Membership createMembership(int serverCount, int siteCount, int deviceCount, Duration retention) {
+  private static Membership createMembership(
+      int serverCount, int siteCount, int deviceCount, Duration retention) {
     try {
       MembershipEdit edit = ADMINISTRATOR.startEdit(ADMINISTRATOR.createMembership());
       for (int number = 0; number < serverCount; number++) {

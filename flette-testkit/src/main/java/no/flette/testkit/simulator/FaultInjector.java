@@ -181,9 +181,7 @@ final class FaultInjector {
 
   private void addServerFaults() {
     faults.put("server power loss", () -> chooseServers().forEach(s -> s.getNode().losePower()));
-    faults.put(
-        "server outage",
-        () -> stopServers(chooseServers()));
+    faults.put("server outage", () -> stopServers(chooseServers()));
     faults.put(
         "server power loss at a step",
         () -> {
@@ -227,21 +225,29 @@ final class FaultInjector {
   }
 
   private List<SimulatedServer> chooseSite() {
- return context.listSiteServers(context.random.nextInt(context.scenario.siteCount()));
-}
+    return context.listSiteServers(context.random.nextInt(context.scenario.siteCount()));
+  }
 
-/** Cuts off a site together with some devices, which can still write to it. */
+  /** Cuts off a site together with some devices, which can still write to it. */
   private void partitionSite() {
     List<SimulatedNode> inside = new ArrayList<>();
     chooseSite().forEach(server -> inside.add(server.getNode()));
-    context.workstations.stream().filter(_ -> context.drawChance(0.5)).forEach(workstation -> inside.add(workstation.device.getNode()));
+    context.workstations.stream()
+        .filter(_ -> context.drawChance(0.5))
+        .forEach(workstation -> inside.add(workstation.device.getNode()));
     context.world.traceMessage(inside + " are cut off");
-    List<SimulatedNode> outside = listSupervisors().stream().map(supervisor -> supervisor.host.getNode()).filter(node -> !inside.contains(node)).toList();
+    List<SimulatedNode> outside =
+        listSupervisors().stream()
+            .map(supervisor -> supervisor.host.getNode())
+            .filter(node -> !inside.contains(node))
+            .toList();
     inside.forEach(node -> outside.forEach(other -> network.partitionNodes(node, other)));
-    recoverLater(() -> inside.forEach(node -> outside.forEach(other -> {
-      network.unblockLink(node, other);
-      network.unblockLink(other, node);
-    })));
+    recoverLater(() ->
+        inside.forEach(node ->
+            outside.forEach(other -> {
+              network.unblockLink(node, other);
+              network.unblockLink(other, node);
+            })));
   }
 
   /** Starts or ends a drain. At least 10 servers stay active, as writes require. */
@@ -307,12 +313,11 @@ final class FaultInjector {
   }
 
   private SimulatedServer chooseServerToDamage() {
- // A lost site may have had 7 shares of a version, so the others must be intact.
- List<SimulatedServer> candidates = context.scenario.hasSiteLoss() && context.scenario.hasAudit() ? context.listSiteServers(0) : context.cluster.getServers();
     SimulatedServer server =
         context.chooseElement(
             damagedServers.size() < MAX_DAMAGED_SERVER_COUNT
-                ? candidates : List.copyOf(damagedServers));
+                ? context.cluster.getServers()
+                : List.copyOf(damagedServers));
     damagedServers.add(server);
     return server;
   }

@@ -17,6 +17,10 @@ import java.util.function.Predicate;
  * it. The history has no dots, vectors or merge rule, and shares no code with the product.
  */
 final class History {
+  /** A server told {@code machine} that it has written off all 10 holders of an earlier commit. */
+  record Omission(String machine, long sequence, long publishedSequence) {}
+
+  final List<Omission> omissions = new ArrayList<>();
   final RenameGraph renames = new RenameGraph();
 
   /** Whether an ignore file may have been invalid. A device then publishes no move. */

@@ -25,9 +25,15 @@ final class Oracle {
    */
   void checkSynced(
       String machine, Set<VersionKey> shown, long callSequence, Predicate<String> isExempt) {
+    long settledSequence =
+        history.omissions.stream()
+            .filter(omission ->
+                omission.machine().equals(machine) && omission.sequence() > callSequence)
+            .mapToLong(History.Omission::publishedSequence)
+            .reduce(callSequence, Math::min);
     List<String> unsettled =
         history.getWrites().stream()
-            .filter(write -> write.acknowledgedSequence > callSequence || write.isRepeatable)
+            .filter(write -> write.acknowledgedSequence > settledSequence || write.isRepeatable)
             .map(write -> write.path)
             .distinct()
             .toList();

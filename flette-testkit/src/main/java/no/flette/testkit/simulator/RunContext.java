@@ -48,7 +48,11 @@ final class RunContext {
     scenario = Scenario.generateScenario(new SplittableRandom(~seed));
     cluster =
         new SimulatedCluster(
-            seed, scenario.serverCount(), scenario.siteCount(), scenario.profiles().size() + 1, scenario.retention());
+            seed,
+            scenario.serverCount(),
+            scenario.siteCount(),
+            scenario.profiles().size() + 1,
+            scenario.retention());
     world = cluster.getWorld();
     history = new History(world::getNanos);
     oracle = new Oracle(history);
@@ -66,7 +70,9 @@ final class RunContext {
   }
 
   List<SimulatedServer> listSiteServers(int site) {
-    return cluster.getServers().subList(site * SimulatedCluster.SITE_SIZE, (site + 1) * SimulatedCluster.SITE_SIZE);
+    return cluster
+        .getServers()
+        .subList(site * SimulatedCluster.SITE_SIZE, (site + 1) * SimulatedCluster.SITE_SIZE);
   }
 
   /** Retries {@code check} for 60 s. {@code safetyCheck} must pass every time. */
@@ -100,17 +106,13 @@ final class RunContext {
 
   /** Completes a wait for acknowledgement on every device, and then a sync wait. */
   void awaitSynced() {
-awaitSynced(workstations);
-}
-
-void awaitSynced(List<Workstation> devices) {
     var _ =
         world.runUntil(
-            () -> devices.stream().allMatch(workstation -> workstation.device.isRunning()),
+            () -> workstations.stream().allMatch(workstation -> workstation.device.isRunning()),
             VISIBILITY_TIMEOUT);
     for (boolean isSynced : List.of(false, true)) {
-      List<Workstation> waiting = new ArrayList<>(devices);
-      for (Workstation workstation : devices) {
+      List<Workstation> waiting = new ArrayList<>(workstations);
+      for (Workstation workstation : workstations) {
         workstation.checks.startWait(isSynced, () -> waiting.remove(workstation));
       }
       if (!world.runUntil(waiting::isEmpty, VISIBILITY_TIMEOUT)) {

@@ -14,7 +14,6 @@ import no.flette.simulation.FileSystemProfile;
  * @param duration of the phase with faults
  * @param paths the files that users create
  * @param retention a short one makes checkpoints and truncation race with everything else
- * @param hasSiteLoss whether an audit takes site 0 instead of 7 servers
  */
 record Scenario(
     int serverCount,
@@ -27,7 +26,8 @@ record Scenario(
     boolean hasFastRepair,
     boolean hasAudit,
     Duration retention,
-    Script script, int siteCount, boolean hasSiteLoss) {
+    Script script,
+    int siteCount) {
   private static final List<String> ALL_PATHS =
       List.of("a.dwg", "b.txt", "p", "p/x.txt", "d/a.dwg", "d/e/c.txt", "d/e", "Mål 1/plan ø.dwg");
   private static final int[] SERVER_COUNTS = {10, 10, 11, 11, 11, 12, 12, 12, 13, 13, 14, 17, 20};
@@ -54,8 +54,6 @@ record Scenario(
     for (int count = random.nextInt(1, paths.size() + 1); paths.size() > count; ) {
       paths.remove(random.nextInt(paths.size()));
     }
-    // Two sites would not be strict, so half of 20 servers have none.
-    int siteCount = switch (serverCount) { case 20 -> 1; case FULL_GRID_SERVER_COUNT -> 3; default -> 0; };
     return new Scenario(
         serverCount,
         profiles,
@@ -69,6 +67,7 @@ record Scenario(
         random.nextBoolean()
             ? SimulatedCluster.DEFAULT_RETENTION
             : Duration.ofSeconds(1L << random.nextInt(1, 9)),
-        Script.drawScript(random), siteCount, siteCount > 0 && random.nextInt(4) > 0);
+        Script.drawScript(random),
+        serverCount == FULL_GRID_SERVER_COUNT && random.nextInt(4) > 0 ? 3 : 0);
   }
 }

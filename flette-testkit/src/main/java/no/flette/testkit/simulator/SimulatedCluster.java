@@ -36,7 +36,7 @@ public final class SimulatedCluster {
 
   static final int SITE_SIZE = 10;
 
-private static final Duration READY_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration READY_TIMEOUT = Duration.ofSeconds(60);
 
   /** A change that the administrator signs. */
   public interface MembershipChange {
@@ -64,7 +64,7 @@ private static final Duration READY_TIMEOUT = Duration.ofSeconds(60);
 
   /** The first servers form {@code siteCount} sites of {@link #SITE_SIZE}. */
   SimulatedCluster(long seed, int serverCount, int siteCount, int deviceCount, Duration retention) {
-  world = new SimulatedWorld(seed);
+    world = new SimulatedWorld(seed);
     initialMembership = ClusterKeys.getMembership(serverCount, siteCount, deviceCount, retention);
     latestMembership = initialMembership;
     for (int number = 0; number < serverCount; number++) {

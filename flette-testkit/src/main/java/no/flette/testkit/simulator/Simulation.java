@@ -26,9 +26,6 @@ public final class Simulation {
   private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration COLLECTION_TIME = Duration.ofSeconds(10);
 
-/** The servers must have read a site once before barriers can complete without it. */
-private static final Duration SITE_COVERAGE_TIME = Duration.ofSeconds(2);
-
   /**
    * The outcome of a run.
    *
@@ -98,9 +95,30 @@ private static final Duration SITE_COVERAGE_TIME = Duration.ofSeconds(2);
     if (scenario.hasShortRetention()) {
       auditCollection();
     }
+    if (scenario.siteCount() > 0) {
+      auditSiteLoss();
+    }
     if (scenario.script() != Script.NONE) {
       runScript();
     }
+  }
+
+  /** Sync waits complete without a wiped site, and on its return every share is rebuilt. */
+  private void auditSiteLoss() throws IOException {
+    awaitRepair();
+    int site = context.random.nextInt(scenario.siteCount());
+    world.traceMessage("audit without site " + site);
+    for (Supervisor supervisor : faults.serverSupervisors) {
+      if (context.listSiteServers(site).stream().anyMatch(supervisor.host::equals)) {
+        supervisor.setHeld(true);
+        supervisor.host.getNode().wipeDisks();
+      }
+    }
+    context.awaitSynced();
+    waitUntilPasses(this::checkConverged);
+    faults.serverSupervisors.forEach(supervisor -> supervisor.setHeld(false));
+    world.runFor(COLLECTION_TIME);
+    awaitRepair();
   }
 
   private void runScript() throws IOException {
@@ -133,12 +151,16 @@ private static final Duration SITE_COVERAGE_TIME = Duration.ofSeconds(2);
   /** Once the log has expired, every version that is left must be intact on 10 servers. */
   private void auditCollection() throws IOException {
     world.runFor(scenario.retention().plus(COLLECTION_TIME));
+    awaitRepair();
+  }
+
+  private void awaitRepair() throws IOException {
     SimulatedServer host = context.cluster.getServer(0);
     long deadlineNanos = world.getNanos() + REPAIR_TIMEOUT.toNanos();
     while (true) {
       // A read reveals corruption, which is then repaired.
       VerifyReport report = host.awaitResult(() -> host.createInspector().verifyShares());
-      if (report.isClean()) {
+      if (report.isClean() && report.dependentCountsBySite().isEmpty()) {
         return;
       }
       if (world.getNanos() >= deadlineNanos) {
@@ -151,7 +173,7 @@ private static final Duration SITE_COVERAGE_TIME = Duration.ofSeconds(2);
   private void startNodes() throws IOException {
     // A small reserve makes volumes small, so that compaction runs on a few kilobytes of garbage.
     ServerConfig config = ServerConfig.DEFAULT.withReservedBytes(RESERVED_BYTES);
-    if (scenario.hasFastRepair()) {
+    if (scenario.hasFastRepair() || scenario.siteCount() > 0) {
       config =
           config
               .withRepairAfter(context.sampleDuration(1, 10))
@@ -161,9 +183,6 @@ private static final Duration SITE_COVERAGE_TIME = Duration.ofSeconds(2);
       server.setConfig(config);
     }
     context.cluster.startServers();
- if (scenario.hasSiteLoss()) {
- world.runFor(SITE_COVERAGE_TIME);
-}
     for (int index = 0; index < scenario.profiles().size(); index++) {
       SimulatedDevice device = context.cluster.getDevice(index);
       device.getNode().setFileSystemProfile(scenario.profiles().get(index));
@@ -232,7 +251,7 @@ private static final Duration SITE_COVERAGE_TIME = Duration.ofSeconds(2);
         });
   }
 
-  /** P1: after a power loss everywhere, a new device reads without the writers, and without 7 servers or a site. */
+  /** P1: after a power loss everywhere, a new device reads without the writers and 7 servers. */
   private void auditDurability() throws IOException {
     Set<SimulatedServer> lost = chooseLostServers();
     world.traceMessage("audit without " + lost);
@@ -252,16 +271,10 @@ private static final Duration SITE_COVERAGE_TIME = Duration.ofSeconds(2);
     Workstation reader = new Workstation(context, context.getSpareDevice());
     reader.supervisor.setHeld(false);
     reader.checks.awaitAcknowledgedVersions(this::checkSafety);
-    if (scenario.hasSiteLoss()) {
-      context.awaitSynced(List.of(reader));
-    }
   }
 
   /** Prefers the holders of the newest commit, whose shares have had no time to spread. */
   private Set<SimulatedServer> chooseLostServers() {
- if (scenario.hasSiteLoss()) {
- return new LinkedHashSet<>(context.listSiteServers(0));
-}
     List<SimulatedServer> servers = context.cluster.getServers();
     List<SimulatedServer> candidates = new ArrayList<>(servers);
     candidates.removeIf(server -> !context.wire.getLatestHolders().contains(server.toString()));

@@ -66,6 +66,9 @@ final class WireMonitor implements SimulatedNetwork.FrameObserver {
       Set<String> confirmers =
           confirmersByRequest.remove(new RequestKey(connectionId, sender, frame.getRequestId()));
       Response response = frame.getResponse();
+      if (!response.getWrittenOffServers().isEmpty()) {
+        observeWriteOffs(receiver, response.getWrittenOffServers());
+      }
       if (confirmers != null
           && !response.hasFailure()
           && response.getMissingRanges().getRangesCount() == 0) {
@@ -100,6 +103,18 @@ final class WireMonitor implements SimulatedNetwork.FrameObserver {
   /** Returns the servers that confirmed the newest commit. */
   Set<String> getLatestHolders() {
     return published.isEmpty() ? Set.of() : published.getLast().holders;
+  }
+
+  private void observeWriteOffs(String machine, ByteString numbers) {
+    List<String> names = new ArrayList<>();
+    numbers.forEach(number -> names.add(ClusterKeys.getServerName(number)));
+    published.stream()
+        .filter(segment -> segment.holders.stream().filter(names::contains).count() >= HOLDER_COUNT)
+        .findFirst()
+        .ifPresent(segment ->
+            history.omissions.add(
+                new History.Omission(
+                    machine, history.advanceSequence(), segment.publishedSequence)));
   }
 
   private Segment observeCommit(String sender, Commit commit) {

@@ -1,14 +1,5 @@
 package no.flette.testkit.scenario;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
-import no.flette.grid.proto.Frame;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import no.flette.testkit.simulator.SimulatedDevice;
-import no.flette.simulation.SimulatedNetwork;
-import java.util.function.Function;
-import no.flette.device.DeviceApi;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -18,13 +9,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import no.flette.device.DeviceApi;
 import no.flette.grid.inspect.VerifyReport;
 import no.flette.server.config.ServerConfig;
 import no.flette.simulation.DelayRange;
 import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.SimulatedNetwork;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
 import no.flette.testkit.simulator.SimulatedServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +38,13 @@ class SiteScenarioTest extends BaseScenarioTest {
     CRASHED,
     PAUSED,
     STALLED_DISKS
+  }
+
+  /** Whether the writer moves to the majority while its site is cut off. */
+  enum WriterAction {
+    STAY,
+    MOVE,
+    MOVE_AND_LOSE_INDEX
   }
 
   private final Map<String, String> expected = new TreeMap<>();
@@ -91,22 +95,14 @@ class SiteScenarioTest extends BaseScenarioTest {
 
   @ParameterizedTest
   @EnumSource
-  void repairSpreadsSavesThatOnlyOneSiteAccepted(Outage outage) throws IOException {
+  void repairSpreadsSavesThatOnlyOneSiteAcknowledged(Outage outage) throws IOException {
     startDefaultCluster();
-    beta.startProcess();
- cluster.awaitSynced();
-switch (outage) {
+    switch (outage) {
       case CRASHED -> applyToRemoteNodes(SimulatedNode::crashNode);
       case PAUSED -> applyToRemoteNodes(node -> node.setPaused(true));
       case STALLED_DISKS -> delayRemoteDisks(Duration.ofSeconds(40));
     }
-    for (Map.Entry<String, String> save : listSaves("plan")) {
-      expected.put(save.getKey(), save.getValue());
-      alpha.writeText(save.getKey(), save.getValue());
-      waitUntil(() -> containsText(beta, save.getValue()));
-    }
-    alpha.getNode().crashNode();
-    beta.getNode().crashNode();
+    saveFiles("plan");
 
     applyToRemoteNodes(node -> {
       node.setPaused(false);
@@ -168,14 +164,16 @@ switch (outage) {
     startWithoutSites(Duration.ofSeconds(20));
     nameSites();
     saveFiles("before");
-    runFor(5);
 
     wipeSite(lostSite);
     saveFiles("after");
-    alpha.awaitSynced();
-    runFor(REPAIR_AFTER_SECONDS + 90);
+    CompletableFuture<Void> sync = startWait(alpha, DeviceApi::awaitSynced);
+    runFor(REPAIR_AFTER_SECONDS / 2);
+    assertThat(sync).isNotDone();
+    runFor(REPAIR_AFTER_SECONDS + 30);
 
-    assertThat(alpha.awaitResult(() -> alpha.createInspector().readStatus()).servers()).allMatch(server -> server.commitCount() == 0);
+    assertThat(sync).isCompleted();
+    assertLogIsCollected(alpha);
     assertThat(verifyShares().problems()).isEmpty();
     assertNewDeviceReadsAllFiles();
     gamma.awaitSynced();
@@ -185,97 +183,84 @@ switch (outage) {
   void serversAndDevicesRecoverWithoutASite() throws IOException {
     startDefaultCluster();
     saveFiles("plan");
-    runFor(5);
     wipeSite(0);
+    runFor(REPAIR_AFTER_SECONDS + 30);
 
     List<SimulatedServer> survivors = cluster.getServers().subList(SITE_SIZE, 3 * SITE_SIZE);
     applyToRemoteNodes(SimulatedNode::losePower);
     startServers(survivors);
-    // More than 2 in turn, so each must have taken over the coverage of the lost site.
-    for (SimulatedServer server : survivors.subList(0, 4)) {
-      server.getNode().wipeStores();
-      startServers(List.of(server));
-      runFor(3);
-    }
+    survivors.subList(0, 3).forEach(server -> server.getNode().wipeDisks());
+    startServers(survivors.subList(0, 3));
     alpha.getNode().wipeStores();
+    expected.put("new.txt", "needs a search of the history");
+    alpha.writeText("new.txt", "needs a search of the history");
     alpha.startProcess();
-    saveFile("new.txt", "needs a search of the history");
 
-    alpha.awaitSynced();
+    waitUntil(startWait(alpha, DeviceApi::awaitSynced)::isDone);
     assertNewDeviceReadsAllFiles();
   }
 
-  @Test
-  void siteThatIsCutOffSyncsLocallyAndAcknowledgesOnItsReturn() throws IOException {
-    startDefaultCluster();
+  /** The majority deletes and collects the version whose chunks the other side's edit reuses. */
+  @ParameterizedTest
+  @EnumSource
+  void savesOfASiteThatIsCutOffSurviveItsWriteOff(WriterAction action) throws IOException {
+    startWithoutSites(Duration.ofSeconds(20));
+    nameSites();
     cluster.startAll();
-    runFor(5);
+    saveFiles("plan");
+    saveFile("deleted.txt", "deleted inside");
+    cluster.awaitSynced();
+
     cutOffFirstSite(alpha, beta);
-
-    alpha.writeText("inside.txt", "inside");
-    CompletableFuture<Void> acknowledgement = startWait(alpha, DeviceApi::awaitAcknowledged);
-    waitUntil(() -> containsText(beta, "inside"));
-    gamma.writeText("outside.txt", "outside");
+    Map<String, String> majorityFiles = new TreeMap<>(expected);
+    saveFile("plan.dwg", expected.get("plan.dwg") + "inside");
+    saveFile("plan.txt", "edited inside");
+    expected.remove("deleted.txt");
+    alpha.getDisk().deleteFile("deleted.txt");
+    saveFile("new.txt", "created inside");
+    CompletableFuture<Void> minoritySync = startWait(beta, DeviceApi::awaitSynced);
+    majorityFiles.remove("plan.dwg");
+    gamma.getDisk().deleteFile("plan.dwg");
     gamma.awaitSynced();
-    runFor(REPAIR_AFTER_SECONDS + 30);
-
-    assertThat(acknowledgement).isNotDone();
-    assertThat(alpha.getFolderStatus().toString()).contains("requires 3 outside it");
-    cluster.getWorld().getNetwork().healPartitions();
-    waitUntil(acknowledgement::isDone);
-    assertEverywhere(Map.of("inside.txt", "inside", "outside.txt", "outside"));
-  }
-
-  @Test
-  void barrierNeedsASiteUntilItsEarlierCommitsAreCopied() throws IOException {
-    startWithoutSites(SimulatedCluster.DEFAULT_RETENTION);
-    cutOffFirstSite(alpha);
-    saveFile("plan.txt", "acknowledged by one site");
-    nameSites();
-    SimulatedServer remote = cluster.getServer(SITE_SIZE);
-    remote.awaitResult(() -> remote.getMembershipStore().mergeStatements(cluster.getServer(0).getMembershipStore().getMembership().listStatements()));
-
-    gamma.startProcess();
-    CompletableFuture<Void> sync = startWait(gamma, DeviceApi::awaitSynced);
-    runFor(REPAIR_AFTER_SECONDS + 30);
-    assertThat(sync).isNotDone();
+    assertThat(gamma.readAllTexts()).isEqualTo(majorityFiles);
+    if (action != WriterAction.STAY) {
+      cluster.getWorld().getNetwork().healPartitions();
+      cutOffFirstSite(beta);
+      listServers(0)
+          .forEach(server ->
+              cluster.getWorld().getNetwork().partitionNodes(server.getNode(), alpha.getNode()));
+    }
+    if (action == WriterAction.MOVE_AND_LOSE_INDEX) {
+      alpha.getNode().wipeStores();
+      alpha.startProcess();
+    }
+    runFor(120);
+    assertThat(minoritySync).isNotDone();
+    assertLogIsCollected(gamma);
 
     cluster.getWorld().getNetwork().healPartitions();
-    listServers(0).forEach(server -> cluster.getWorld().getNetwork().partitionNodes(server.getNode(), gamma.getNode()));
-    cluster.getWorld().awaitResult(sync);
-    assertThat(gamma.readAllTexts()).isEqualTo(expected);
+    runFor(90);
+    for (SimulatedDevice device : cluster.getDevices()) {
+      device.awaitSynced();
+      assertHasExpectedFiles(device);
+    }
+    assertThat(verifyShares().isClean()).isTrue();
+    gamma.getNode().wipeDisks();
+    assertNewDeviceReadsAllFiles();
   }
 
-  @Test
-  void writerThatHasNotHeardOfTheSitesGetsNoAcknowledgementFromOne() throws IOException {
-    startWithoutSites(SimulatedCluster.DEFAULT_RETENTION);
-    SimulatedNetwork network = cluster.getWorld().getNetwork();
-    applyToRemoteNodes(remote -> network.partitionNodes(alpha.getNode(), remote));
-    Set<SimulatedNode> holders = new LinkedHashSet<>();
-    network.addFrameObserver((_, receiver, _, message) -> {
-      if (((Frame) message).getRequest().hasPutCommit() && holders.add(receiver)) {
-        receiver.setWorkDelay(DelayRange.of(Duration.ofSeconds(3), Duration.ofSeconds(3)));
-      }
-    });
-    alpha.writeText("plan.txt", "in flight");
-    CompletableFuture<Void> acknowledgement = startWait(alpha, DeviceApi::awaitAcknowledged);
-    waitUntil(() -> holders.size() == SITE_SIZE);
-
-    // The holders answer after they have the names, and the writer reads the answers first.
-    alpha.getNode().setPaused(true);
-    runFor(1);
-    holders.forEach(holder -> holder.setWorkDelay(SimulatedNode.DEFAULT_WORK_DELAY));
-    nameSites();
-    cutOffFirstSite();
-    runFor(2);
-    alpha.getNode().setPaused(false);
-    runFor(30);
-
-    assertThat(acknowledgement).isNotDone();
+  private static void assertLogIsCollected(SimulatedDevice observer) throws IOException {
+    assertThat(observer.awaitResult(() -> observer.createInspector().readStatus()).servers())
+        .allMatch(server -> server.commitCount() == 0);
   }
 
-  private static CompletableFuture<Void> startWait(SimulatedDevice device, Function<DeviceApi, CompletableFuture<Void>> wait) throws IOException {
-    return device.awaitResult(() -> CompletableFuture.completedFuture(List.of(wait.apply(device.getProgram())))).getFirst();
+  private static CompletableFuture<Void> startWait(
+      SimulatedDevice device, Function<DeviceApi, CompletableFuture<Void>> wait)
+      throws IOException {
+    return device
+        .awaitResult(
+            () -> CompletableFuture.completedFuture(List.of(wait.apply(device.getProgram()))))
+        .getFirst();
   }
 
   private void startServers(List<SimulatedServer> servers) throws IOException {
@@ -288,10 +273,11 @@ switch (outage) {
   /** Separates site 0 and {@code devices} from the other sites and {@code gamma}. */
   private void cutOffFirstSite(SimulatedDevice... devices) {
     SimulatedNetwork network = cluster.getWorld().getNetwork();
-    Stream.concat(listServers(0).stream(), Stream.of(devices)).forEach(host -> {
-      network.partitionNodes(host.getNode(), gamma.getNode());
-      applyToRemoteNodes(remote -> network.partitionNodes(host.getNode(), remote));
-    });
+    Stream.concat(listServers(0).stream(), Stream.of(devices))
+        .forEach(host -> {
+          network.partitionNodes(host.getNode(), gamma.getNode());
+          applyToRemoteNodes(remote -> network.partitionNodes(host.getNode(), remote));
+        });
   }
 
   private void startWithoutSites(Duration retention) throws IOException {
@@ -314,16 +300,12 @@ switch (outage) {
     });
   }
 
+  /** Saves a file with inline shares, a file with a pack, and an edit that reuses its chunks. */
   private void saveFiles(String prefix) throws IOException {
-    for (Map.Entry<String, String> save : listSaves(prefix)) {
-      saveFile(save.getKey(), save.getValue());
-    }
-  }
-
-  /** Returns a file with inline shares, a file with a pack, and an edit that reuses its chunks. */
-  private List<Map.Entry<String, String>> listSaves(String prefix) {
     String text = HexFormat.of().formatHex(createRandomBytes(600_000, expected.size()));
-    return List.of(Map.entry(prefix + ".txt", prefix), Map.entry(prefix + ".dwg", text), Map.entry(prefix + ".dwg", text + "appended"));
+    saveFile(prefix + ".txt", prefix);
+    saveFile(prefix + ".dwg", text);
+    saveFile(prefix + ".dwg", text + "appended");
   }
 
   private void saveFile(String path, String text) throws IOException {
@@ -355,7 +337,11 @@ switch (outage) {
   private void assertNewDeviceReadsAllFiles() throws IOException {
     gamma.startProcess();
     runFor(30);
-    Map<String, String> actual = gamma.readAllTexts();
+    assertHasExpectedFiles(gamma);
+  }
+
+  private void assertHasExpectedFiles(SimulatedDevice device) throws IOException {
+    Map<String, String> actual = device.readAllTexts();
     assertThat(actual.keySet()).isEqualTo(expected.keySet());
     assertThat(actual.keySet())
         .allMatch(path -> Objects.equals(expected.get(path), actual.get(path)));
