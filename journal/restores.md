@@ -41,6 +41,12 @@ A restored index and a power loss together still passed (seed 13779 on 4826311):
 install. The counter therefore also carries the marker's generation. A backup made of hard links would share the counter, so a
 linked one is replaced instead of overwritten.
 
+Wider simulation then found three more. Recovery took a missing staged file for a finished install, so staging a new path counts as a
+change too. It took a staged file with another timestamp for a displaced save, and now compares the content. And an image of the
+whole device has no sign at all, so a save that was queued in it was published twice. Only the log shows that: saves from before the
+start wait for the catch-up, of at most 10 s, and are compared with this device's own segments that the index lacked. A save whose
+segment arrives later, or only within a checkpoint, is still published again, as a concurrent version.
+
 ## A running daemon
 
 A restore takes time, and tools visit `.flette` in any order. Pauses are normal: rsync skips equal files, and one large file takes minutes.
@@ -62,3 +68,11 @@ as restored would have been simpler, but would undo a user's deliberate revert a
 
 A stalled tool usually has a half-written file open, which was published after 10 s like an open drawing. It now waits for its close.
 
+## Runs with real tools
+
+Each combination ran once, on trees of 40 files, with rsync, tar, `cp -a`, `cp -r` and `mv`, whole or over the present files.
+
+| Restored | Daemon | Combinations | Result |
+|---|---|---|---|
+| A device's working copy, state or home | Running, stopped or killed | 31, of which 3 stalled for 50 s inside a file | All caught up, within 6 to 40 s |
+| A server's data, volumes, index or home | The same | 24, on 6 of 10 servers at a time | `grid verify` was clean within 7 s, and after a restart |

@@ -148,9 +148,10 @@ public final class RootMarker {
     if (ChangeCounter.readCount(fileSystem) != changeCount) {
       verifyExclusively();
     }
-    changeCount = Math.max(changeCount + 1, ChangeCounter.getFirstCount(name));
-    ChangeCounter.writeCount(fileSystem, changeCount);
-    return changeCount;
+    long nextCount = Math.max(changeCount + 1, ChangeCounter.getFirstCount(name));
+    ChangeCounter.writeCount(fileSystem, nextCount);
+    changeCount = nextCount;
+    return nextCount;
   }
 
   /** Notes that the counter was synced after it reached {@code count}. */
@@ -163,7 +164,7 @@ public final class RootMarker {
   private synchronized void verifyExclusively() throws IOException {
     RootEvidence evidence = readEvidence(fileSystem, folderId, identity);
     Optional<String> sign =
-        evidence.findRestoreSign(List.of(name), identity, getDurableChangeCount());
+        evidence.findRestoreSign(List.of(name), identity, changeCount);
     if (sign.isPresent()) {
       RestoredBackupException error = new RestoredBackupException(sign.get());
       onRestore.accept(error);

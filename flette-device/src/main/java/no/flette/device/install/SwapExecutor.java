@@ -227,7 +227,7 @@ public final class SwapExecutor {
       }
     } else if (next == null) {
       isApplied = fileSystem.statPath(displacedPath) != null;
-    } else if (isStagedFileIntact(intent.stagedPath(), next.snapshot())) {
+    } else if (isStagedFileIntact(intent.stagedPath(), next.snapshot(), previous)) {
       return new Result(ifNotApplied, null, previous == null ? null : undoDisplacement(intent));
     } else if (fileSystem.statPath(intent.stagedPath()) != null) {
       // Only an exchange puts another file under the staged name.
@@ -254,13 +254,18 @@ public final class SwapExecutor {
     return stat != null && Objects.requireNonNull(intent.next()).snapshot().isSameFile(stat);
   }
 
-  private boolean isStagedFileIntact(String stagedPath, Snapshot staged) throws IOException {
+  private boolean isStagedFileIntact(String stagedPath, Snapshot staged, @Nullable LocalFile previous) throws IOException {
     FileStat stat = fileSystem.statPath(stagedPath);
     if (stat == null || staged.isSameFile(stat)) {
       return stat != null;
     }
-    // Inode numbers do not survive a remount on every file system.
-    Snapshot current = staged.hasAttributesOf(stat) ? workingCopy.takeSnapshot(stagedPath) : null;
+    // A remount can renumber inodes, and a recursive touch or chmod reaches the staged file. Its
+    // attributes count only if its content does not tell it from the displaced file.
+    boolean isCandidate =
+        previous != null && previous.snapshot().hasContentOf(staged)
+            ? staged.hasAttributesOf(stat)
+            : staged.stat().size() == stat.size();
+    Snapshot current = isCandidate ? workingCopy.takeSnapshot(stagedPath) : null;
     return current != null && current.hasContentOf(staged);
   }
 

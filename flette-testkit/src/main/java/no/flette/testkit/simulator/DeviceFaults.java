@@ -276,12 +276,17 @@ final class DeviceFaults {
           && (includesWorkingCopy
               || workstation.disk.listRecursively().containsKey(PathKeys.METADATA_DIRECTORY))) {
         workstation.finishApplications();
-        node.crashNode();
+        if (state != null || context.drawChance(0.5)) {
+          node.crashNode();
+        }
         restoreWorkingCopy.run();
         recordIndexLoss(workstation);
         if (state != null) {
           context.world.traceMessage(workstation.name + " restores its state");
           node.restoreStores(state);
+        } else if (workstation.device.isRunning()) {
+          // Otherwise a backup without files would restart the device in a later, required wait.
+          workstation.checks.startWait(false, () -> {});
         }
       }
     });
@@ -296,6 +301,10 @@ final class DeviceFaults {
     boolean isWhole = context.drawChance(0.5);
     boolean keepsTimestamps = context.drawChance(0.5);
     return () -> {
+      if (isImage) {
+        // The simulated disk would lose its watches without an event.
+        workstation.device.getNode().crashNode();
+      }
       context.world.traceMessage(
           "%s restores its working copy; image %s, whole %s, timestamps %s"
               .formatted(workstation.name, isImage, isWhole, keepsTimestamps));

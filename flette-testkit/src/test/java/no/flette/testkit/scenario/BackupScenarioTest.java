@@ -69,12 +69,8 @@ class BackupScenarioTest extends BaseScenarioTest {
   @EnumSource
   void runningDeviceCatchesUpAndThenKeepsItsIndex(Restore restore) throws IOException {
     restoreWorkingCopy(restore);
-    beta.getEnvironment()
-        .scheduler()
-        .execute(() -> {
-          var _ = beta.getProgram().awaitSynced();
-        });
-    runFor(20);
+    runFor(50);
+    assertThat(beta.readAllTexts()).isEqualTo(CURRENT);
     assertEverywhere(CURRENT);
     assertOfflineDeleteIsPublished("same");
   }
@@ -155,6 +151,19 @@ class BackupScenarioTest extends BaseScenarioTest {
     restoreWorkingCopy(Restore.ROLLBACK);
     beta.startProcess();
     assertEverywhere(Map.of("plan", "version 2", "new", "new", "same", "same", "later", "later"));
+  }
+
+  @Test
+  void touchedStagedFileIsNoSave() throws IOException {
+    crashBefore(beta, Operation.REPLACE, _ -> true);
+    writeAndAcknowledge("version 3");
+    waitUntil(() -> !beta.isRunning());
+    writeAndAcknowledge("version 2");
+    for (String path : readFiles(beta).keySet()) {
+      backdateFile(path);
+    }
+    beta.startProcess();
+    assertEverywhere(CURRENT);
   }
 
   @Test
