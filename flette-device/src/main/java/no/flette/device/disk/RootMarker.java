@@ -163,8 +163,7 @@ public final class RootMarker {
 
   private synchronized void verifyExclusively() throws IOException {
     RootEvidence evidence = readEvidence(fileSystem, folderId, identity);
-    Optional<String> sign =
-        evidence.findRestoreSign(List.of(name), identity, changeCount);
+    Optional<String> sign = evidence.findRestoreSign(List.of(name), identity, changeCount);
     if (sign.isPresent()) {
       RestoredBackupException error = new RestoredBackupException(sign.get());
       onRestore.accept(error);
@@ -208,6 +207,7 @@ public final class RootMarker {
       return null;
     }
     return cached != null
+            && stat.changeNanos() != 0
             && cached.inode() == stat.inode()
             && cached.changeNanos() == stat.changeNanos()
         ? cached

@@ -254,7 +254,8 @@ public final class SwapExecutor {
     return stat != null && Objects.requireNonNull(intent.next()).snapshot().isSameFile(stat);
   }
 
-  private boolean isStagedFileIntact(String stagedPath, Snapshot staged, @Nullable LocalFile previous) throws IOException {
+  private boolean isStagedFileIntact(
+      String stagedPath, Snapshot staged, @Nullable LocalFile previous) throws IOException {
     FileStat stat = fileSystem.statPath(stagedPath);
     if (stat == null || staged.isSameFile(stat)) {
       return stat != null;
@@ -262,7 +263,7 @@ public final class SwapExecutor {
     // A remount can renumber inodes, and a recursive touch or chmod reaches the staged file. Its
     // attributes count only if its content does not tell it from the displaced file.
     boolean isCandidate =
-        previous != null && previous.snapshot().hasContentOf(staged)
+        (previous != null && previous.snapshot().hasContentOf(staged))
             ? staged.hasAttributesOf(stat)
             : staged.stat().size() == stat.size();
     Snapshot current = isCandidate ? workingCopy.takeSnapshot(stagedPath) : null;

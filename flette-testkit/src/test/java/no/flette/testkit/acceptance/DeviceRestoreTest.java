@@ -13,6 +13,8 @@ import no.flette.testkit.process.ClusterDevice;
 import no.flette.testkit.process.CommandResult;
 import no.flette.testkit.process.ProcessCluster;
 import no.flette.testkit.process.TreeSnapshot;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -22,64 +24,68 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(OS.LINUX)
 class DeviceRestoreTest {
   @TempDir Path directory;
+  private ProcessCluster cluster;
+  private ClusterDevice device;
+  private Path authorRoot;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = ProcessCluster.createCluster(directory.resolve("cluster"), 10, 2, FOLDER);
+    cluster.startAll();
+    device = cluster.getDevice(0);
+    authorRoot = cluster.getDevice(1).getRoot(FOLDER);
+    savePlan("version 1");
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
 
   @Test
   void runningDaemonCatchesUpAfterEachRestore() throws IOException {
-    try (ProcessCluster cluster =
-        ProcessCluster.createCluster(directory.resolve("cluster"), 10, 2, FOLDER)) {
-      cluster.startAll();
-      ClusterDevice device = cluster.getDevice(0);
-      Path authorRoot = cluster.getDevice(1).getRoot(FOLDER);
-      Files.writeString(authorRoot.resolve("plan"), "version 1");
-      cluster.syncDevices(cluster.getDevices(), TIMEOUT);
-      assertThat(device.stopDaemon()).isZero();
-      runTar(device, "-cf", "folders", "state");
-      device.startDaemon();
+    assertThat(device.stopDaemon()).isZero();
+    runTar("-cf", "folders", "state");
+    device.startDaemon();
 
-      for (String part : List.of("folders", "state")) {
-        Files.writeString(authorRoot.resolve("plan"), "newer than " + part);
-        cluster.syncDevices(cluster.getDevices(), TIMEOUT);
-        runTar(device, "-xf", part);
-        Files.writeString(device.getRoot(FOLDER).resolve(part), "own file");
+    for (String part : List.of("folders", "state")) {
+      savePlan("newer than " + part);
+      runTar("-xf", part);
+      Files.writeString(device.getRoot(FOLDER).resolve(part), "own file");
 
-        cluster.syncDevices(cluster.getDevices(), TIMEOUT);
-
-        assertThat(authorRoot.resolve("plan")).hasContent("newer than " + part);
-        assertThat(authorRoot.resolve(part)).hasContent("own file");
-        assertThat(device.getClient().listConflicts()).isEmpty();
-        TreeSnapshot.readTree(authorRoot).verifyTree(device.getRoot(FOLDER));
-      }
+      assertCaughtUp("newer than " + part);
+      assertThat(authorRoot.resolve(part)).hasContent("own file");
     }
   }
 
   @Test
   void backupOfHardLinksRevertsNothing() throws IOException {
-    try (ProcessCluster cluster =
-        ProcessCluster.createCluster(directory.resolve("cluster"), 10, 2, FOLDER)) {
-      cluster.startAll();
-      ClusterDevice device = cluster.getDevice(0);
-      Path root = device.getRoot(FOLDER);
-      Path backup = directory.resolve("backup");
-      Path plan = cluster.getDevice(1).getRoot(FOLDER).resolve("plan");
-      Files.writeString(plan, "version 1");
-      cluster.syncDevices(cluster.getDevices(), TIMEOUT);
-      CommandResult.runCommand(new ProcessBuilder("cp", "-al", root.toString(), backup.toString()))
-          .requireSuccess();
-      Files.writeString(plan, "version 2");
-      cluster.syncDevices(cluster.getDevices(), TIMEOUT);
-      assertThat(device.stopDaemon()).isZero();
-      Files.move(root, directory.resolve("replaced"));
-      Files.move(backup, root);
-      device.startDaemon();
+    Path root = device.getRoot(FOLDER);
+    Path backup = directory.resolve("backup");
+    CommandResult.runCommand(new ProcessBuilder("cp", "-al", root.toString(), backup.toString()))
+        .requireSuccess();
+    savePlan("version 2");
+    assertThat(device.stopDaemon()).isZero();
+    Files.move(root, directory.resolve("replaced"));
+    Files.move(backup, root);
+    device.startDaemon();
 
-      cluster.syncDevices(cluster.getDevices(), TIMEOUT);
-
-      assertThat(plan).hasContent("version 2");
-      assertThat(root.resolve("plan")).hasContent("version 2");
-    }
+    assertCaughtUp("version 2");
   }
 
-  private void runTar(ClusterDevice device, String mode, String... members) throws IOException {
+  private void savePlan(String text) throws IOException {
+    Files.writeString(authorRoot.resolve("plan"), text);
+    cluster.syncDevices(cluster.getDevices(), TIMEOUT);
+  }
+
+  private void assertCaughtUp(String expectedPlan) throws IOException {
+    cluster.syncDevices(cluster.getDevices(), TIMEOUT);
+    assertThat(authorRoot.resolve("plan")).hasContent(expectedPlan);
+    assertThat(device.getClient().listConflicts()).isEmpty();
+    TreeSnapshot.readTree(authorRoot).verifyTree(device.getRoot(FOLDER));
+  }
+
+  private void runTar(String mode, String... members) throws IOException {
     ProcessBuilder tar =
         new ProcessBuilder(
             "tar", "-C", device.getHome().toString(), mode, directory + "/backup.tar");

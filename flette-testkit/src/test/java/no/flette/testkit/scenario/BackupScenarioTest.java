@@ -11,6 +11,7 @@ import no.flette.device.history.HistoryApi;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
+import no.flette.simulation.FileSystemProfile;
 import no.flette.simulation.OperationHook;
 import no.flette.simulation.OperationHook.Operation;
 import no.flette.simulation.SimulatedDisk;
@@ -163,6 +164,18 @@ class BackupScenarioTest extends BaseScenarioTest {
       backdateFile(path);
     }
     beta.startProcess();
+    assertEverywhere(CURRENT);
+  }
+
+  @Test
+  void partialCopyIsRecognizedWithoutChangeTimes() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
+    writeFiles(alpha, CURRENT);
+    runFor(10);
+    backup = readFiles(beta);
+    backup.remove("plan");
+    restoreWorkingCopy(Restore.COPY);
+    runFor(50);
     assertEverywhere(CURRENT);
   }
 
