@@ -57,11 +57,16 @@ public final class ContentChunker {
     return readBlock(file, size, position, BLOCK_BYTES, pool);
   }
 
-  /** Reads at most {@code maxLength} bytes, which must exceed the longest chunk. */
+  /** Returns the bytes to read for a block. Only the next byte shows where a chunk ends. */
+  public static int computeReadLength(long remainingBytes, int maxLength) {
+    return (int) Math.min(Math.max(maxLength, MAX_CHUNK_BYTES + 1), remainingBytes);
+  }
+
+  /** Returns one chunk, or several that total at most {@code maxLength} bytes. */
   public static Block readBlock(
       FileHandle file, long size, long position, int maxLength, BufferPool pool)
       throws IOException {
-    int length = (int) Math.min(maxLength, size - position);
+    int length = computeReadLength(size - position, maxLength);
     byte[] buffer = pool.acquireBuffer(length);
     if (file.readBytes(position, buffer, 0, length) < length) {
       throw new EOFException("the file became shorter than " + size + " bytes while it was read");
@@ -77,7 +82,10 @@ public final class ContentChunker {
       if (end == length && !isLastBlock) {
         break; // The chunk may continue, so the next block reads it again.
       }
-      chunks.add(new Chunk(buffer, offset, end - offset));
+      if (end > maxLength && offset > 0) {
+ break;
+ }
+ chunks.add(new Chunk(buffer, offset, end - offset));
       offset = end;
     }
     return new Block(chunks, position + offset);

@@ -142,7 +142,7 @@ final class FileUpload implements BlockPipeline.Source {
 
   @Override
   public int getNextBlockSize() {
-    return (int) Math.min(limits.blockBytes(), size - position);
+    return ContentChunker.computeReadLength(size - position, limits.blockBytes());
   }
 
   @Override
@@ -165,7 +165,7 @@ final class FileUpload implements BlockPipeline.Source {
       return ContentChunker.readBlock(
           source.file(), size, start, limits.blockBytes(), context.memory().blockPool);
     } finally {
-      source.guard().checkAccess(start, (int) Math.min(limits.blockBytes(), size - start));
+      source.guard().checkAccess(start, ContentChunker.computeReadLength(size - start, limits.blockBytes()));
     }
   }
 

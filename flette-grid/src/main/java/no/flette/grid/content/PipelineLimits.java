@@ -16,15 +16,14 @@ record PipelineLimits(int blockBytes, int maxDepth) {
   /** Leaves the limit to the link and the heap. */
   static final PipelineLimits DEFAULT = new PipelineLimits(BLOCK_BYTES, Integer.MAX_VALUE);
 
-  /** A block must exceed a chunk, because only the next byte shows where a chunk ends. */
-  private static final int MIN_BLOCK_BYTES = Content.MAX_CHUNK_BYTES + 1;
+  private static final int MIN_BLOCK_BYTES = 512 << 10;
 
   private static final int RESUMED_BLOCK_COUNT = 4;
-  private static final int FILE_BYTES_PER_UNFINISHED_BYTE = 100;
+  private static final int FILE_BYTES_PER_UNFINISHED_BYTE = 200;
 
   /**
-   * A transfer that {@code isResumed} expects further interruptions, so it keeps only 1% of the
-   * file unfinished. That costs at most 100 round trips.
+   * A transfer that {@code isResumed} expects further interruptions, so it keeps only 0.5% of the
+   * file unfinished. That costs at most 200 round trips.
    */
   static PipelineLimits of(long fileSize, boolean isResumed) {
     if (!isResumed) {

@@ -225,11 +225,11 @@ class GridFolderContentTest {
 
     Version version = uploadInSession(ORIGINAL, null, session);
 
-    assertThat(store.maxInFlightByteCount).isLessThan(2L * Content.MAX_CHUNK_BYTES + 65_536);
+    assertThat(store.maxInFlightByteCount).isLessThan(3L * Content.MAX_CHUNK_BYTES / 2);
     assertThat(downloadFile(version, null)).isEqualTo(ORIGINAL);
   }
 
-  /** Zeros have no boundary, so each chunk is as long as the smallest block allows. */
+  /** Zeros have no boundary, so each chunk is longer than a resumed block. */
   @Test
   void resumedUploadFindsTheSameChunks() throws IOException {
     byte[] zeros = new byte[5 * Content.MAX_CHUNK_BYTES + 1];
@@ -257,7 +257,7 @@ class GridFolderContentTest {
     assertThatThrownBy(() -> world.awaitResult(folder.downloadFile(version, target, List.of())))
         .hasMessage("interrupted");
 
-    assertThat(store.receivedByteCount).isLessThan(2L * Content.MAX_CHUNK_BYTES + 65_536);
+    assertThat(store.receivedByteCount).isLessThan(3L * Content.MAX_CHUNK_BYTES / 2);
   }
 
   @Test
