@@ -83,9 +83,9 @@ public final class ContentChunker {
         break; // The chunk may continue, so the next block reads it again.
       }
       if (end > maxLength && offset > 0) {
- break;
- }
- chunks.add(new Chunk(buffer, offset, end - offset));
+        break;
+      }
+      chunks.add(new Chunk(buffer, offset, end - offset));
       offset = end;
     }
     return new Block(chunks, position + offset);

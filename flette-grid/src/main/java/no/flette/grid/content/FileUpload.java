@@ -165,7 +165,9 @@ final class FileUpload implements BlockPipeline.Source {
       return ContentChunker.readBlock(
           source.file(), size, start, limits.blockBytes(), context.memory().blockPool);
     } finally {
-      source.guard().checkAccess(start, ContentChunker.computeReadLength(size - start, limits.blockBytes()));
+      source
+          .guard()
+          .checkAccess(start, ContentChunker.computeReadLength(size - start, limits.blockBytes()));
     }
   }
 

@@ -2,8 +2,6 @@ package no.flette.grid.content;
 
 import static no.flette.grid.coding.ContentChunker.BLOCK_BYTES;
 
-import no.flette.core.Content;
-
 /**
  * How much of one transfer may be unfinished, which is what an interruption loses.
  *

@@ -8,11 +8,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import no.flette.core.PackRange;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.Priority;
 import no.flette.grid.content.MissingRangesException;
+import no.flette.grid.content.PackUpload;
 import no.flette.grid.format.FormatException;
 import no.flette.grid.format.PackRanges;
 import no.flette.grid.format.ShareMessages;
@@ -145,10 +147,8 @@ public record HolderSteps(
       attempt.exemptFromComparison();
     }
     Priority priority = Priority.of(lane, PackRanges.sumLengths(ranges));
-    List<List<PackRange>> batches =
-        PackRanges.partitionRanges(ranges, MAX_REQUEST_BYTES, MAX_REQUEST_RANGE_COUNT);
     return runSequentially(
-        batches.iterator(),
+        partitionReplication(ranges).iterator(),
         batch -> {
           Replicate.Builder replicate =
               Replicate.newBuilder()
@@ -157,6 +157,22 @@ public record HolderSteps(
           return requestMissingRanges(priority, Request.newBuilder().setReplicate(replicate))
               .thenCompose(this::requireNoMissingRanges);
         });
+  }
+
+  /**
+   * A late holder usually answers soon after its substitute has started, and a request cannot be
+   * cancelled. So the first one is no larger than a small save.
+   */
+  private static List<List<PackRange>> partitionReplication(List<PackRange> ranges) {
+    List<List<PackRange>> parts =
+        PackRanges.partitionRanges(
+            ranges, PackUpload.MAX_DEFERRED_SHARE_BYTES, MAX_REQUEST_RANGE_COUNT);
+    List<PackRange> rest =
+        PackRanges.coalesceRanges(parts.stream().skip(1).flatMap(List::stream).toList());
+    return Stream.concat(
+            parts.stream().limit(1),
+            PackRanges.partitionRanges(rest, MAX_REQUEST_BYTES, MAX_REQUEST_RANGE_COUNT).stream())
+        .toList();
   }
 
   private CompletableFuture<Void> requireNoMissingRanges(List<PackRange> missing) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import no.flette.grid.format.ShareMessages;
 import no.flette.grid.proto.Frame;
+import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Share;
 import no.flette.grid.proto.Shares;
 import no.flette.platform.fs.FileHandle;
@@ -227,6 +229,32 @@ class TransferScenarioTest extends BaseScenarioTest {
     runFor(20);
 
     assertThat(sentBytes.get()).isLessThan(LINK_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void brieflyLateHolderCausesLittleReplication() throws IOException {
+    SimulatedNetwork network = cluster.getWorld().getNetwork();
+    cluster.getServers().forEach(server -> network.limitUplink(server.getNode(), 500_000));
+    List<SimulatedNode> lateNodes = new ArrayList<>();
+    AtomicLong replicatedBytes = new AtomicLong();
+    network.addFrameObserver((_, receiver, _, message) -> {
+      Request request = ((Frame) message).getRequest();
+      request
+          .getReplicate()
+          .getRangesList()
+          .forEach(range -> replicatedBytes.addAndGet(range.getLength()));
+      if (request.hasPrepare() && lateNodes.isEmpty()) {
+        lateNodes.add(receiver);
+        receiver.setPaused(true);
+      }
+    });
+    alpha.getDisk().writeFile(PATH, CONTENT);
+    waitUntil(() -> replicatedBytes.get() > 0);
+
+    lateNodes.getFirst().setPaused(false);
+    alpha.awaitAcknowledged();
+
+    assertThat(replicatedBytes.get()).isLessThan(1_000_000);
   }
 
   @Test
