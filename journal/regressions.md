@@ -50,10 +50,7 @@ Wrong guesses:
 - **S1 and S2:** a save makes about 55% more system calls on each device, and twice as many on a server. The tail of S2 was not traced.
 - **S4:** the reader uses 13.3 CPU seconds instead of 8.3. A profile on the loaded machine did not reproduce that.
 - **Idle CPU:** probably the poll of mappings every 10 s, which grows with the machine's active processes. The 21 MiB of idle RSS are unexplained.
-- **Heap:** one of three M3 runs ended in an `OutOfMemoryError` on the writer, at a load average of 69. Four repeats of its import did not.
-  Both commits fill the 1 GiB heap during that import. A full collection leaves 161-343 MiB, against 135-232 MiB in 0.1.0. At the peak
-  there are 121,000 tasks and 325,000 one-element sets in `RenameTracker` and `RenameCandidates`. That alone does not exhaust the heap, so the
-  cause is unknown.
+- **Heap:** one of three M3 runs ended in an `OutOfMemoryError` on the writer, at a load average of 69. [import-heap.md](import-heap.md) has the cause.
 
 ## What one save crosses
 

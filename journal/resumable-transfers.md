@@ -20,6 +20,16 @@ A resumed upload first chose its servers as soon as 10 had reconnected, and the 
 up to 4 s for the old holders was not enough: a simulated upload still stored 1.13 times its bytes. Returning to them when they
 reconnect gave 1.08.
 
+## Renames
+
+With a session per path, a rename in the middle of a transfer sent 1.5 to 2.5 times the file and received 1.6 to 2 times, even without an
+interruption: the old path finished through its open handle or its spooled copy while the new one started from byte 0.
+
+- An upload finds its session by inode or by path. Both names of a file share it and run in turn. It outlives a path whose file has left.
+  Matching by the first chunk's hash would also cover a rename with a save through a temporary file, but costs a read per large file.
+- A download takes over any partial file with its content hash, and reads those of its file ID as a source of chunks. A cancelled download
+  writes its running blocks. Abandoned files are deleted when no install is pending, or when the disk is full.
+
 ## Files that change
 
 | Case | Method | Cost |
@@ -52,5 +62,5 @@ bytes, and at 1 Gbit/s the three ratios were 1.08 to 1.28.
 
 ## What is left
 
-A session belongs to a path, so a file that is renamed between two attempts starts again. A private copy is not used after a restart,
-although its stored chunks are.
+An upload starts again if both its path and its inode change between two attempts. A private copy is not used after a restart, although its
+stored chunks are. A file that is deleted during its upload is still uploaded to its end.

@@ -54,6 +54,41 @@ Two faults appeared only outside the model:
 | Series of 32 | 193, 811 | 188, 663 | 233, 1,132 | 34.6, 32.6, 33.8 |
 | Series of 4 | 150, 443 | 147, 428 | 183, 924 | 35.5, 33.7, 34.9 |
 
+## Slow servers
+
+With each server limited to 35-100 kB/s, a download reached 90 kB/s. Seconds for 32 MB from 10 holders in the simulator, with each
+change added to those above it:
+
+| | 35 kB/s each | 100 kB/s each |
+|---|---|---|
+| A baseline per server, and chunks read in stripes of one slice | 355 | 106 |
+| Servers are chosen when a request can be sent, and no longer when it is queued | 174 | 43 |
+| No request is overdue before twice the mean latency; 39% of them had been hedges | 104 | 33 |
+| Link time | 91 | 32 |
+
+- **The baseline** is a server's transit time at the smallest window. What does not grow with the window is no queue. A tolerance of
+  1.25, with baselines from any small flight, let a shared 10 Mbit/s link queue 755 ms. It is 1.15. Draining the link to time one request
+  alone would be exact, but costs two round trips per server, and was not built.
+- **Stripes** are possible because the code is bytewise. A whole share takes up to 10 s at 35 kB/s, which is longer than a connection lasts
+  in the simulator's script. A chunk that fails its hash is read again in whole shares.
+- With 30 servers that script still failed in 4 of 16 runs. Requests accumulated on the few servers that had not been late, and the empty
+  answers of other servers counted as a fast link: over 2,000 requests left within a second. It now passes 24 of 24.
+- In one further seed a holder answered 125 ms late. Its substitutes then copied 8 MiB each, which occupied the servers' links for 100 s.
+  A substitute's first request now covers at most 384 KiB.
+
+## Sharing a slow link
+
+Real processes at 20 Mbit/s, single runs. Sizes are in seconds of link time.
+
+| Case | Upload | Download |
+|---|---|---|
+| During an import: saves of 6 s and 20 s; the slowest 100 kB save | 8.8 and 37 s; 1.3 s | 8.4 and 33 s; 0.7 s |
+| A save of 5 s behind 14 new files of 4 s | 18 s; 61 s while all large files counted as saves | 17 s |
+| Bytes of a 20 s transfer while 4 of 12 servers restart twice | 1.23; 1.37 while packs were still sent without a quorum | 1.02 |
+
+The tenth of the link for overtaken work goes to its oldest pack. Divided among all packs, it completed none. An import's large files can
+still use all of it for minutes.
+
 ## Loopback
 
 10 servers and one reader on a shared 32-core machine, at load averages of 48 to 69. Alternating runs only followed the load, so
@@ -75,5 +110,5 @@ The first large save pays for the window's growth from 128 KiB.
 - Delay cannot tell a late server from a connection with its own queue. Under `upload_limit` at 1 Gbit/s the mean delay reached
   320 ms. Probing whether throughput follows the window could tell them apart. It was not built, because devices that probe one
   shared link would each take the others' queue for their base delay.
-- A delay above 30 ms on every response, from foreign traffic or from servers with very slow links, holds the window at 128 KiB.
+- A pack that is on fewer than 10 servers when the quorum is lost is sent again to all.
 - Servers treat large saves like imports.

@@ -48,7 +48,7 @@ Both are wide again; see [restores.md](restores.md) and [store-damage.md](store-
 - A wait that fails claims nothing about the commits of the paths that it names, and no wait covers what a device publishes in
   reaction to a later merge.
 - The interrupted download first limited each server to its share of 1 MiB/s. A chunk comes from 3 servers, and the download reached
-  90 kB/s. It now limits the reader's downlink.
+  90 kB/s. Limiting the reader's downlink instead hid a [real fault](transfer-scheduler.md#slow-servers). Both scripts now run.
 - The lost-row script first removed nothing: the row was not committed yet. Only its planted fault showed that.
 - On several machines, the checker rejected a file between a rename and its follow-up, and a history that had followed its file.
 - A conflict outside the selection is listed without files.
