@@ -164,7 +164,7 @@ final class MovePublisher {
     }
     DotSet moved =
         FileState.getMove(Objects.requireNonNull(file.findUnpublishedLocation())).shownDots();
-    return main.isDirectory()
+    return main.isDirectory() && main.version().author().equals(context.deviceName())
         ? moved.computeDifference(new MergedMoves(index).getShownDots(entry.path()))
         : DotSet.EMPTY;
   }
