@@ -172,6 +172,15 @@ final class DeviceChecks {
         .toList();
   }
 
+  /** A wait does not cover a file that a later change of the ignore rules releases. */
+  private boolean mayHaveReleasedFile(long callSequence) {
+    return workstation.publishedSequences.entrySet().stream()
+        .anyMatch(published ->
+            published.getValue() > callSequence
+                && (context.history.hasInvalidIgnoreRule
+                    || context.ignoreActions.mayBeIgnored(published.getKey())));
+  }
+
   private void completeWait(long callSequence, boolean isSynced, List<BlockedPath> unreadable)
       throws IOException {
     if (workstation.inaccessibleSequence > callSequence) {
@@ -185,6 +194,7 @@ final class DeviceChecks {
     long coveredSequence =
         workstation.lastActionSequence > callSequence
                 || workstation.isResolving
+                || mayHaveReleasedFile(callSequence)
                 || unreadable.stream()
                     .anyMatch(b ->
                         workstation.publishedSequences.getOrDefault(b.path(), 0L) > callSequence)

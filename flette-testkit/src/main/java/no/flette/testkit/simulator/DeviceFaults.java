@@ -79,16 +79,19 @@ final class DeviceFaults {
 
   private void disturbWatcher(Workstation workstation) {
     SimulatedDisk disk = workstation.disk;
+    Duration maxDelay = context.sampleDuration(0.01, 10);
     workstation.hasWatcherFaults = true;
+    workstation.hasLateWatcher = maxDelay.toSeconds() >= 1;
     disk.setWatcherFaults(
         new WatcherFaults(
-            DelayRange.of(Duration.ZERO, context.sampleDuration(0.01, 10)),
+            DelayRange.of(Duration.ZERO, maxDelay),
             context.drawChance(0.5) ? 0.3 : 0,
             0,
             context.drawChance(0.3) ? context.random.nextInt(4) : Integer.MAX_VALUE));
     injector.recoverLater(() -> {
       disk.setWatcherFaults(WatcherFaults.NONE);
       workstation.hasWatcherFaults = false;
+      workstation.hasLateWatcher = false;
     });
   }
 

@@ -99,7 +99,9 @@ record PublicationOracle(
   void checkRepublication(String path, List<Integer> contentIds) {
     if (WorkingCopyReader.isRecorded(path)
         && listWrites(write ->
-                contentIds.contains(write.contentId) && RenameRules.mayBeRepublished(write))
+                contentIds.contains(write.contentId)
+                    && (RenameRules.mayBeRepublished(write)
+                        || RenameRules.isCopyOfRenamedFile(history, write)))
             .isEmpty()) {
       throw createViolation("the deleted content " + contentIds, path);
     }

@@ -79,6 +79,7 @@ final class RecordedEditor {
   /** Changes only the modification time, which is no write. */
   void touchFile(String path) throws IOException {
     context.world.traceMessage(workstation.name + " touches " + path);
+    workstation.recordLostEvents();
     try (FileHandle handle = workstation.disk.openFile(path, OpenMode.READ_WRITE)) {
       FileStat stat = handle.getStat();
       handle.setAttributes(

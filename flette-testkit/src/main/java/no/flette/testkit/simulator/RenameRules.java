@@ -73,6 +73,17 @@ final class RenameRules {
                                     delete.isDelete() && !delete.machine.equals(target.machine))));
   }
 
+  /** The rename of a file in conflict also protects its copies from a delete. */
+  static boolean isCopyOfRenamedFile(History history, Write version) {
+    return version.possibleChildren.stream().anyMatch(Write::isDelete)
+        && history.getWrites().stream()
+            .anyMatch(target ->
+                target.rename != null
+                    && target.sequence > version.sequence
+                    && history.renames.canAppearAt(version, target.rename.source)
+                    && isRenameAgainstDelete(target));
+  }
+
   /** A directory at the old name replaces the file, as a save there does. */
   private static boolean isReplacedByDirectory(History history, Write delete) {
     return history.getWrites().stream()

@@ -65,6 +65,9 @@ final class Workstation {
   boolean isResolving;
   boolean hasWatcherFaults;
 
+  /** Whether events can be later than the delay of a delete, so that no scan finds a new name. */
+  boolean hasLateWatcher;
+
   /**
    * The former selections, until a wait shows that the device has scanned under the present one.
    */
@@ -154,7 +157,8 @@ final class Workstation {
 
   /** Records that the device may have no watcher events for its unacknowledged renames. */
   void recordLostEvents() {
-    if (disk.listRecursively().values().stream().allMatch(stat -> stat.inode() == 0)) {
+    if (hasLateWatcher
+        || disk.listRecursively().values().stream().allMatch(stat -> stat.inode() == 0)) {
       for (Write write : context.history.listUnacknowledged(name)) {
         if (write.rename != null) {
           write.rename.isUntraceable = true;
