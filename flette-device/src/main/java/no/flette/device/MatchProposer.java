@@ -78,8 +78,9 @@ final class MatchProposer {
             })
         .thenCompose(_ -> {
           changes.visitMoves(engine::addMove, this::proposeMatches);
-          return visitIndex(entry -> {
-            LocalFile removed = changes.findRemovedFile(entry);
+          // An unreadable file may be a removed one under a new name.
+          boolean mayDelete = !rebuild.scope().hasUnreadRoots();
+          return visitIndex(entry -> { LocalFile removed = mayDelete ? changes.findRemovedFile(entry) : null;
             if (removed != null) {
               engine.addRemoval(entry, removed);
             }

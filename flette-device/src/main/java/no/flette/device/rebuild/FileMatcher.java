@@ -1,5 +1,6 @@
 package no.flette.device.rebuild;
 
+import java.util.Objects;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,10 @@ public final class FileMatcher {
 
   private final FolderIndex index;
   private final LogReplay replay;
-  private ShownVersionTable shownVersions = ShownVersionTable.EMPTY;
+  /** The directories that were renamed after their files' records were written. */
+ private final Map<String, String> sourcesByTarget = new HashMap<>();
+
+ private ShownVersionTable shownVersions =  ShownVersionTable.EMPTY;
 
   public FileMatcher(FolderIndex index, LogReplay replay) {
     this.replay = replay;
@@ -76,7 +80,29 @@ public final class FileMatcher {
     Step.Match match = matches.get(entry.path());
     return match != null
         ? match
-        : matchReplacedVersion(entry, file, shownVersions.findDot(entry.path(), file.snapshot()));
+        : matchReplacedVersion(entry, file, findShownDot(entry.path(), file));
+  }
+
+  public void addMove(String sourcePath, String targetPath) {
+    if (index.getMetadata().isRebuilding()) {
+      sourcesByTarget.put(targetPath, getRecordedPath(sourcePath));
+    }
+  }
+
+  private String getRecordedPath(String path) {
+    String target = PathKeys.findAncestor(path, sourcesByTarget::containsKey);
+    return target == null ? path : PathKeys.replacePrefix(path, target, Objects.requireNonNull(sourcesByTarget.get(target)));
+  }
+
+  /** Omits a dot that a rename has left live at its old path. */
+  private @Nullable Dot findShownDot(String path, LocalFile file) {
+    Dot dot = shownVersions.findDot(path, file.snapshot());
+    if (dot != null || sourcesByTarget.isEmpty()) {
+      return dot;
+    }
+    String oldPath = getRecordedPath(path);
+    Dot oldDot = shownVersions.findDot(oldPath, file.snapshot());
+    return oldDot == null || findLiveVersion(index.getEntry(oldPath), oldDot) != null ? null : oldDot;
   }
 
   /** An older edit gets no base, because it may be a restored file that predates its record. */

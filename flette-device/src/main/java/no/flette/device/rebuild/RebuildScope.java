@@ -41,6 +41,11 @@ public final class RebuildScope {
     return phasesByRoot.isEmpty();
   }
 
+  /** Returns whether a path that is not ignored has yet to be hashed. */
+  public boolean hasUnreadRoots() {
+    return phasesByRoot.entrySet().stream().anyMatch(root -> root.getValue() == RebuildPhase.HASHING && !ignoredRoots.contains(root.getKey()));
+  }
+
   public boolean hasSyncedRoots() {
     return phasesByRoot.size() > ignoredRoots.size();
   }

@@ -25,7 +25,9 @@ public final class DeleteRules {
 
   static final Duration RENAME_POLL_INTERVAL = Duration.ofMillis(250);
 
-  private DeleteRules() {}
+  private static final Duration MAX_BURST_POLL_INTERVAL = Duration.ofSeconds(2);
+
+ private DeleteRules() {}
 
   /** Returns whether the absence of {@code file} is a removal that its row lacks. */
   public static boolean needsRemovalMark(LocalFile file, PathFilter.Verdict verdict) {
@@ -132,7 +134,8 @@ public final class DeleteRules {
     Duration burstDelay =
         Collections.max(List.of(facts.getDeleteBurstDelay(), facts.getRestoreDelay()));
     if (burstDelay.isPositive()) {
-      return new Step.Wait(WaitCondition.SETTLING, burstDelay);
+      // A new file can end the delay early.
+ return new Step.Wait(WaitCondition.SETTLING, Collections.min(List.of(burstDelay, MAX_BURST_POLL_INTERVAL)));
     }
     Duration searchTime =
         facts.isSearchingRenames()

@@ -17,10 +17,9 @@ public final class RemovalSeries {
   /** A move may first copy a next file of the same size, at the 20 MB/s of a slow USB disk. */
   private static final long COPY_NANOS_PER_BYTE = 50;
 
-  /** More than 1, so that files which are created and removed in turn delay no delete (I12). */
-  private static final int CREATION_WEIGHT = 2;
+  
 
-  /** The removals minus the weighted creations; 0 without a series. */
+  /** The removals, halved by each creation; 0 without a series. */
   private long netCount;
 
   private long startNanos;
@@ -45,9 +44,9 @@ public final class RemovalSeries {
     netCount++;
   }
 
-  /** Records that a file has appeared or returned. */
+  /** Records that a file has appeared or returned, which shows a user at work, and no such tool. */
   public void recordCreation() {
-    netCount = Math.max(0, netCount - CREATION_WEIGHT);
+    netCount = Math.max(0, Math.min(netCount / 2, netCount - 2));
   }
 
   /** Forgets the removals so far, unless they still delay deletes. */

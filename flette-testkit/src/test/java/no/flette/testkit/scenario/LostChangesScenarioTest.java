@@ -125,6 +125,19 @@ class LostChangesScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of(path, "2"));
   }
 
+  @Test
+  void deleteIsNotRecoveredBesideAnUnreadableFile() throws IOException {
+    writeAndSync(alpha, "plan.dwg", "text");
+    setPaused(gamma, true);
+    gamma.getDisk().renamePath("plan.dwg", "plan.dxf");
+    loseIndex();
+    gamma.getDisk().makeUnreadable("plan.dxf");
+    gamma.startProcess();
+    runFor(60);
+
+    assertThat(alpha.readAllTexts()).containsValue("text");
+  }
+
   private void loseIndex() {
     runFor(5);
     gamma.getNode().wipeStores();

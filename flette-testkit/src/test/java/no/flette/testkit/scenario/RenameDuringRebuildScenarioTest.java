@@ -80,6 +80,39 @@ class RenameDuringRebuildScenarioTest extends BaseScenarioTest {
     assertEverywhere(Map.of(target, text));
   }
 
+  @Test
+  void renameOfAnImpliedDirectoryIsAMove() throws IOException {
+    writeAndSync(alpha, "old/deleted", "1");
+    setPaused(beta, true);
+    beta.writeText("old/plan", "text");
+    alpha.getDisk().deleteRecursively("old");
+    alpha.awaitAcknowledged();
+    setPaused(beta, false);
+    startSlowRebuild();
+
+    gamma.getDisk().renamePath("old", "new");
+    gamma.writeText("old/plan", "other");
+    runWhileShowing(alpha, () -> !gamma.isAdopting(), "text");
+  }
+
+  @Test
+  void renameDoesNotReviveAFileThatTheHashingHadNotReached() throws IOException {
+    String deletedPath = "old/" + DEEP_PATH;
+    writeFiles(alpha, Map.of("old/plan", "text", deletedPath, "deleted"));
+    runFor(5);
+    gamma.getNode().wipeStores();
+    alpha.getDisk().deleteFile(deletedPath);
+    alpha.writeText("old/plan", "edited");
+    alpha.awaitAcknowledged();
+    gamma.getNode().setWorkDelay(DelayRange.of(WORK_DELAY, WORK_DELAY));
+    gamma.startProcess();
+    runFor(15);
+
+    gamma.getDisk().renamePath("old", "new");
+
+    assertEverywhere(Map.of("new/plan", "edited"));
+  }
+
   private void startSlowRebuild() throws IOException {
     writeAndSync(alpha, DEEP_PATH, "deep");
     runFor(5);
