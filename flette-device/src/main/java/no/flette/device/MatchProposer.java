@@ -80,7 +80,8 @@ final class MatchProposer {
           changes.visitMoves(engine::addMove, this::proposeMatches);
           // An unreadable file may be a removed one under a new name.
           boolean mayDelete = !rebuild.scope().hasUnreadRoots();
-          return visitIndex(entry -> { LocalFile removed = mayDelete ? changes.findRemovedFile(entry) : null;
+          return visitIndex(entry -> {
+            LocalFile removed = mayDelete ? changes.findRemovedFile(entry) : null;
             if (removed != null) {
               engine.addRemoval(entry, removed);
             }

@@ -84,7 +84,7 @@ final class ProbeSteps {
   }
 
   void endProposal(PathTask task) {
-    if (context.index().getMetadata().isRebuilding()
+    if (state.rebuild().scope().hasSyncedRoots()
         && state.getLocalState(context.index().getEntry(task.path))
             instanceof LocalState.Unmatched(LocalFile file)
         && !file.isDirectory()) {

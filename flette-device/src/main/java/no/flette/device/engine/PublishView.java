@@ -48,7 +48,10 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   @Override
   public RebuildPhase getRebuildPhase() {
-    return state.rebuild().scope().getPhase(task.path);
+    // A matched file under a new name is known to be new there.
+    return task.change != null && task.change.renamedFrom != null && entry.local() == null
+        ? RebuildPhase.DONE
+        : state.rebuild().scope().getPhase(task.path);
   }
 
   @Override
@@ -159,7 +162,7 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   @Override
   public boolean isHoldingNewFiles() {
     FolderIndex index = state.context().index();
-    if (!index.getMetadata().isRebuilding()
+    if (!state.rebuild().scope().hasSyncedRoots()
         || state.table().getCounts().getChanges().isExhausted()) {
       return false;
     }

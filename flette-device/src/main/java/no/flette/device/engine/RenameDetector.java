@@ -220,7 +220,9 @@ final class RenameDetector {
   private boolean hasKnownVersion(String path) {
     LocalFile main = index.getEntry(path).getMain();
     return state.rebuild().scope().getPhase(path) == RebuildPhase.DONE
-        || (main != null && (main.version() != null || (main.isDirectory() && !state.rebuild().replay().isHidingVersions())));
+        || (main != null
+            && (main.version() != null
+                || (main.isDirectory() && !state.rebuild().replay().isHidingVersions())));
   }
 
   private CompletableFuture<Void> probeBatch(List<Rename> renames) {

@@ -94,7 +94,7 @@ final class RowMover {
   private void moveRoot(Request request, String sourcePath, String targetPath) {
     Entry root = index.getEntry(sourcePath);
     state.rebuild().matcher().addMove(sourcePath, targetPath);
- state.spool().movePaths(request::mapPath);
+    state.spool().movePaths(request::mapPath);
     // No scan reports a spooled save whose file has been removed.
     state.spool().listPaths().stream()
         .filter(path -> PathKeys.isWithin(path, targetPath))

@@ -1,9 +1,9 @@
 package no.flette.device.rebuild;
 
-import java.util.Objects;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import no.flette.core.CopyNames;
@@ -26,10 +26,11 @@ public final class FileMatcher {
 
   private final FolderIndex index;
   private final LogReplay replay;
-  /** The directories that were renamed after their files' records were written. */
- private final Map<String, String> sourcesByTarget = new HashMap<>();
 
- private ShownVersionTable shownVersions =  ShownVersionTable.EMPTY;
+  /** The directories that were renamed after their files' records were written. */
+  private final Map<String, String> sourcesByTarget = new HashMap<>();
+
+  private ShownVersionTable shownVersions = ShownVersionTable.EMPTY;
 
   public FileMatcher(FolderIndex index, LogReplay replay) {
     this.replay = replay;
@@ -91,7 +92,9 @@ public final class FileMatcher {
 
   private String getRecordedPath(String path) {
     String target = PathKeys.findAncestor(path, sourcesByTarget::containsKey);
-    return target == null ? path : PathKeys.replacePrefix(path, target, Objects.requireNonNull(sourcesByTarget.get(target)));
+    return target == null
+        ? path
+        : PathKeys.replacePrefix(path, target, Objects.requireNonNull(sourcesByTarget.get(target)));
   }
 
   /** Omits a dot that a rename has left live at its old path. */
@@ -102,7 +105,9 @@ public final class FileMatcher {
     }
     String oldPath = getRecordedPath(path);
     Dot oldDot = shownVersions.findDot(oldPath, file.snapshot());
-    return oldDot == null || findLiveVersion(index.getEntry(oldPath), oldDot) != null ? null : oldDot;
+    return oldDot == null || findLiveVersion(index.getEntry(oldPath), oldDot) != null
+        ? null
+        : oldDot;
   }
 
   /** An older edit gets no base, because it may be a restored file that predates its record. */

@@ -43,7 +43,9 @@ public final class RebuildScope {
 
   /** Returns whether a path that is not ignored has yet to be hashed. */
   public boolean hasUnreadRoots() {
-    return phasesByRoot.entrySet().stream().anyMatch(root -> root.getValue() == RebuildPhase.HASHING && !ignoredRoots.contains(root.getKey()));
+    return phasesByRoot.entrySet().stream()
+        .anyMatch(root ->
+            root.getValue() == RebuildPhase.HASHING && !ignoredRoots.contains(root.getKey()));
   }
 
   public boolean hasSyncedRoots() {

@@ -27,7 +27,7 @@ public final class DeleteRules {
 
   private static final Duration MAX_BURST_POLL_INTERVAL = Duration.ofSeconds(2);
 
- private DeleteRules() {}
+  private DeleteRules() {}
 
   /** Returns whether the absence of {@code file} is a removal that its row lacks. */
   public static boolean needsRemovalMark(LocalFile file, PathFilter.Verdict verdict) {
@@ -135,7 +135,8 @@ public final class DeleteRules {
         Collections.max(List.of(facts.getDeleteBurstDelay(), facts.getRestoreDelay()));
     if (burstDelay.isPositive()) {
       // A new file can end the delay early.
- return new Step.Wait(WaitCondition.SETTLING, Collections.min(List.of(burstDelay, MAX_BURST_POLL_INTERVAL)));
+      return new Step.Wait(
+          WaitCondition.SETTLING, Collections.min(List.of(burstDelay, MAX_BURST_POLL_INTERVAL)));
     }
     Duration searchTime =
         facts.isSearchingRenames()

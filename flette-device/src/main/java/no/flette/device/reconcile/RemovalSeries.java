@@ -17,8 +17,6 @@ public final class RemovalSeries {
   /** A move may first copy a next file of the same size, at the 20 MB/s of a slow USB disk. */
   private static final long COPY_NANOS_PER_BYTE = 50;
 
-  
-
   /** The removals, halved by each creation; 0 without a series. */
   private long netCount;
 

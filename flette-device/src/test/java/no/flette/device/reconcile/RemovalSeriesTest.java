@@ -47,6 +47,17 @@ class RemovalSeriesTest {
     assertThat(getDelay()).hasSeconds(1);
   }
 
+  @Test
+  void fewNewFilesEndALongSeries() {
+    for (int count = 0; count < 60; count++) {
+      removeAfter(500, 1000);
+    }
+    for (int count = 0; count < 5; count++) {
+      series.recordCreation();
+    }
+    assertThat(getDelay()).isZero();
+  }
+
   private void removeAfter(long gapMillis, long size) {
     nowNanos += Duration.ofMillis(gapMillis).toNanos();
     series.recordRemoval(nowNanos, size);

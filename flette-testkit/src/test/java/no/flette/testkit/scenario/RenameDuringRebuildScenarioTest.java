@@ -81,7 +81,7 @@ class RenameDuringRebuildScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void renameOfAnImpliedDirectoryIsAMove() throws IOException {
+  void renamedFileWhoseOldNameIsReusedDoesNotWaitForTheRebuild() throws IOException {
     writeAndSync(alpha, "old/deleted", "1");
     setPaused(beta, true);
     beta.writeText("old/plan", "text");
@@ -92,7 +92,10 @@ class RenameDuringRebuildScenarioTest extends BaseScenarioTest {
 
     gamma.getDisk().renamePath("old", "new");
     gamma.writeText("old/plan", "other");
-    runWhileShowing(alpha, () -> !gamma.isAdopting(), "text");
+    runFor(10);
+
+    assertThat(alpha.readAllTexts()).containsEntry("new/plan", "text");
+    assertThat(gamma.isAdopting()).isTrue();
   }
 
   @Test
