@@ -57,8 +57,8 @@ record PublicationOracle(
                 && (history.renames.canAppearAt(write, path)
                     || history.renames.canAppearAt(
                         write, WorkingCopyReader.removeCopyMarkers(path))));
-    // A directory also moves the files whose deletes are still queued.
-    if ((depth == 0 || isRepeated)
+
+    if ((isRepeated || (depth == 0 && !isQueuedDeleteInRenamedDirectory(path)))
         && WorkingCopyReader.isRecorded(path)
         && targets.stream()
             .noneMatch(write -> !isRepeated || write.isRepeatable || !write.isPublished())) {
@@ -105,6 +105,14 @@ record PublicationOracle(
             .isEmpty()) {
       throw createViolation("the deleted content " + contentIds, path);
     }
+  }
+
+  /** A directory also moves such files, and at depth 0 if it has no version of its own. */
+  private boolean isQueuedDeleteInRenamedDirectory(String path) {
+    Set<String> paths = history.renames.listConnectedPaths(path);
+    return history.renames.isInRenamedDirectory(path)
+        && history.getWrites().stream()
+            .anyMatch(write -> write.isDelete() && isQueued(write) && paths.contains(write.path));
   }
 
   private Write takeUnusedWrite(List<Write> writes, String change, String path) {

@@ -57,6 +57,11 @@ final class RenameGraph {
     return listConnectedPaths(path, renames);
   }
 
+  boolean isInRenamedDirectory(String path) {
+    return renames.stream()
+        .anyMatch(rename -> rename.isDirectory && path.startsWith(rename.target + "/"));
+  }
+
   /** Returns whether {@code version} was written at {@code path}, or can follow renames to it. */
   boolean canAppearAt(Write version, String path) {
     if (version.path.equals(path) || version.deferredPaths.contains(path)) {
