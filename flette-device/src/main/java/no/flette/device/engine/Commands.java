@@ -159,8 +159,8 @@ public final class Commands {
   private CompletableFuture<Void> resolveUnsyncedConflict(Entry entry, String keepPath)
       throws IOException {
     String path = entry.path();
-    if (state.rebuild().scope().getPhase(path) != RebuildPhase.DONE) {
-      // The file at keepPath has no index row, and may have any content.
+    if (entry.local() != null || state.rebuild().scope().getPhase(path) != RebuildPhase.DONE) {
+      // The user may be choosing among files on disk, which need not show the live versions.
       throw new IOException(
           path
               + " is not synced on this device, and has not been compared with the grid;"

@@ -81,6 +81,24 @@ class ExcludedConflictScenarioTest extends BaseScenarioTest {
         .hasMessageContaining("has not been compared");
   }
 
+  @Test
+  void refusesToResolveAnIgnoredFileThatShowsNoConflict() throws IOException {
+    writeAndSync(alpha, "site", "base");
+    setPaused(gamma, true);
+    setPaused(beta, true);
+    gamma.writeText(".fletteignore", "site");
+    for (SimulatedDevice author : List.of(alpha, beta)) {
+      author.writeText("site", author.toString());
+    }
+    runFor(5);
+    setPaused(beta, false);
+    beta.awaitAcknowledged();
+    setPaused(gamma, false);
+    cluster.awaitSynced();
+    assertThatThrownBy(() -> resolveConflict(gamma, "site", "site"))
+        .hasMessageContaining("on another device");
+  }
+
   private static void keepVersion(SimulatedDevice device, SimulatedDevice author)
       throws IOException {
     String file =
