@@ -58,25 +58,26 @@ class LargeDotSetTest {
     }
   }
 
+  /** The operands are built separately, as a base vector and the knowledge are. */
   @Test
   void mergeDoesNotCopyTheVector() {
-    assertThat(measureMergeBytes(200_000)).isLessThan(3 * measureMergeBytes(2000));
-  }
-
-  /** The operands are built separately, as a base vector and the knowledge are. */
-  private long measureMergeBytes(int replicaCount) {
+    int replicaCount = 200_000;
+    int mergeCount = 100;
     List<Interval> intervals =
         random.longs(replicaCount).mapToObj(id -> new Interval(id, 1, 300)).toList();
     DotSet base = DotSet.ofIntervals(intervals);
     DotSet knowledge = DotSet.ofIntervals(intervals);
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long startBytes = threads.getCurrentThreadAllocatedBytes();
-    for (Interval interval : intervals.subList(0, 100)) {
+    for (Interval interval : intervals.subList(0, mergeCount)) {
       DotSet context = base.computeUnion(DotSet.ofRange(interval.replicaId(), 301, 302));
       knowledge = knowledge.computeUnion(DotSet.ofRange(interval.replicaId(), 301, 301));
       assertThat(context.computeDifference(knowledge).countDots()).isEqualTo(1);
     }
-    return threads.getCurrentThreadAllocatedBytes() - startBytes;
+
+    // One copy would take 10 bytes per replica.
+    assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / mergeCount)
+        .isLessThan(replicaCount / 2);
   }
 
   /** A segment's context refers to the intervals of its base vector by these indexes. */
