@@ -103,8 +103,7 @@ The first version waived the limit 5 s after an attempt became overdue. A server
 never compared with its peers, so with stalled disks at both other sites an edit was unacknowledged after 10 simulated
 minutes. The 5 s now start at the seventh success, and then the skipped servers are tried.
 
-Barriers still need N-9 servers. Counting a lost site out needs proof that each commit has 10 holders elsewhere, and a
-writer that is partitioned together with 10 servers of that site can always add one that has none.
+[site-loss.md](site-loss.md) describes barriers without a site.
 
 ## Limits
 

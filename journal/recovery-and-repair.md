@@ -39,7 +39,7 @@ other 3 are down, so a new grid needs more empty servers than the fault budget o
 
 Reading only the commits that list the server is not enough. A writer can use a substitute after it has
 signed the commit, and no peer knows that. Recovery therefore reads unfiltered. With the filter, the
-wiped-substitute test fails. The price is that a wiped server stores the commits of the whole grid.
+wiped-substitute test fails. The price is that a wiped server stores the recent commits of the whole grid.
 
 One gap remains, stated in `docs/repair.md`: a rollback to a snapshot taken after the cursors passed a
 commit and before the server became its substitute. Closing it needs peers to track which listed holders
@@ -47,6 +47,35 @@ still lack a commit. It can end a barrier early and loses no data.
 
 A recovering server accepts writes. Refusing them would stop all saves in a grid with 10 reachable servers
 of 30 after one restart, and an fsynced write is as durable there as anywhere.
+
+## Catching up from checkpoints
+
+A wiped server imported every retained commit before it answered a barrier: over an hour for 12 million, by extrapolation.
+A barrier accepts a checkpoint in place of its commits, so recovery needs only the commits beyond one.
+
+| Option | Verdict |
+|---|---|
+| Filter the log by the checkpoints | Not built. Each peer would still scan its whole log. |
+| Move the cursor to the oldest uncovered commit | Not built. One idle folder holds it back by days. |
+| List the commit table in key order, and seek past each covered interval | Chosen. It costs one seek per retained replica. |
+
+The rescan cursor then reads the skipped entries, filtered. A flag in the cursor's row survives restarts, and makes searches of the
+history partial until then. Only a checkpoint whose pages 3 peers have counts, since a revoked writer's is dropped below that.
+
+One wiped server of 12 processes with 78,915 commits, on tmpfs, at a load average of 35 to 62 on 32 cores. Times include the
+JVM's start. The first and last rows alternated.
+
+| | Until it answers barriers (s) | Its CPU (s) | Commits by then |
+|---|---|---|---|
+| Before | 31.9, 32.2, 28.1 | 100, 97, 90 | 78,915 |
+| Each commit from one peer | 33.0, 22.8, 24.0 | 48, 40, 43 | 78,915 |
+| That, and skipping | 4.8, 4.9, 4.9 | 15, 14, 16 | 3,053 to 3,615 |
+
+In the last run the history and all shares were back after 74 s, and `grid verify` was clean.
+
+The time still grows with the uncovered commits, at 2,400 to 3,500 a second. The checkpoint policy allows 250,000 at 2 million
+files if every folder is just short of its threshold, which would take 70 to 105 s. Omitting the commits that 10 peers list would
+save two thirds of that, and needs a merge of the peers' listings.
 
 ## Substitutes and trimming
 
