@@ -52,7 +52,7 @@ class RemovalSeriesTest {
     for (int count = 0; count < 60; count++) {
       removeAfter(500, 1000);
     }
-    for (int count = 0; count < 5; count++) {
+    for (int count = 0; count < 6; count++) {
       series.recordCreation();
     }
     assertThat(getDelay()).isZero();
