@@ -94,12 +94,7 @@ final class FileUpload implements BlockPipeline.Source {
   private final List<CompletableFuture<List<ChunkRef>>> chunksByBlock = new ArrayList<>();
   private final Set<ServerSet> packHolders = new HashSet<>();
 
-  private ServerSet placement;
-
-  /** The holders of the reusable chunks, while it pays to return to them; otherwise empty. */
-  private ServerSet preferredHolders;
-
-  private int sentChunkCount;
+  private final UploadHolders holders;
   private long position;
   private boolean hasReusedChunks;
 
@@ -107,7 +102,7 @@ final class FileUpload implements BlockPipeline.Source {
       TransferContext context,
       FileTransfer source,
       long size,
-      ServerSet preferredHolders,
+      UploadHolders holders,
       UploadSession session)
       throws IOException {
     this.context = context;
@@ -119,8 +114,8 @@ final class FileUpload implements BlockPipeline.Source {
     this.source = source;
     this.size = size;
     this.limits = PipelineLimits.of(size, !session.listPacks().isEmpty());
-    this.preferredHolders = preferredHolders;
-    this.placement = store.choosePlacement(preferredHolders);
+    this.holders = holders;
+    holders.chooseServers(); // Fails before the first read if the grid accepts no write.
   }
 
   /** Sends the chunks that are not in {@code reusable}. Called once. */
@@ -132,7 +127,7 @@ final class FileUpload implements BlockPipeline.Source {
         .thenCompose(_ -> describeContent(takeStoredChunks()))
         .thenCompose(content ->
             alignHolders(content)
-                .thenApply(holders -> new PackUpload(List.of(content), holders, List.of())));
+                .thenApply(servers -> new PackUpload(List.of(content), servers, List.of())));
   }
 
   @Override
@@ -243,27 +238,19 @@ final class FileUpload implements BlockPipeline.Source {
   }
 
   private CompletableFuture<Void> storePack(Pack pack, List<ChunkRef> chunks) {
-    sentChunkCount += chunks.size();
     try {
-      // A holder that had not reconnected when this attempt began may be back.
-      if (sentChunkCount < reusableChunks.size()
-          && store.choosePlacement(preferredHolders).equals(preferredHolders)) {
-        placement = preferredHolders;
-      }
+      UploadHolders.Choice choice = holders.chooseServers();
+      return store
+          .storePack(order, pack, choice.servers())
+          .thenAccept(servers -> {
+            StoredPack stored = new StoredPack(servers, chunks);
+            session.addPack(stored);
+            holders.addPack(choice, stored);
+            packHolders.add(servers);
+          });
     } catch (IOException e) {
       return failedFuture(e);
     }
-    ServerSet requested = placement;
-    return store
-        .storePack(order, pack, requested)
-        .thenAccept(holders -> {
-          session.addPack(new StoredPack(holders, chunks));
-          packHolders.add(holders);
-          if (!holders.equals(requested)) {
-            placement = holders;
-            preferredHolders = ServerSet.EMPTY;
-          }
-        });
   }
 
   /** Removes and returns the chunks of the finished pipeline, in order. */
@@ -316,8 +303,14 @@ final class FileUpload implements BlockPipeline.Source {
 
   /** Returns 10 servers that each hold all of {@code content} (I4). */
   private CompletableFuture<ServerSet> alignHolders(Content content) {
-    if (!hasReusedChunks && packHolders.size() <= 1) {
-      return completedFuture(placement);
+    if (!hasReusedChunks && packHolders.size() == 1) {
+      return completedFuture(packHolders.iterator().next());
+    }
+    ServerSet placement;
+    try {
+      placement = holders.chooseServers().servers();
+    } catch (IOException e) {
+      return failedFuture(e);
     }
     return store
         .ensureRanges(

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -125,9 +124,9 @@ public final class GridFolderContent implements FolderContent {
       FileTransfer source, long size, List<StoredPack> published, UploadSession session) {
     List<StoredPack> reusable =
         Stream.concat(session.listPacks().stream(), published.stream()).toList();
-    ServerSet holders = findMainHolders(reusable);
+    UploadHolders holders = new UploadHolders(store, reusable);
     return store
-        .awaitServers(holders)
+        .awaitServers(holders.findMainHolders())
         .thenCompose(_ -> {
           try {
             checkFileSize(size);
@@ -148,16 +147,6 @@ public final class GridFolderContent implements FolderContent {
               ? attemptUpload(source, size, published, session)
               : failedFuture(error);
         });
-  }
-
-  /** Returns the holders of the most chunks, so that the fewest are replicated. */
-  private static ServerSet findMainHolders(List<StoredPack> packs) {
-    Map<ServerSet, Integer> chunkCounts = new LinkedHashMap<>();
-    packs.forEach(pack -> chunkCounts.merge(pack.holders(), pack.chunks().size(), Integer::sum));
-    return chunkCounts.entrySet().stream()
-        .max(Map.Entry.comparingByValue())
-        .map(Map.Entry::getKey)
-        .orElse(ServerSet.EMPTY);
   }
 
   private CompletableFuture<Upload> encodeAndStoreBatch(

@@ -258,6 +258,30 @@ class TransferScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void uploadReturnsToAHolderThatWasLate() throws IOException {
+    limitUplink();
+    List<SimulatedNode> receivers = new ArrayList<>();
+    cluster
+        .getWorld()
+        .getNetwork()
+        .addFrameObserver((_, receiver, _, message) -> {
+          if (((Frame) message).getRequest().hasPutShares()) {
+            receivers.add(receiver);
+          }
+        });
+    alpha.getDisk().writeFile(PATH, CONTENT);
+    runFor(30);
+
+    receivers.getFirst().setPaused(true);
+    runFor(8);
+    receivers.getFirst().setPaused(false);
+
+    assertArrives(CONTENT);
+    assertThat(Set.copyOf(receivers)).hasSizeGreaterThan(10);
+    assertThat(getStoredBytes()).isLessThan(CONTENT.length * 10L / 3 * 105 / 100);
+  }
+
+  @Test
   void newerVersionUsesThePartialDownload() throws IOException {
     startSlowDownload();
     waitUntil(() -> getReceivedBytes() > CONTENT.length / 2);
