@@ -164,6 +164,10 @@ public final class RestoreDetector {
   }
 
   @Nullable LocalFile findRestoredFile(PathTask task, Entry entry, DiskState.Present present) {
+    LocalFile indexed = entry.local();
+    if (indexed != null && indexed.isUnpublished() && !indexed.hasUnknownBase()) {
+      return null; // The row already replaces its base.
+    }
     Dot dot = findBackupDot(task, present);
     if (dot == null && task.getChange().renamedFrom == null) {
       dot = forgottenSaves.findDot(task.path, present.stat(), present.hash());

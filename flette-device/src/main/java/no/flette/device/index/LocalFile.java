@@ -121,9 +121,9 @@ public record LocalFile(
     return !isUnpublished && base.isEmpty() && !isDirectory();
   }
 
-  /** Only new content turns a copy or a withheld file into an ordinary one. */
+  /** Only new content is an edit of a copy, a withheld file or a version that is long replaced. */
   public boolean ignoresAttributes() {
-    return copy != null || isWithheld();
+    return copy != null || isWithheld() || (version == null && isPublished() && !isDirectory());
   }
 
   /** Returns whether the file shows a version of the grid, live or not. */

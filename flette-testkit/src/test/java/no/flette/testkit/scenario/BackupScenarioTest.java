@@ -1,5 +1,6 @@
 package no.flette.testkit.scenario;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -177,6 +178,20 @@ class BackupScenarioTest extends BaseScenarioTest {
     restoreWorkingCopy(Restore.COPY);
     runFor(50);
     assertEverywhere(CURRENT);
+  }
+
+  @Test
+  void directoryOfALostRunStillReplacesAFile() throws IOException {
+    writeAndSync(beta, "entry/lost", "lost");
+    alpha.getDisk().deleteRecursively("entry");
+    writeAndSync(alpha, "entry", "file");
+    beta.getNode().restoreSnapshot(nodeImage);
+    beta.startProcess();
+    cluster.awaitSynced();
+    beta.getNode().shiftWallClock(Duration.ofHours(-1));
+    beta.getDisk().deleteFile("entry");
+    writeAndSync(beta, "entry/own", "own");
+    assertThat(alpha.readAllTexts()).containsEntry("entry/own", "own").doesNotContainValue("file");
   }
 
   @Test

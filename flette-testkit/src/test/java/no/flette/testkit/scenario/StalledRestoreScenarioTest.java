@@ -108,6 +108,20 @@ class StalledRestoreScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void touchOfARestoredFileIsNoEdit() throws IOException {
+    beta.writeText(".~lock.plan#", "open");
+    restorePaths(".flette/", "same");
+    runFor(60);
+    restorePaths("plan");
+    runFor(60);
+    assertThat(beta.readText("plan")).isEqualTo("version 1");
+    restorePaths("plan");
+    runFor(10);
+    beta.getDisk().deleteFile(".~lock.plan#");
+    assertCaughtUp();
+  }
+
+  @Test
   void filesWithoutThePrivateDirectoryAreEdits() throws IOException {
     restorePaths("plan", "model", "old/", "same");
     runFor(35);
