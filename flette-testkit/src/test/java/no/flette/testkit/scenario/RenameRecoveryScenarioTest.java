@@ -67,15 +67,12 @@ class RenameRecoveryScenarioTest extends BaseHistoryScenarioTest {
   @Test
   void spooledSaveThatIsRemovedAfterTheRenameOfItsDirectoryDoesNotReturn() throws IOException {
     writeAndSync(alpha, "old/kept", "kept");
-    alpha.setIsolated(true);
-    runFor(60);
+ setPaused(alpha, true);
     alpha.writeText("old/removed", "removed");
     runFor(1);
     alpha.getDisk().renamePath("old", "new");
     alpha.getDisk().deleteFile("new/removed");
-    runFor(5);
-    alpha.setIsolated(false);
-    cluster.awaitSynced();
+    runFor(5); setPaused(alpha, false); cluster.awaitSynced();
     restartWithSelection(alpha, List.of(), List.of("new"));
     syncAfterDelay();
     assertThat(beta.readAllTexts()).containsOnlyKeys("new/kept");
@@ -242,6 +239,20 @@ class RenameRecoveryScenarioTest extends BaseHistoryScenarioTest {
     beta.getNode().losePower();
     cluster.startAll();
     assertEverywhere(Map.of("old", "text"));
+  }
+
+  @Test
+  void renameOfADirectoryDoesNotMoveTheFileThatItHasReplaced() throws IOException {
+    writeAndSync(alpha, "plan", "first");
+    setPaused(alpha, true);
+    alpha.getDisk().deleteFile("plan");
+    alpha.writeText("plan/a.dwg", "child");
+    runFor(3);
+    alpha.getDisk().renamePath("plan", "renamed");
+    beta.writeText("plan", "second");
+    runFor(3);
+    setPaused(alpha, false);
+    assertEverywhere(Map.of("plan", "second", "renamed/a.dwg", "child"));
   }
 
   private static void failNextOperation(SimulatedDevice device, String failingPath) {

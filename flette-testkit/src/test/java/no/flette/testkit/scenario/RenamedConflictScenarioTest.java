@@ -1,5 +1,6 @@
 package no.flette.testkit.scenario;
 
+import no.flette.simulation.WatcherFaults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -108,6 +109,21 @@ class RenamedConflictScenarioTest extends BaseHistoryScenarioTest {
     assertThat(listVersions(gamma, "plan"))
         .filteredOn(entry -> entry.size() == "save".length())
         .hasSize(1);
+  }
+
+  @Test
+  void lateScanOfARemovedCopyDoesNotRepeatALaterSave() throws IOException {
+    createConflict("plan");
+    runFor(3);
+    alpha.getDisk().setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 1, Integer.MAX_VALUE));
+    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+    runFor(1);
+    alpha.getDisk().setWatcherFaults(WatcherFaults.NONE);
+    alpha.writeText("plan", "save");
+    runFor(3);
+    alpha.restartProcess();
+    assertEverywhere(Map.of("plan", "save"));
+    assertThat(listVersions(gamma, "plan")).filteredOn(entry -> entry.size() == "save".length()).hasSize(1);
   }
 
   private void createDirectoryConflict() throws IOException {
