@@ -19,6 +19,8 @@ of a rename, or a conflict copy to its owner. `RenameRecoveryScenarioTest` and `
 | A probe that fails is repeated, and waits for running steps if only the children identify a directory. | One read error, or a restart during an install, turned the move into a delete and a create. |
 | A removed copy stores the base of its owner. | Its removal published a later version again, even one that another device had deleted. |
 | Whatever moves with a row gets a task and a key at the new path. | A spooled save was published at the next start, and a committed one blocked its old name until then. |
+| While some directories have no watch, each event also polls them. | Only one name had an event, and the other was found up to 10 s later. |
+| A download is abandoned if the file already shows its version. | The swap consumed nothing and was planned again, 2,500 times per second. |
 | A directory that a scan marks as removed is read at once. | A stale mark made the delete of one child count as the directory's. |
 
 ## One set of candidates
@@ -34,4 +36,6 @@ every new file until the folder was idle. Two sorted maps now serve both uses, a
   forever, so a waiter now remembers the task and not its path.
 - Rows that are marked as removed seemed to identify the children that were deleted before their directory's rename. A scan that
   finds the old name first marks them all.
+- Indexing a directory with the base of the file that it replaces let a rename of the directory move that file. Such a rename is
+  now no move.
 - Equal files in two scripted races cannot be told apart without inode numbers. The script now gives them different sizes there.

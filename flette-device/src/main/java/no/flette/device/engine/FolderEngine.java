@@ -172,7 +172,9 @@ public final class FolderEngine {
     // The removal of a copy that is found only after this save would publish the save again.
     entry.copyPaths().forEach(path -> state.scans().scanPath(path, lane, generation));
     // A file that keeps changing must not shorten its own backoff.
-    if (stat == null || (stat.type() == FileStat.Type.DIRECTORY) != entry.isLocalDirectory() || !task.isWaitingFor(WaitCondition.UPLOAD_RETRY)) {
+    if (stat == null
+        || (stat.type() == FileStat.Type.DIRECTORY) != entry.isLocalDirectory()
+        || !task.isWaitingFor(WaitCondition.UPLOAD_RETRY)) {
       table.retryTask(task);
     }
   }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.device.filter.PathFilter;
@@ -212,8 +213,13 @@ final class RenameDetector {
     return true;
   }
 
+  /** A new directory has the base of the file that it replaces, which must not move with it. */
   private boolean canMove(String path) {
+    LocalFile file = index.getEntry(path).local();
     return hasKnownVersion(path)
+        && (file == null
+            || file.version() == null
+            || file.isDirectory() == (file.version().item() instanceof Item.Directory))
         && context.filter().classifyEntry(index.getEntry(path)) == PathFilter.Verdict.SYNCED;
   }
 

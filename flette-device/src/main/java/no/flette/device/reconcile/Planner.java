@@ -84,6 +84,7 @@ public final class Planner {
         && !target.isDirectory()
         && isReplaced(entry, target.base())
         && fetched.expectsBaseOf(current)
+        && (current == null || !target.isShownBy(current))
         && plan.operations().stream()
             .anyMatch(next ->
                 needsFile(next)

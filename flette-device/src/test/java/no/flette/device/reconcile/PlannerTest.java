@@ -90,6 +90,24 @@ class PlannerTest {
         .isNotEqualTo(taken);
   }
 
+  /** A rebase consumes no download, so it would be repeated forever. */
+  @Test
+  void downloadOfAReplacedVersionIsFinishedOnlyIfTheFileDiffers() {
+    Version replaced = Versions.createVersion(2);
+    Operation.Target target =
+        new Operation.Target(null, DotSet.of(replaced.dot()), replaced, false);
+    for (Version shown : parseVersions("12")) {
+      LocalFile file = Versions.createLocalFile(shown, null);
+      Entry entry =
+          new Entry("f", new PathState(parseVersions("3"), DotSet.EMPTY), 0, file, List.of());
+      Plan plan =
+          Planner.planPath(
+              new Planner.Input(entry, Map.of(), "d9", Planner.HoldReason.NONE, null, _ -> false));
+      assertThat(Planner.isWorthFinishing(new Operation("f", file, target), file, entry, plan))
+          .isEqualTo(!shown.equals(replaced));
+    }
+  }
+
   private static List<Version> parseVersions(String digits) {
     return digits.chars().mapToObj(digit -> Versions.createVersion(digit - '0')).toList();
   }

@@ -67,12 +67,14 @@ class RenameRecoveryScenarioTest extends BaseHistoryScenarioTest {
   @Test
   void spooledSaveThatIsRemovedAfterTheRenameOfItsDirectoryDoesNotReturn() throws IOException {
     writeAndSync(alpha, "old/kept", "kept");
- setPaused(alpha, true);
+    setPaused(alpha, true);
     alpha.writeText("old/removed", "removed");
     runFor(1);
     alpha.getDisk().renamePath("old", "new");
     alpha.getDisk().deleteFile("new/removed");
-    runFor(5); setPaused(alpha, false); cluster.awaitSynced();
+    runFor(5);
+    setPaused(alpha, false);
+    cluster.awaitSynced();
     restartWithSelection(alpha, List.of(), List.of("new"));
     syncAfterDelay();
     assertThat(beta.readAllTexts()).containsOnlyKeys("new/kept");

@@ -1,6 +1,5 @@
 package no.flette.testkit.scenario;
 
-import no.flette.simulation.WatcherFaults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
+import no.flette.simulation.WatcherFaults;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -115,7 +115,9 @@ class RenamedConflictScenarioTest extends BaseHistoryScenarioTest {
   void lateScanOfARemovedCopyDoesNotRepeatALaterSave() throws IOException {
     createConflict("plan");
     runFor(3);
-    alpha.getDisk().setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 1, Integer.MAX_VALUE));
+    alpha
+        .getDisk()
+        .setWatcherFaults(new WatcherFaults(WatcherFaults.NONE.delay(), 0, 1, Integer.MAX_VALUE));
     alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
     runFor(1);
     alpha.getDisk().setWatcherFaults(WatcherFaults.NONE);
@@ -123,7 +125,9 @@ class RenamedConflictScenarioTest extends BaseHistoryScenarioTest {
     runFor(3);
     alpha.restartProcess();
     assertEverywhere(Map.of("plan", "save"));
-    assertThat(listVersions(gamma, "plan")).filteredOn(entry -> entry.size() == "save".length()).hasSize(1);
+    assertThat(listVersions(gamma, "plan"))
+        .filteredOn(entry -> entry.size() == "save".length())
+        .hasSize(1);
   }
 
   private void createDirectoryConflict() throws IOException {
