@@ -34,7 +34,8 @@ final class Checker {
             histories.values().stream().flatMap(node -> node.operations.stream()).toList());
     List<NodeHistory> servers = plan.listServers().stream().map(this::getHistory).toList();
     for (String device : plan.listDevices()) {
-      reachabilities.put(device, new Reachability(plan, getHistory(device), servers));
+      reachabilities.put(
+          device, new Reachability(plan, getHistory(device), servers, /* isForWriting= */ false));
     }
   }
 
@@ -55,6 +56,7 @@ final class Checker {
     VersionChecks versionChecks = new VersionChecks(ancestry, views, reachabilities, report);
     ancestry.listVersions().forEach(versionChecks::checkVersion);
     plan.bursts().forEach(this::checkBurst);
+    plan.listDevices().forEach(device -> checkAcknowledgements(getHistory(device)));
     HistoryChecks historyChecks = new HistoryChecks(plan, ancestry, report);
     reachabilities.forEach((device, reachability) -> {
       DeviceView view = views.get(device);
@@ -112,6 +114,25 @@ final class Checker {
     if (!plan.listServers().contains(node.name)
         && node.listEvents(Event.Finished.class).isEmpty()) {
       report.addViolation(Promise.CONVERGENCE, node.name + " did not finish the healed phase");
+    }
+  }
+
+  /** A late acknowledgement would also postpone every other check of the operation. */
+  private void checkAcknowledgements(NodeHistory device) {
+    List<NodeHistory> servers = plan.listServers().stream().map(this::getHistory).toList();
+    Reachability writability = new Reachability(plan, device, servers, /* isForWriting= */ true);
+    for (Event.Acknowledged wait : device.listEvents(Event.Acknowledged.class)) {
+      long delayMillis = writability.measureDelayMillis(wait.startMillis(), wait.timeMillis());
+      if (delayMillis > Delivery.LIMIT_MILLIS
+          && !device.hasIndexLoss(wait.startMillis(), wait.timeMillis())) {
+        report.addViolation(
+            Promise.P6,
+            "%s took %s, until %s, to have its changes acknowledged"
+                .formatted(
+                    device.name,
+                    Report.formatTime(delayMillis),
+                    Report.formatTime(wait.timeMillis())));
+      }
     }
   }
 

@@ -12,35 +12,45 @@ import no.flette.testkit.checker.NodeHistory.Interval;
  * of every version. A server that has lost data counts as lacking for the rest of the run.
  */
 final class Reachability {
+  private static final int HOLDER_COUNT = 10;
+
   private final List<Interval> reachableIntervals = new ArrayList<>();
 
-  Reachability(Plan plan, NodeHistory device, List<NodeHistory> servers) {
+  /**
+   * @param isForWriting whether it needs 10 servers with space instead, as an acknowledgement does
+   */
+  Reachability(Plan plan, NodeHistory device, List<NodeHistory> servers, boolean isForWriting) {
+    int toleratedCount = isForWriting ? servers.size() - HOLDER_COUNT : Plan.TOLERATED_SERVER_COUNT;
     TreeMap<Long, Integer> countChanges = new TreeMap<>();
-    addOutages(countChanges, device.outages, Plan.TOLERATED_SERVER_COUNT + 1);
+    addOutages(countChanges, device.outages, toleratedCount + 1);
     for (NodeHistory server : servers) {
       List<Interval> outages = new ArrayList<>(server.outages);
       // A full server must still serve reads.
-      outages.removeAll(server.fullDiskOutages);
+      if (!isForWriting) {
+        outages.removeAll(server.fullDiskOutages);
+      }
       server.listEvents(Event.NodeDown.class).stream()
           .filter(down -> down.kind().isDataLoss())
           .forEach(down -> outages.add(new Interval(down.timeMillis(), Long.MAX_VALUE)));
       plan.faults().stream()
-          .filter(fault -> fault.isSeparating(device.name, server.name))
+          .filter(fault ->
+              fault.isSeparating(device.name, server.name)
+                  || (isForWriting && fault.kind() == Fault.Kind.FULL_GRID))
           .forEach(fault -> outages.add(new Interval(fault.startMillis(), fault.endMillis())));
       addOutages(countChanges, outages, 1);
     }
     int lackingCount = 0;
     long startMillis = Long.MIN_VALUE;
     for (var change : countChanges.entrySet()) {
-      boolean wasReachable = lackingCount <= Plan.TOLERATED_SERVER_COUNT;
+      boolean wasReachable = lackingCount <= toleratedCount;
       lackingCount += change.getValue();
       if (!wasReachable) {
         startMillis = change.getKey();
-      } else if (lackingCount > Plan.TOLERATED_SERVER_COUNT) {
+      } else if (lackingCount > toleratedCount) {
         reachableIntervals.add(new Interval(startMillis, change.getKey()));
       }
     }
-    if (lackingCount <= Plan.TOLERATED_SERVER_COUNT) {
+    if (lackingCount <= toleratedCount) {
       reachableIntervals.add(new Interval(startMillis, Long.MAX_VALUE));
     }
   }

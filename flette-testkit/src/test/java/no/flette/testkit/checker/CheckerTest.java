@@ -179,6 +179,15 @@ class CheckerTest {
   }
 
   @Test
+  void excusesALateAcknowledgementOnlyWithoutTenServers() {
+    finishWith(Map.of(PATH, "v1"));
+    addEvent(SECOND, new Event.Acknowledged(nowMillis, nowMillis + 61_000));
+    assertThat(listViolations()).containsExactly(Promise.P6);
+    addEvent(SERVERS.getLast(), new Event.NodeDown(nowMillis, Fault.Kind.FULL_DISK));
+    assertThat(listViolations()).isEmpty();
+  }
+
+  @Test
   void rejectsATornFile() {
     byte[] bytes = Contents.generateBytes("v1", 5000);
     assertThat(Contents.identifyBytes(bytes)).isEqualTo("v1");
