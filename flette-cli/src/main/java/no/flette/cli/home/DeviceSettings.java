@@ -6,8 +6,8 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
@@ -109,18 +109,28 @@ public record DeviceSettings(
     replaceValues(home, name, values);
   }
 
-  /** Returns the settings for a device that stores changed selections in {@code home}. */
+  /**
+   * Returns the settings for a device that stores changed selections in {@code home}, unless its
+   * user has changed them there.
+   */
   public DeviceConfig toDeviceConfig(Home home) {
+    Map<String, Selection> stored = new ConcurrentHashMap<>(selectionsByFolderName);
     return new DeviceConfig(
         selectionsByFolderName,
         locklessTypes,
-        (name, selection) ->
+        (name, selection) -> {
+          DeviceSettings current = readSettings(home);
+          Path root = current.rootsByFolderName.get(name);
+          Selection actual = current.selectionsByFolderName.getOrDefault(name, Selection.ALL);
+          Selection expected = stored.getOrDefault(name, Selection.ALL);
+          if (root != null
+              && actual.getIncludedPaths().equals(expected.getIncludedPaths())
+              && actual.getExcludedPaths().equals(expected.getExcludedPaths())) {
             writeFolder(
-                home,
-                name,
-                Objects.requireNonNull(rootsByFolderName.get(name)),
-                selection.getIncludedPaths(),
-                selection.getExcludedPaths()));
+                home, name, root, selection.getIncludedPaths(), selection.getExcludedPaths());
+            stored.put(name, selection);
+          }
+        });
   }
 
   /** Removes the keys of a folder from the configuration file. */

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import no.flette.device.filter.Selection;
+import no.flette.device.filter.SelectionSetting;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +38,22 @@ class DeviceSettingsTest {
   void readsEquivalentSpellings(String text) throws IOException {
     assertThat(readSettings(text).rootsByFolderName())
         .isEqualTo(Map.of("Blåbær", home.directory().resolve("mine filer/Ø")));
+  }
+
+  @Test
+  void followedRenameOverwritesNoSelectionOfTheUser() throws IOException {
+    String prefix = "version = 1\nfolder.a = files\nexclude.a = ";
+    SelectionSetting.Writer writer =
+        readSettings(prefix + "Old").toDeviceConfig(home).selectionWriter();
+    for (String path : List.of("New", "Newer")) {
+      writer.writeSelection("a", new Selection(List.of(), List.of(path)));
+      assertThat(home.getConfigFile(NodeKind.DEVICE)).content().contains(path);
+    }
+
+    readSettings(prefix + "Chosen");
+    writer.writeSelection("a", new Selection(List.of(), List.of("Newest")));
+
+    assertThat(home.getConfigFile(NodeKind.DEVICE)).hasContent(prefix + "Chosen");
   }
 
   @ParameterizedTest

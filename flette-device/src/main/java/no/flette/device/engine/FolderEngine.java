@@ -151,7 +151,7 @@ public final class FolderEngine {
       return;
     }
     SaveTrace.DETECTED.recordStage(context, task.path);
-    countChange(task, entry.local(), stat != null);
+    countChange(task, entry.local(), stat);
     LocalChange change = table.requireChange(task, generation);
     change.statBeforeRebuild = oldStat;
     long nowNanos = context.getMonotonicNanos();
@@ -353,14 +353,19 @@ public final class FolderEngine {
     }
   }
 
-  private void countChange(PathTask task, @Nullable LocalFile file, boolean isPresent) {
+  private void countChange(PathTask task, @Nullable LocalFile file, @Nullable FileStat stat) {
     boolean wasPresent =
         task.change != null
             ? !(task.change.getState() instanceof DiskState.Absent)
             : file != null && !file.isRemoved();
-    if (isPresent && !wasPresent) {
+    if (stat != null
+        && (!wasPresent || (file != null && !file.snapshot().hasSizeAndTimeOf(stat)))) {
       state.deleteBurst().getSeries().recordCreation();
-    } else if (!isPresent && wasPresent && file != null && !file.isRemoved()) {
+    } else if (stat == null
+        && wasPresent
+        && file != null
+        && !file.isRemoved()
+        && file.copy() == null) {
       state.deleteBurst().recordRemoval(context.getMonotonicNanos(), file.snapshot().stat().size());
     }
   }

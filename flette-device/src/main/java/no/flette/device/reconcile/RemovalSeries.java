@@ -42,7 +42,10 @@ public final class RemovalSeries {
     netCount++;
   }
 
-  /** Records that a file has appeared or returned, which shows a user at work, and no such tool. */
+  /**
+   * Records that a file has appeared, returned or changed, which shows a user at work, and no such
+   * tool.
+   */
   public void recordCreation() {
     netCount = Math.max(0, Math.min(netCount / 2, netCount - 2));
   }

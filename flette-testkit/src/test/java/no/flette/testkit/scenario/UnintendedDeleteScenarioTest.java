@@ -45,6 +45,16 @@ class UnintendedDeleteScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void deletesAmongSavesAreNotHeld() throws IOException {
+    Map<String, String> files = createProjects();
+    for (String path : files.keySet()) {
+      beta.writeText("notes.txt", path);
+      deleteFiles(Map.of(path, ""), 2000);
+    }
+    assertThat(alpha.readAllTexts()).hasSizeLessThan(5);
+  }
+
+  @Test
   void restartDuringTheRemovalOfTheRootDeletesNothing() throws IOException {
     Map<String, String> files = createProjects();
     beta.getDisk().deleteRecursively("project0");
