@@ -70,7 +70,10 @@ public record FileState(FileId id, List<Version> versions) {
     return (Item.Location) location.item();
   }
 
-  /** Returns the path of the winning location or, without one, of the highest-ranked content. */
+  /**
+   * Returns the path of the winning location or, without one, of the highest-ranked content.
+   * Content that was written away from the home path comes first, because it followed a move.
+   */
   public String getPath() {
     if (versions.size() == 1) {
       return getWrittenPath(versions.getFirst());
@@ -82,6 +85,7 @@ public record FileState(FileId id, List<Version> versions) {
             : Collections.max(
                 versions,
                 Comparator.comparing((Version version) -> !version.isAttribute())
+                    .thenComparing(version -> version.lineage().writtenPath() != null)
                     .thenComparing(RANK_ORDER)));
   }
 

@@ -68,6 +68,7 @@ class MoveOracleTest {
       unrelated files # 0 write s.pdf a; 0 mv s.pdf a.pdf; 1 write s.pdf b # D/p.dwg=v0 a.pdf=a \
       s.pdf=b
       delete and edit after a rename # 0 mv D F; 0 sync; 0 rm F; 1 write F/p.dwg v2 # F/p.dwg=v2
+      the same with an edit at the old name # 0 mv D/p.dwg q.dwg; 1 merge; 1 install; 0 rm q.dwg; 1 write q.dwg v1; 2 write D/p.dwg a; 2 write D/p.dwg b; 2 write D/p.dwg v2 # q.dwg=v1|v2
       touch # 0 touch D/p.dwg 7; 0 sync; 1 touch D/p.dwg 5 # D/p.dwg=v0@5
       touch and edit # 0 touch D/p.dwg 5; 1 write D/p.dwg v2 # D/p.dwg=v2
       touch and delete # 0 touch D/p.dwg 5; 1 rm D/p.dwg # none
