@@ -1,5 +1,6 @@
 package no.flette.device.engine;
 
+import java.util.LinkedHashSet;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -15,11 +16,15 @@ import org.jspecify.annotations.Nullable;
 /** Gives a task to every path of the index that needs one, as far as the budget allows. */
 final class IndexSweep {
   private static final int PAGE_SIZE = 256;
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(15);
+  private static final int MAX_HIDDEN_SAVE_COUNT = 16_384;
+ private static final Duration RETRY_DELAY = Duration.ofSeconds(15);
 
   private final EngineState state;
   private final FolderContext context;
   private final Set<TaskCounts.Group> postponedGroups = EnumSet.noneOf(TaskCounts.Group.class);
+  /** The paths of the saves that a replay hides. A sweep would reach them only behind imports. */
+  private final Set<String> hiddenSavePaths = new LinkedHashSet<>();
+
   private @Nullable IndexCursor cursor;
   private long runningGeneration = Generations.NONE;
   private long nextGeneration = Generations.NONE;
@@ -36,6 +41,9 @@ final class IndexSweep {
 
   /** Gives {@code path} a task if it needs one, or leaves it to a sweep if the budget is used. */
   void requestInstall(String path, Lane lane, long generation) {
+    if (lane == Lane.INTERACTIVE && state.rebuild().replay().isHidingVersions() && hiddenSavePaths.size() < MAX_HIDDEN_SAVE_COUNT) {
+      hiddenSavePaths.add(path);
+    }
     PathTable table = state.table();
     boolean hasTask = table.findTask(path) != null;
     if (!hasTask && !state.plans().needsTask(context.index().getEntry(path))) {
@@ -51,6 +59,11 @@ final class IndexSweep {
   void requestSweep(long generation) {
     if (state.rebuild().replay().isRunning()) {
       return; // It would find only hidden versions, and the end of the replay requests another.
+    }
+    if (!hiddenSavePaths.isEmpty() && !state.rebuild().replay().isHidingVersions()) {
+      List<String> paths = List.copyOf(hiddenSavePaths);
+      hiddenSavePaths.clear();
+      paths.forEach(path -> requestInstall(path, Lane.BULK, generation));
     }
     nextGeneration = moveWork(nextGeneration, Math.min(nextGeneration, generation));
     scheduleSlice();

@@ -190,6 +190,29 @@ class LostIndexScenarioTest extends BaseScenarioTest {
     assertThat(beta.readAllTexts()).containsEntry("z/y/edited", "4").hasSize(401);
   }
 
+  @Test
+  void missedSaveIsInstalledBeforeAMissedImport() throws IOException {
+    writeAndSync(alpha, "z/kept", "1");
+    beta.getNode().wipeStores();
+    for (int index = 0; index < 3000; index++) {
+      alpha.writeText("a/" + index, "2");
+    }
+    alpha.awaitAcknowledged();
+    runFor(200);
+    alpha.writeText("z/saved", "3");
+    runFor(200);
+    Set<String> probedPaths = new LinkedHashSet<>();
+    beta.getNode().setOperationHook((_, _, path) -> {
+      if (path.equals("a/1000") || path.endsWith("saved")) {
+        probedPaths.add(path);
+      }
+    });
+    beta.startProcess();
+    beta.awaitSynced();
+
+    assertThat(probedPaths).containsExactly("z/saved", "a/1000");
+  }
+
   private void finishAdoptionWithout(String unreadablePath) throws IOException {
     beta.startProcess();
     waitUntil(beta::isAdopting);
