@@ -113,14 +113,13 @@ public final class FileMatcher {
   /** An older edit gets no base, because it may be a restored file that predates its record. */
   private Step.@Nullable Match matchEdit(Entry entry, LocalFile file) {
     if (!index.getMetadata().isRootIntact()
-        || !file.snapshot().isFile()
+        || file.isDirectory()
         || getModifiedMillis(file) <= index.getMetadata().getRebuildStartMillis()) {
       return null;
     }
     return entry.getLive().stream()
         .filter(version ->
-            version.item() instanceof Item.File
-                && shownVersions.wasShowing(entry.path(), version.dot()))
+            !(version.item() instanceof Item.Directory) && shownVersions.wasShowing(entry.path(), version.dot()))
         .map(version ->
             new Step.Match(
                 new LocalFile(

@@ -1,5 +1,7 @@
 package no.flette.testkit.scenario;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -58,8 +60,7 @@ class RenameDuringRebuildScenarioTest extends BaseScenarioTest {
     assertThat(gamma.isAdopting()).isTrue();
   }
 
-  @Test
-  void readerKeepsTheOldNameUntilItHasTheNewOne() throws IOException {
+  @ParameterizedTest @ValueSource(booleans = {false, true}) void readerKeepsTheOldNameUntilItHasTheNewOne(boolean hasCheckpoint) throws IOException {
     String text = HexFormat.of().formatHex(createRandomBytes(100_000, 1));
     writeAndSync(alpha, "plan.dwg", text);
     runFor(5);
@@ -68,6 +69,10 @@ class RenameDuringRebuildScenarioTest extends BaseScenarioTest {
     alpha.getDisk().createDirectories(PathKeys.getParent(target));
     alpha.awaitAcknowledged();
     alpha.getDisk().renamePath("plan.dwg", target);
+    alpha.awaitAcknowledged();
+    for (int index = 0; hasCheckpoint && index < 2000; index++) {
+      alpha.getDisk().createDirectories("import/" + index);
+    }
     runFor(200);
 
     gamma.getNode().setWorkDelay(DelayRange.of(WORK_DELAY, WORK_DELAY));
