@@ -100,10 +100,8 @@ public final class LogReplay {
             .filter(version ->
                 visibleDots.containsDot(version.dot()) || version.timeMillis() > visibleAfterMillis)
             .toList();
-    if (visible.isEmpty()
-        && entry.childCount() == 0
-        && (!entry.getLive().isEmpty()
-            || new MergedMoves(index).findTarget(entry.path()) != null)) {
+    boolean isMoved = new MergedMoves(index).findTarget(entry.path()) != null;
+    if (entry.childCount() == 0 && (visible.isEmpty() ? isMoved || !entry.getLive().isEmpty() : isMoved && isRunning())) {
       // A file whose successor or new name is hidden stays until then, instead of being removed.
       return Entry.ofEmpty(entry.path());
     }
