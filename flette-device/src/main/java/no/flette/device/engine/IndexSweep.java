@@ -1,8 +1,8 @@
 package no.flette.device.engine;
 
-import java.util.LinkedHashSet;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import no.flette.device.index.Entry;
@@ -17,11 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class IndexSweep {
   private static final int PAGE_SIZE = 256;
   private static final int MAX_HIDDEN_SAVE_COUNT = 16_384;
- private static final Duration RETRY_DELAY = Duration.ofSeconds(15);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(15);
 
   private final EngineState state;
   private final FolderContext context;
   private final Set<TaskCounts.Group> postponedGroups = EnumSet.noneOf(TaskCounts.Group.class);
+
   /** The paths of the saves that a replay hides. A sweep would reach them only behind imports. */
   private final Set<String> hiddenSavePaths = new LinkedHashSet<>();
 
@@ -41,7 +42,9 @@ final class IndexSweep {
 
   /** Gives {@code path} a task if it needs one, or leaves it to a sweep if the budget is used. */
   void requestInstall(String path, Lane lane, long generation) {
-    if (lane == Lane.INTERACTIVE && state.rebuild().replay().isHidingVersions() && hiddenSavePaths.size() < MAX_HIDDEN_SAVE_COUNT) {
+    if (lane == Lane.INTERACTIVE
+        && state.rebuild().replay().isHidingVersions()
+        && hiddenSavePaths.size() < MAX_HIDDEN_SAVE_COUNT) {
       hiddenSavePaths.add(path);
     }
     PathTable table = state.table();

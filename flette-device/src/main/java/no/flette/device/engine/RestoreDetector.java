@@ -136,7 +136,7 @@ public final class RestoreDetector {
     long nowNanos = context.getMonotonicNanos();
     long endNanos = nowNanos;
     if (!(change.getState() instanceof DiskState.Present present)) {
-      endNanos = active == null ? endNanos : active.getDeleteEndNanos();
+      endNanos = active == null ? endNanos : active.getDeleteEndNanos(change.startNanos);
       if (backup.isIncomplete() && backup.lacksPath(task.path)) {
         endNanos = Math.max(endNanos, change.startNanos + RestoreBurst.STALL_NANOS);
       }
@@ -231,7 +231,8 @@ public final class RestoreDetector {
     } else if (known != null && stat.modifiedNanos() < known.stat().modifiedNanos()) {
       return Sign.BACKDATED;
     }
-    return formerContents.containsContent(task.path, stat, present.hash()) ? Sign.REVERTED : null;
+    Sign sign = present.isDirectory() ? Sign.RECREATED : Sign.REVERTED;
+    return formerContents.containsContent(task.path, stat, present.hash()) ? sign : null;
   }
 
   private @Nullable Dot findBackupDot(PathTask task, DiskState.Present present) {

@@ -119,7 +119,8 @@ public final class FileMatcher {
     }
     return entry.getLive().stream()
         .filter(version ->
-            !(version.item() instanceof Item.Directory) && shownVersions.wasShowing(entry.path(), version.dot()))
+            !(version.item() instanceof Item.Directory)
+                && shownVersions.wasShowing(entry.path(), version.dot()))
         .map(version ->
             new Step.Match(
                 new LocalFile(

@@ -101,7 +101,8 @@ public final class LogReplay {
                 visibleDots.containsDot(version.dot()) || version.timeMillis() > visibleAfterMillis)
             .toList();
     boolean isMoved = new MergedMoves(index).findTarget(entry.path()) != null;
-    if (entry.childCount() == 0 && (visible.isEmpty() ? isMoved || !entry.getLive().isEmpty() : isMoved && isRunning())) {
+    if (entry.childCount() == 0
+        && (visible.isEmpty() ? isMoved || !entry.getLive().isEmpty() : isMoved && isRunning())) {
       // A file whose successor or new name is hidden stays until then, instead of being removed.
       return Entry.ofEmpty(entry.path());
     }

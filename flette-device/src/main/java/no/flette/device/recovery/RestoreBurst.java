@@ -19,6 +19,9 @@ public final class RestoreBurst {
   /** The same while the tool has a file open, which shows that it is still running. */
   static final long OPEN_FILE_NANOS = Duration.ofMinutes(10).toNanos();
 
+  /** A user who touches files does not overwrite this many without a pause. */
+  private static final int TOOL_OVERWRITE_COUNT = 8;
+
   private static final int PATH_HASH_MASK = (1 << 20) - 1;
 
   /** What a restore does to a file, and an ordinary save does not. */
@@ -29,6 +32,8 @@ public final class RestoreBurst {
     BACKDATED,
     /** A path got a content that it had before. */
     REVERTED,
+    /** A directory was created again, which shows nothing about the age of any content. */
+    RECREATED,
     /** A path got the content that a recognized backup has for it. */
     FROM_BACKUP
   }
@@ -41,6 +46,8 @@ public final class RestoreBurst {
   private final Set<String> openPaths = new HashSet<>();
   private long lastSignNanos;
   private int overwriteCount;
+  private int unpausedOverwriteCount;
+  private boolean isFromTool;
   private boolean hasOlderContent;
   private boolean hasBackupFile;
 
@@ -50,13 +57,17 @@ public final class RestoreBurst {
   }
 
   public void addSign(String path, Sign sign, long nowNanos) {
-    hasOlderContent |= sign != Sign.REWRITTEN;
+    hasOlderContent |= sign != Sign.REWRITTEN && sign != Sign.RECREATED;
     hasBackupFile |= sign == Sign.FROM_BACKUP;
     int pathHash = path.hashCode() & PATH_HASH_MASK;
     if (!pathHashes.get(pathHash)) {
       pathHashes.set(pathHash);
+      int count = sign == Sign.REWRITTEN || sign == Sign.BACKDATED ? 1 : 0;
+      unpausedOverwriteCount =
+          count + (nowNanos - lastSignNanos < QUIET_NANOS ? unpausedOverwriteCount : 0);
+      isFromTool |= unpausedOverwriteCount >= TOOL_OVERWRITE_COUNT;
       lastSignNanos = nowNanos;
-      overwriteCount += sign == Sign.REWRITTEN || sign == Sign.BACKDATED ? 1 : 0;
+      overwriteCount += count;
     }
   }
 
@@ -83,9 +94,17 @@ public final class RestoreBurst {
         + (!openPaths.isEmpty() ? OPEN_FILE_NANOS : isSustained() ? STALL_NANOS : QUIET_NANOS);
   }
 
-  /** The same for a delete, which a mirroring tool makes for each file that its backup lacks. */
-  public long getDeleteEndNanos() {
-    return isSustained() && hasOlderContent ? getEndNanos() : startNanos;
+  /**
+   * The same for a delete, which a mirroring tool makes for each file that its backup lacks. Signs
+   * that a user could cause delay it only once, because remote versions wait with it (P5).
+   */
+  public long getDeleteEndNanos(long removalNanos) {
+    if (!isSustained() || !hasOlderContent) {
+      return startNanos;
+    }
+    return isFromTool || hasBackupFile || !openPaths.isEmpty()
+        ? getEndNanos()
+        : Math.clamp(removalNanos + STALL_NANOS, lastSignNanos + QUIET_NANOS, getEndNanos());
   }
 
   /** The same for any other write, whose content may be too old to be remembered. */

@@ -202,11 +202,12 @@ class LostIndexScenarioTest extends BaseScenarioTest {
     alpha.writeText("z/saved", "3");
     runFor(200);
     Set<String> probedPaths = new LinkedHashSet<>();
-    beta.getNode().setOperationHook((_, _, path) -> {
-      if (path.equals("a/1000") || path.endsWith("saved")) {
-        probedPaths.add(path);
-      }
-    });
+    beta.getNode()
+        .setOperationHook((_, _, path) -> {
+          if (path.equals("a/1000") || path.endsWith("saved")) {
+            probedPaths.add(path);
+          }
+        });
     beta.startProcess();
     beta.awaitSynced();
 

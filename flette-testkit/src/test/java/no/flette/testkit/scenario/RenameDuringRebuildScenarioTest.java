@@ -1,7 +1,5 @@
 package no.flette.testkit.scenario;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,6 +12,8 @@ import no.flette.simulation.DelayRange;
 import no.flette.simulation.SimulatedNode;
 import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A renamed file always has one of its names, also if its writer or reader rebuilds its index. */
 class RenameDuringRebuildScenarioTest extends BaseScenarioTest {
@@ -60,7 +60,9 @@ class RenameDuringRebuildScenarioTest extends BaseScenarioTest {
     assertThat(gamma.isAdopting()).isTrue();
   }
 
-  @ParameterizedTest @ValueSource(booleans = {false, true}) void readerKeepsTheOldNameUntilItHasTheNewOne(boolean hasCheckpoint) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readerKeepsTheOldNameUntilItHasTheNewOne(boolean hasCheckpoint) throws IOException {
     String text = HexFormat.of().formatHex(createRandomBytes(100_000, 1));
     writeAndSync(alpha, "plan.dwg", text);
     runFor(5);

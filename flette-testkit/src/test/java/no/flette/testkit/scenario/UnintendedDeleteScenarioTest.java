@@ -243,4 +243,25 @@ class UnintendedDeleteScenarioTest extends BaseScenarioTest {
       setPaused(device, isPaused);
     }
   }
+
+  @Test
+  void occasionalTouchesDoNotDelayADeleteIndefinitely() throws IOException {
+    for (int index = 0; index < 10; index++) {
+      alpha.writeText("file" + index, "text");
+    }
+    writeFiles(alpha, Map.of("plan", "first", "deleted", "deleted"));
+    writeAndSync(alpha, "plan", "second");
+    runFor(60);
+    alpha.writeText("file0", "text");
+    alpha.writeText("file1", "text");
+    alpha.writeText("plan", "first");
+    alpha.getDisk().deleteFile("deleted");
+
+    for (int index = 2; index < 7; index++) {
+      runFor(11);
+      alpha.writeText("file" + index, "text");
+    }
+
+    assertThat(beta.readAllTexts()).doesNotContainKey("deleted");
+  }
 }
