@@ -75,7 +75,7 @@ class SiteScenarioTest extends BaseScenarioTest {
 
   /** The sites cannot reach each other, so only the writer can put shares at the slow ones. */
   @ParameterizedTest
-  @ValueSource(ints = {700, 1200, 2500})
+  @ValueSource(ints = {700, 1200, 2500, 2800})
   void writerSpreadsNewAndEditedFilesOverSlowSites(int delayMillis) throws IOException {
     startDefaultCluster();
     for (SimulatedServer local : listServers(0)) {
