@@ -26,20 +26,18 @@ Three more findings were fixed [later](unintended-deletes.md).
 | `RaceScenarioTest`, deleted conflict copy | Stricter. It used to expect the loss of both versions. |
 | `CrashScenarioTest`, `SlowRebuildScenarioTest` | Stricter: the wait must fail, and the delete must arrive earlier. |
 | `CollectedVersionScenarioTest` | Reversed on purpose: a new timestamp is no edit. |
-| `RetentionScenarioTest`, year of churn | Slightly looser: the index baseline is the largest of three samples. It is still fixed, so growth fails. |
+| `RetentionScenarioTest`, year of churn | Was looser, with the largest of three samples as its baseline. Monthly means vary by 1.5%, so it now allows them 5% instead of 10%. |
 | `GenerationsTest`, `IgnoreRulesTest`, the file system contracts | Equal or stricter. |
 | `SqliteStoreTest` | The flipped bit has its own test, which requires an error instead of a rollback. |
 | `FullDiskTest` | Stricter. It needs the right to mount, and is now the only test of a stop on a full disk. |
 | `TransferSchedulerTest` for `busyServersDoNotShrinkTheWindow` | Stricter: 7 late servers, two delays and four patterns. |
 | `TransferScenarioTest` | The same 110%, of bytes on the link instead of bytes that servers queued. |
-| `GridFolderContentTest` | Looser: two blocks in flight per file, not in all. The order is still asserted. |
+| `GridFolderContentTest` | Was looser, with two blocks in flight per file. One file has the old bound again, and may send only four blocks during a 5 MB save. |
 
 ## Oracles
 
-The exact outcomes of `RaceRunner` and `MoveOracleTest` are strict. The random workloads accept more than a device cannot know:
+The exact outcomes of `RaceRunner` and `MoveOracleTest` are strict. The random workloads accepted a delete with a create for
+every rename, any queued write as the cause of a delete, and any history after a rename. All three were
+[tightened](stricter-oracles.md). A wait need not cover a withheld file, but only if its write predates the device's index.
 
-- `RenameGraph` accepts a move or a delete with a create, so only the scripted races prove that an edit follows.
-- `PublicationOracle` lets any queued write at a path explain its delete. The converged state must reveal a wrong one.
-- The checker skips the history of a save that followed a rename, instead of listing the new path. A copy beside a deferred
-  rename's old name also triggered that excuse, and no longer does.
-- A wait need not cover a withheld file. That excuse trusted the device, and now also requires a write that predates its index.
+Later changes have [their own review](expectation-review.md).

@@ -42,3 +42,19 @@ A check of the cause on the wire fails far more often than one of the effect in 
 Without its journal row, a merged move that a power loss interrupts looks like the user's rename, and is published to the path that
 the file already has. That is harmless until another device has renamed or deleted the file meanwhile, so
 `InterruptedMoveScenarioTest` does both.
+
+`write-without-site-limit` had been caught by chance: below 2 s a slow site is hardly ever hedged. The test now also has longer delays.
+
+## What only 20 devices showed
+
+Two six-minute runs with 20 devices found four faults that some 40 shorter runs with 3 or 4 devices did not show.
+
+| Symptom | Cause |
+|---|---|
+| Files jumped back to a directory's previous name. | A late duplicate of a follow-up beat a user's rename. |
+| A deleted conflict copy returned. | A rename just after the copy's removal protected its version. |
+| A version returned 44 s late, after its directory's delete. | Its republication waited while a sibling was live. |
+| Deletes, and every wait behind them, took up to 333 s. | A new guard against a root's removal took steady deletes of conflict copies for one. |
+
+The checker almost missed the last: an operation's checks start at its acknowledgement, so a late one made them vacuous. It now limits
+that time, which fails 22 waits of that run and none of five earlier ones. It also took its final scans before the last follow-ups.
