@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import java.nio.file.NoSuchFileException;
 import no.flette.core.Content;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
@@ -162,7 +163,7 @@ final class FetchSteps {
     // Recovery takes a new path as installed if its staged file is gone, as it is after a rollback.
     if (batch.stream()
         .anyMatch(fetch -> context.index().getEntry(fetch.task().path).local() == null)) {
-      syncs.add(() -> context.workingCopy().syncChanges(List.of()));
+      syncs.add(() -> countStagedFiles(files));
     }
     return FolderContext.recoverFromFailure(
         Futures.awaitAll(
@@ -177,6 +178,16 @@ final class FetchSteps {
               finishFetch(
                   fetch.task(), new FileStager.Failed(FileStager.Cause.FILE_SYSTEM, error)));
         });
+  }
+
+  /** Blocking. The count shows no rollback that precedes it, so the files are checked after it. */
+  private void countStagedFiles(List<String> stagedPaths) throws IOException {
+    context.workingCopy().syncChanges(List.of());
+    for (String path : stagedPaths) {
+      if (context.getFileSystem().statPath(path) == null) {
+        throw new NoSuchFileException(path);
+      }
+    }
   }
 
   private void finishFetch(PathTask task, FileStager.Result result) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import no.flette.device.history.HistoryApi;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileStat;
@@ -151,6 +152,33 @@ class BackupScenarioTest extends BaseScenarioTest {
     alpha.writeText("later", "later");
     waitUntil(() -> !beta.isRunning());
     restoreWorkingCopy(Restore.ROLLBACK);
+    beta.startProcess();
+    assertEverywhere(Map.of("plan", "version 2", "new", "new", "same", "same", "later", "later"));
+  }
+
+  @Test
+  void rollbackDuringStagingAndACrashDeleteNothing() throws IOException {
+    runFor(10);
+    diskImage = beta.getDisk().takeSnapshot();
+    AtomicBoolean isRolledBack = new AtomicBoolean();
+    AtomicBoolean isJournaled = new AtomicBoolean();
+    AtomicBoolean isStaged = new AtomicBoolean();
+    beta.getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == Operation.SET_ATTRIBUTES && path.startsWith(".flette/files/")) {
+            isStaged.set(true);
+          } else if (isStaged.get() && path.endsWith("change-count") && !isRolledBack.getAndSet(true)) {
+            restoreWorkingCopy(Restore.ROLLBACK);
+          } else if (isRolledBack.get() && operation == Operation.STORE_SYNC) {
+            isJournaled.set(true);
+          } else if (isJournaled.get() && operation == Operation.LIST) {
+            beta.getNode().setOperationHook(OperationHook.NONE);
+            beta.getNode().crashNode();
+          }
+        });
+    alpha.writeText("later", "later");
+    waitUntil(() -> !beta.isRunning());
+    assertThat(isJournaled).isTrue();
     beta.startProcess();
     assertEverywhere(Map.of("plan", "version 2", "new", "new", "same", "same", "later", "later"));
   }
