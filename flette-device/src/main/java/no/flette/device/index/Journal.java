@@ -17,6 +17,10 @@ public final class Journal {
     this.transactions = transactions;
   }
 
+  public RestoreTable getRestoreTable() {
+    return new RestoreTable(store, transactions);
+  }
+
   public void putIntent(Intent intent) {
     putRow(Table.INTENTS.getKey(intent.stagedPath()), RowCodec.encodeIntent(intent));
   }

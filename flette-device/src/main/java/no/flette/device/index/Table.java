@@ -43,6 +43,7 @@ enum Table {
   RETAINED_FILES('h'),
   LOADED_DOCUMENTS('L'),
   BLOCKED_ENTRIES('z'),
+  RESTORE('B'),
   UNREAD_ROOTS('u');
 
   private static final int DELETE_PAGE_ROW_COUNT = 4096;

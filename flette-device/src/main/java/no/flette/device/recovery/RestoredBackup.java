@@ -2,6 +2,8 @@ package no.flette.device.recovery;
 
 import java.time.Duration;
 import java.util.BitSet;
+import java.io.IOException;
+import no.flette.device.index.RestoreTable;
 import no.flette.core.Dot;
 import no.flette.device.index.Snapshot;
 import no.flette.device.work.FolderContext;
@@ -19,27 +21,44 @@ public final class RestoredBackup {
   private static final Duration EXPIRY_POLL_INTERVAL = Duration.ofMinutes(1);
 
   private final FolderContext context;
+  private final RestoreTable restoreTable;
   private ShownVersionTable manifest = ShownVersionTable.EMPTY;
-  private BitSet expectedSlots = new BitSet();
+  private BitSet finishedSlots = new BitSet();
+  private int expectedCount;
   private long progressNanos;
 
+  /** Resumes the restore of the previous run at once, because the first scan needs it. */
   public RestoredBackup(FolderContext context) {
     this.context = context;
+    this.restoreTable = context.index().getJournal().getRestoreTable();
+    byte[] storedManifest = restoreTable.getManifest();
+    if (storedManifest.length > 0) {
+      try {
+        startTracking(ShownVersionTable.parseLog(storedManifest, Long.MIN_VALUE));
+      } catch (IOException error) {
+        context.index().reportDamage("the manifest of a restore is invalid: " + error.getMessage());
+      }
+    }
   }
 
+  /** Ignores {@code table} in a resumed rebuild, which has appended its own records to it. */
   public void expectFiles(ShownVersionTable table) {
-    manifest = table;
-    expectedSlots = table.listShownSlots();
-    progressNanos = context.getMonotonicNanos();
-    pollExpiry();
+    if (manifest.getByteCount() == 0 && table.getByteCount() > 0) {
+      restoreTable.putManifest(table.getBytes());
+      startTracking(table);
+    }
   }
 
   public boolean isIncomplete() {
-    return !expectedSlots.isEmpty();
+    return expectedCount > 0;
   }
 
   public boolean isExpected(String path) {
-    return isIncomplete() && expectedSlots.get(manifest.findSlot(path));
+    if (!isIncomplete()) {
+      return false;
+    }
+    int slot = manifest.findSlot(path);
+    return manifest.isShown(slot) && !finishedSlots.get(slot);
   }
 
   public boolean mayBeWriting(String path) {
@@ -60,17 +79,33 @@ public final class RestoredBackup {
   /** Notes that the backup's file has arrived at {@code path}, or that a user's has replaced it. */
   public void removePath(String path) {
     if (isExpected(path)) {
-      expectedSlots.clear(manifest.findSlot(path));
+      int slot = manifest.findSlot(path);
+      finishedSlots.set(slot);
+      expectedCount--;
+      restoreTable.putFinishedSlots(finishedSlots, slot);
+      if (context.hasElapsed(progressNanos, EXPIRY_POLL_INTERVAL)) {
+        restoreTable.setStallNanos(0);
+      }
       progressNanos = context.getMonotonicNanos();
     }
   }
 
+  private void startTracking(ShownVersionTable table) {
+    manifest = table;
+    finishedSlots = restoreTable.getFinishedSlots();
+    expectedCount = table.countShownSlots() - finishedSlots.cardinality();
+    progressNanos = context.getMonotonicNanos() - restoreTable.getStallNanos();
+    context.getScheduler().scheduleTask(EXPIRY_POLL_INTERVAL, this::pollExpiry);
+  }
+
   private void pollExpiry() {
-    if (manifest.getByteCount() == 0
-        || context.hasElapsed(progressNanos, isIncomplete() ? MAX_STALL : EXPIRY_POLL_INTERVAL)) {
+    if (context.hasElapsed(progressNanos, isIncomplete() ? MAX_STALL : EXPIRY_POLL_INTERVAL)) {
       manifest = ShownVersionTable.EMPTY;
-      expectedSlots = new BitSet();
+      finishedSlots = new BitSet();
+      expectedCount = 0;
+      restoreTable.clearRows();
     } else {
+      restoreTable.setStallNanos(context.getMonotonicNanos() - progressNanos);
       context.getScheduler().scheduleTask(EXPIRY_POLL_INTERVAL, this::pollExpiry);
     }
   }

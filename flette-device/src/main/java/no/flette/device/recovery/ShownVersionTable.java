@@ -3,7 +3,6 @@ package no.flette.device.recovery;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -25,6 +24,7 @@ public final class ShownVersionTable {
   /** The record count and the checksum. */
   private static final int BLOCK_OVERHEAD_BYTES = 2 * Integer.BYTES;
 
+  private final byte[] log;
   private final ByteBuffer bytes;
 
   /** Offsets of records, in open addressing by path hash. No record starts at offset 0. */
@@ -35,6 +35,7 @@ public final class ShownVersionTable {
 
   private ShownVersionTable(byte[] bytes, long modifiedMillis) {
     this.modifiedMillis = modifiedMillis;
+    this.log = bytes;
     this.bytes = ByteBuffer.wrap(bytes);
     this.offsets = new int[bytes.length / ShownVersion.RECORD_BYTES * 3 / 2 + 1];
   }
@@ -123,6 +124,11 @@ public final class ShownVersionTable {
     return modifiedMillis;
   }
 
+  /** Returns the valid blocks, which the caller must not change. */
+  byte[] getBytes() {
+    return log;
+  }
+
   /** Returns the length of the valid blocks. */
   int getByteCount() {
     return bytes.capacity();
@@ -155,11 +161,9 @@ public final class ShownVersionTable {
     return offset == 0 ? null : ShownVersion.readDot(bytes, offset, path, snapshot, kind);
   }
 
-  /** Returns the slots of the paths whose files showed a version. */
-  BitSet listShownSlots() {
-    BitSet slots = new BitSet();
-    IntStream.range(0, offsets.length).filter(this::isShown).forEach(slots::set);
-    return slots;
+  /** Returns the number of paths whose files showed a version. */
+  int countShownSlots() {
+    return (int) IntStream.range(0, offsets.length).filter(this::isShown).count();
   }
 
   boolean isShown(int slot) {

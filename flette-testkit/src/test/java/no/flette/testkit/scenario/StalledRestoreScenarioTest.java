@@ -87,6 +87,44 @@ class StalledRestoreScenarioTest extends BaseScenarioTest {
     assertCaughtUp();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartDuringAStallRevertsNothing(boolean isRunning) throws IOException {
+    restorePaths(".flette/", "same");
+    runFor(120);
+    beta.getNode().crashNode();
+    if (isRunning) {
+      beta.startProcess();
+    }
+    runFor(120);
+    restorePaths("plan", "model", "old/");
+    if (!isRunning) {
+      beta.startProcess();
+    }
+    assertCaughtUp();
+  }
+
+  @Test
+  void restoredFileIsNotExpectedAgainAfterARestart() throws IOException {
+    restorePaths(".flette/", "same", "plan");
+    runFor(120);
+    beta.restartProcess();
+    restorePaths("plan");
+    runFor(40);
+    assertThat(alpha.readText("plan")).isEqualTo("version 1");
+  }
+
+  @Test
+  void restartDoesNotExtendTheStallTimeout() throws IOException {
+    restorePaths(".flette/", "same");
+    runFor(2000);
+    beta.restartProcess();
+    runFor(2000);
+    restorePaths("plan");
+    runFor(40);
+    assertThat(alpha.readText("plan")).isEqualTo("version 1");
+  }
+
   @Test
   void completeRestoreLeavesLaterChangesToTheUser() throws IOException {
     restorePaths("");
