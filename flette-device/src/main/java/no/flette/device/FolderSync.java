@@ -78,6 +78,7 @@ final class FolderSync implements Closeable {
     engine.resumeWork();
     context.log().startMaintenance(new IndexSource());
     scans.scanAll();
+    engine.getForgottenMoves().startTracking();
     context.writeAccess().startTracking(context.generations(), monitor::flushEvents);
     engine.getBlockedTargets().startTracking(scans, monitor::flushEvents);
     context.getScheduler().observeFuture(recovered, _ -> {});

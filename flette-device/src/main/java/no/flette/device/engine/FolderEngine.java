@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import no.flette.device.recovery.ForgottenMoves;
 import no.flette.core.FileId;
 import no.flette.core.FileMove;
 import no.flette.core.Segment;
@@ -88,6 +89,10 @@ public final class FolderEngine {
 
   public LoadedDocuments getLoadedDocuments() {
     return state.loadedDocuments();
+  }
+
+  public ForgottenMoves getForgottenMoves() {
+    return runner.getMovePublisher().getForgottenMoves();
   }
 
   public RestoreDetector getRestoreDetector() {

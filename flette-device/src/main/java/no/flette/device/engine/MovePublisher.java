@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import no.flette.device.recovery.ForgottenMoves;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.FileMove;
@@ -41,6 +42,7 @@ final class MovePublisher {
   private final FolderIndex index;
   private final SealSteps seals;
   private final IndexSweep sweep;
+  private final ForgottenMoves forgottenMoves;
   private final Set<FileId> orphanIds = new LinkedHashSet<>();
   private long generation = Generations.NONE;
   private boolean isRunning;
@@ -52,6 +54,7 @@ final class MovePublisher {
     this.index = context.index();
     this.seals = seals;
     this.sweep = sweep;
+    this.forgottenMoves = new ForgottenMoves(context);
   }
 
   /** Shows the file {@code id} at its target from now on, and publishes that. */
@@ -59,8 +62,13 @@ final class MovePublisher {
     Version location =
         MoveRules.createUnpublishedLocation(
             index, id, move, context.deviceName(), context.environment().clock().getWallMillis());
+    forgottenMoves.observeLocation(location);
     index.setUnpublishedLocation(id, location, path -> requestInstall(path, moveGeneration));
     resumePublishing(moveGeneration);
+  }
+
+  ForgottenMoves getForgottenMoves() {
+    return forgottenMoves;
   }
 
   VersionPublisher getVersionPublisher() {
@@ -114,7 +122,7 @@ final class MovePublisher {
             .toList();
     RecordSealer sealer = new RecordSealer(index);
     List<LogRecord> records = new ArrayList<>();
-    files.forEach(
+    files.stream().filter(file -> !forgottenMoves.isPublished(file)).forEach(
         file -> sealer.sealUnpublishedMove(file, getDroppedDots(file)).ifPresent(records::add));
     for (FileId id : orphanIds) {
       FileState file = index.findFile(id);
@@ -178,6 +186,7 @@ final class MovePublisher {
         republishIfDeleted(file.getPath());
       }
     }
+    forgottenMoves.clearIfUnused();
     isRunning = false;
     resumePublishing(context.getGeneration());
   }

@@ -37,9 +37,7 @@ public final class ForgottenSaves {
 
   /** Notes a segment that is about to be merged. */
   public void addSegment(CommittedSegment committed) {
-    if (!committed.author().equals(context.deviceName())
-        || context.index().getMetadata().isRebuilding()
-        || context.index().getKnowledge().containsAll(committed.segment().getDots())) {
+    if (!isForgotten(context, committed)) {
       return;
     }
     if (dotsByPath.isEmpty()) {
@@ -54,6 +52,13 @@ public final class ForgottenSaves {
             .put(Snapshot.getHash(item), committed.segment().getDot(index));
       }
     }
+  }
+
+  /** Returns whether this device wrote {@code committed}, and an index that it has kept lacks it. */
+  static boolean isForgotten(FolderContext context, CommittedSegment committed) {
+    return committed.author().equals(context.deviceName())
+        && !context.index().getMetadata().isRebuilding()
+        && !context.index().getKnowledge().containsAll(committed.segment().getDots());
   }
 
   /** Returns whether the file was written before this run, and so can be part of a rollback. */
