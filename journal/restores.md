@@ -47,6 +47,16 @@ whole device has no sign at all, so a save that was queued in it was published t
 start wait for the catch-up, of at most 10 s, and are compared with this device's own segments that the index lacked. A save whose
 segment arrives later, or only within a checkpoint, is still published again, as a concurrent version.
 
+The count of a staged file left one gap: a live rollback between the staging and the count, which then raised the restored counter.
+The staged files are therefore checked after the count, at one `stat` each.
+
+A queued rename in an image was published twice as well, and its higher rename count undid any later one. Dropping the index's
+unpublished locations would not have been enough: in both failing seeds the image was taken while the rename settled, so it was only on
+disk. Moves from the index or the first scan are now compared with this device's own segments, by file and source. The target can
+differ, because the lost run may have combined two renames. A live location that starts at the queued target is evidence too, and
+the only one that a checkpoint has. A rename between the rollback and the end of the first scan can lose to the lost run's rename of
+the same file, as any concurrent rename can.
+
 ## A running daemon
 
 A restore takes time, and tools visit `.flette` in any order. Pauses are normal: rsync skips equal files, and one large file takes minutes.
@@ -55,6 +65,8 @@ A restore takes time, and tools visit `.flette` in any order. Pauses are normal:
 pause. But the backup's log of shown versions lists exactly its files, so each is expected once, and gets its old base when it arrives.
 The expectation ends after an hour without progress, because `rsync --update` never writes some of them. Treating any former content
 as restored would have been simpler, but would undo a user's deliberate revert after a complete restore.
+The rebuild rewrites that log, so the index keeps a copy, and marks each arrival in the transaction of its row. The hour counts running
+time only, since a restore can continue while the daemon is stopped.
 
 **Before `.flette`**, the same writes are edits if nothing follows, so only a delay is possible, and any finite one can be exceeded.
 

@@ -1,12 +1,12 @@
 package no.flette.device.engine;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import java.nio.file.NoSuchFileException;
 import no.flette.core.Content;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;

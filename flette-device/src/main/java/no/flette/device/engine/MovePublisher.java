@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import no.flette.device.recovery.ForgottenMoves;
 import no.flette.core.DotSet;
 import no.flette.core.FileId;
 import no.flette.core.FileMove;
@@ -24,6 +23,7 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.MergedMoves;
 import no.flette.device.index.PathSet;
+import no.flette.device.recovery.ForgottenMoves;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
@@ -122,8 +122,10 @@ final class MovePublisher {
             .toList();
     RecordSealer sealer = new RecordSealer(index);
     List<LogRecord> records = new ArrayList<>();
-    files.stream().filter(file -> !forgottenMoves.isPublished(file)).forEach(
-        file -> sealer.sealUnpublishedMove(file, getDroppedDots(file)).ifPresent(records::add));
+    files.stream()
+        .filter(file -> !forgottenMoves.isPublished(file))
+        .forEach(
+            file -> sealer.sealUnpublishedMove(file, getDroppedDots(file)).ifPresent(records::add));
     for (FileId id : orphanIds) {
       FileState file = index.findFile(id);
       if (file != null && file.isOrphan()) {

@@ -43,7 +43,8 @@ public final class RestoreTable {
   public void putFinishedSlots(BitSet slots, int changedSlot) {
     int firstSlot = changedSlot - changedSlot % PAGE_SLOT_COUNT;
     store.putValue(
-        Table.RESTORE.getKey(firstSlot), slots.get(firstSlot, firstSlot + PAGE_SLOT_COUNT).toByteArray());
+        Table.RESTORE.getKey(firstSlot),
+        slots.get(firstSlot, firstSlot + PAGE_SLOT_COUNT).toByteArray());
     transactions.markDirty();
   }
 

@@ -64,7 +64,12 @@ public final class ForgottenMoves {
         movesById
             .computeIfAbsent(
                 new FileId(record.path(), record.lineage().creationDot()), _ -> new ArrayList<>(1))
-            .add(new Move(location.sourcePath(), record.getWrittenPath(), location.depth(), record.rank()));
+            .add(
+                new Move(
+                    location.sourcePath(),
+                    record.getWrittenPath(),
+                    location.depth(),
+                    record.rank()));
       }
     }
   }

@@ -54,7 +54,9 @@ public final class ForgottenSaves {
     }
   }
 
-  /** Returns whether this device wrote {@code committed}, and an index that it has kept lacks it. */
+  /**
+   * Returns whether this device wrote {@code committed}, and an index that it has kept lacks it.
+   */
   static boolean isForgotten(FolderContext context, CommittedSegment committed) {
     return committed.author().equals(context.deviceName())
         && !context.index().getMetadata().isRebuilding()

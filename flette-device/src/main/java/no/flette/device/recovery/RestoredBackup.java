@@ -1,10 +1,10 @@
 package no.flette.device.recovery;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
-import java.io.IOException;
-import no.flette.device.index.RestoreTable;
 import no.flette.core.Dot;
+import no.flette.device.index.RestoreTable;
 import no.flette.device.index.Snapshot;
 import no.flette.device.work.FolderContext;
 import org.jspecify.annotations.Nullable;

@@ -167,7 +167,9 @@ class BackupScenarioTest extends BaseScenarioTest {
         .setOperationHook((operation, _, path) -> {
           if (operation == Operation.SET_ATTRIBUTES && path.startsWith(".flette/files/")) {
             isStaged.set(true);
-          } else if (isStaged.get() && path.endsWith("change-count") && !isRolledBack.getAndSet(true)) {
+          } else if (isStaged.get()
+              && path.endsWith("change-count")
+              && !isRolledBack.getAndSet(true)) {
             restoreWorkingCopy(Restore.ROLLBACK);
           } else if (isRolledBack.get() && operation == Operation.STORE_SYNC) {
             isJournaled.set(true);

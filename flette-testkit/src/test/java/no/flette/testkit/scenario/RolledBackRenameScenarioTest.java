@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Map;
 import no.flette.simulation.SimulatedNode;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,6 +82,19 @@ class RolledBackRenameScenarioTest extends BaseScenarioTest {
     laterRenameIsKept(isIndexed, false, "first");
     beta.getDisk().renamePath("first", "second");
     assertDirectoryEverywhere("second");
+  }
+
+  /** The merged state is the same as after a catch-up from a checkpoint, which has no segments. */
+  @Test
+  void queuedRenameLosesToALocationThatStartsAtItsTarget() throws IOException {
+    takeImageAfterRename(true);
+    alpha.getDisk().renamePath("first", "second");
+    alpha.awaitAcknowledged();
+    alpha.getDisk().renamePath("second", "third");
+    alpha.awaitAcknowledged();
+    restoreImage();
+    reconnectBeta();
+    assertDirectoryEverywhere("third");
   }
 
   private void takeImageAfterRename(boolean isIndexed) throws IOException {
