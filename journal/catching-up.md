@@ -87,6 +87,25 @@ all three. With it and the shorter rows, the run above ends at 189 bytes per fil
 | In the 3 s after it | 221 | 19 ms | 39 ms | 61 ms |
 | Otherwise | 1,371 | 20 ms | 28 ms | 40 ms |
 
+## A rebuild after a partition
+
+In the lost-index plan, one device is cut off just after its index is rolled back, and then lacks 100,000 of 300,000 files.
+It took up to 101 s. Each row has 1 to 3 runs on virtual machines with 2 cores, and includes the rows above it. The machines
+differ by up to a factor of 2, and the first three rows ran with a profiler. The changes within a row were not measured separately.
+
+| Version | Its checkpoint is applied in | What the profile or trace showed |
+|---|---|---|
+| Before | 52 s | The hashing ran in the interactive lane. After a pause of 10 s, each small directory had a new budget of 48 saves. |
+| Older files are always bulk work; current ones are hashed last | 42, 56 s | The failure during the partition had chosen the base checkpoint and released the backlog. Imports were merged without their context. |
+| A change of connectivity resets that failure; imports and scans wait for the checkpoint | 6, 33 s | Installs of imports competed with the merge, and each repeated scan cost about 10 s. |
+| Those installs wait; only postponed directories are scanned again | 2, 5, 7 s | One save waited 59 s for a sweep, behind an import. Hidden saves now go first. |
+
+The second row was expected to suffice, and gained nothing by itself.
+
+After that, devices with an intact index missed P5 by up to 37 s. A remote version waits while its directory's delete is pending, and
+deletes waited for 2 minutes. The removal series was blamed and shortened, to no effect. The waits ended exactly 30 s after a `touch`:
+one touch every 20 s prolonged a suspected restore. Unless a tool is evident, that now delays each delete only once.
+
 ## Not done
 
 A version that is acknowledged just before the subscription waits for the whole backlog. Reading the log's tail before the

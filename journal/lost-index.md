@@ -71,3 +71,35 @@ A home and working copy restored from a tar archive brought a deleted file back 
 seconds, and a file with the same bytes and another time counted as an edit. A time that is a multiple of a common precision, from
 100 ns to 2 s, and differs by less than that now counts as unchanged if the bytes are. Ignoring the time altogether was rejected:
 it is synced, and saving the same bytes again must survive a concurrent delete.
+
+## Unpublished moves and deletes
+
+A rebuild undid queued deletes, published the conflict copies of a renamed directory as files, and released withheld files.
+
+| Option | Verdict |
+|---|---|
+| Take a recorded file that is absent for a delete | A partial restore together with a lost index would delete files everywhere. |
+| Mirror the pending rows in a second file | Another format with its own compaction. Its bases would still have to wait for the merge. |
+| A record at a move's source as well | If its withdrawal is lost and a colleague moves the file back, it becomes a wrong delete. |
+| A kind in each record: shown, moved, removed or withheld | Chosen. The size stays at 28 bytes, and the history supplies the file ID. |
+
+Only the last was built. The records are not applied after a recognized restore or a join, where they may be months old. Such
+a working copy has its renamed files under both names. A delete is also dropped if its content is among the unmatched files, or
+if any path is unreadable, since it may be half of a rename.
+
+An edit gets the recorded dot as its base only if it is newer than the start of the rebuild. An older file may come from a backup
+that predates its record, and a false conflict is the smaller harm. The first version gave the base at once, and 2 of 1,200 seeds
+then published a version that had been installed just before the loss. It now comes after the search of the history.
+
+## Renames during a rebuild
+
+The checker found files under neither name for up to 87 s.
+
+- The writer published the delete at once, and the new name after the history search. Matched files now move as usual.
+- Holding back every delete until the end was tried first. Remote versions wait for a pending delete, and one took 69 s. A
+  delete now waits only if an unmatched file has its content.
+- The reader took a dot that was live at another path for dead. The index now keeps the path of each moved dot during a rebuild.
+
+## Size
+
+The rebuild grew. `HashingOrder` replaced one wait condition, a fact and two timers, but the recovery of changes is new.
