@@ -48,8 +48,11 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
 
   @Override
   public RebuildPhase getRebuildPhase() {
-    // A matched file under a new name is known to be new there.
-    return task.change != null && task.change.renamedFrom != null && entry.local() == null
+    // A matched file under a new name is new there. Without inodes, it may be an old equal one.
+    return task.change != null
+            && task.change.renamedFrom != null
+            && task.change.renamedFrom.file().snapshot().stat().inode() != 0
+            && entry.local() == null
         ? RebuildPhase.DONE
         : state.rebuild().scope().getPhase(task.path);
   }
