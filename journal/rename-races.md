@@ -10,7 +10,7 @@ of a rename, or a conflict copy to its owner. `RenameRecoveryScenarioTest` and `
 
 | Rule | Failure without it |
 |---|---|
-| A rename protects only the entry that its user renamed, and a directory leaves the conflicting file of its name behind. | A deleted conflict copy returned at the new path. This was a third of all failures. |
+| A rename protects no deleted copy, and a directory leaves the conflicting file of its name behind. | A deleted conflict copy returned at the new path. This was a third of all failures. |
 | Every observation proposes candidates: a removal event, a scan, a deferred scan and a read. | The two names were scanned in different lanes, the new one first, and it was published as a new file. |
 | A directory is indexed before it is published, also if it replaces a file. | It was not scanned meanwhile, so a file that had moved into it was deleted. |
 | A delete waits for any unpublished file with its last inode, until that is acknowledged. | After an edit and a rename on a full grid, only the delete succeeded. |
@@ -38,4 +38,6 @@ every new file until the folder was idle. Two sorted maps now serve both uses, a
   finds the old name first marks them all.
 - Indexing a directory with the base of the file that it replaces let a rename of the directory move that file. Such a rename is
   now no move.
+- A file's rename first protected only its main version. Its live sibling then looked like an edit that had replaced that version,
+  so a concurrent delete won: 1 of 100,000 seeds. The move names the conflict copies again.
 - Equal files in two scripted races cannot be told apart without inode numbers. The script now gives them different sizes there.

@@ -101,9 +101,14 @@ final class RowMover {
         .forEach(path -> state.table().requestRead(path, Lane.INTERACTIVE, Generations.OLDEST));
     state.retainedFiles().movePaths(request::mapPath);
     state.outbox().addMovedPaths(request::mapPath);
-    // The user has not renamed the copies beside the root. Those of a file follow it, unless they
-    // are deleted. Those of a directory are unrelated files, which keep their path.
+    // The copies beside a file follow it. Those of a directory are unrelated files, which stay.
     DotSet shownDots = Objects.requireNonNull(root.local()).base();
+    for (String path : request.isDirectory() ? List.<String>of() : root.copyPaths()) {
+      LocalFile copy = Objects.requireNonNull(index.getEntry(path).local());
+      if (copy.isConflictCopy() && !copy.isRemoved()) {
+        shownDots = shownDots.computeUnion(copy.base());
+      }
+    }
     moveEntry(
         root,
         new FileMove(sourcePath, targetPath, 0, shownDots),

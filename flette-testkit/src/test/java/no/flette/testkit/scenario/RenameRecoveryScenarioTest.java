@@ -67,13 +67,15 @@ class RenameRecoveryScenarioTest extends BaseHistoryScenarioTest {
   @Test
   void spooledSaveThatIsRemovedAfterTheRenameOfItsDirectoryDoesNotReturn() throws IOException {
     writeFiles(alpha, Map.of("old/kept", "kept"));
- alpha.setIsolated(true);
- runFor(60);
+    alpha.setIsolated(true);
+    runFor(60);
     alpha.writeText("old/removed", "removed");
     runFor(1);
     alpha.getDisk().renamePath("old", "new");
     alpha.getDisk().deleteFile("new/removed");
-    runFor(5); alpha.setIsolated(false); cluster.awaitSynced();
+    runFor(5);
+    alpha.setIsolated(false);
+    cluster.awaitSynced();
     assertThat(listVersions(beta, "new/removed")).isNotEmpty();
     restartWithSelection(alpha, List.of(), List.of("new"));
     syncAfterDelay();

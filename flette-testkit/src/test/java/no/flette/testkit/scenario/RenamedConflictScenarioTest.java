@@ -9,6 +9,7 @@ import java.util.Map;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem;
 import no.flette.simulation.WatcherFaults;
+import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,13 +32,25 @@ class RenamedConflictScenarioTest extends BaseHistoryScenarioTest {
   }
 
   @Test
-  void renameOfAFileDoesNotProtectItsCopyFromADelete() throws IOException {
-    createConflict("D/plan");
-    setPaused(beta, true);
-    beta.getDisk().deleteRecursively("D");
-    alpha.getDisk().renamePath("D/plan", "renamed");
+  void renamedSideOfAConflictSurvivesItsConcurrentDelete() throws IOException {
+    createConflict("plan");
+    SimulatedDevice deleter = gamma.readText("plan").equals("from alpha") ? alpha : beta;
+    setPaused(gamma, true);
+    gamma.getDisk().renamePath("plan", "renamed");
+    deleter.getDisk().deleteFile("plan");
     runFor(5);
-    setPaused(beta, false);
+    setPaused(gamma, false);
+    syncAfterDelay();
+    assertConflictEverywhere("renamed", "from alpha", "from beta");
+  }
+
+  @Test
+  void copyThatIsDeletedWhileTheRenameOfItsOwnerSettlesStaysDeleted() throws IOException {
+    createConflict("plan");
+    alpha.getDisk().renamePath("plan", "renamed");
+    cluster.getWorld().runFor(Duration.ofMillis(300));
+    alpha.getDisk().deleteFile(findPath(alpha, "from beta"));
+    syncAfterDelay();
     assertEverywhere(Map.of("renamed", "from alpha"));
   }
 
