@@ -3,17 +3,25 @@
 The wider checks were kept although they fail, so that the failures stay visible. The causes below were read from traces, and no
 fix has confirmed them. Any change of the device's I/O changes which seeds fail: replay them on the named commit.
 
-## Simulator, commit 2de3010
+## Simulator, commit 090162d
 
-| Seeds | Check | Finding |
-|---|---|---|
-| 668, 7398, 8840, 8902 | P2 | A deleted version returns at a rename's target. In 668 the path was both a file and a directory. |
-| 8777 | P2 | An entry that is deleted just before its parent's rename moves with it. |
-| 4017 | P2 | `LocalChange.chosenBase` is not stored. After a restart, a copy's removal republishes a save that was deleted elsewhere. |
-| 3608, 5288, 6590, 7835 | I10, P2, P3 | Not examined. |
+95 of seeds 1 to 100,000 fail. The checks are stricter than on 2de3010, where 15 of 10,000 failed, and inode numbers are now reused.
+[rename-races.md](rename-races.md) has the causes that were removed in between.
 
-Without inode numbers, equal files in two scripted races can be paired as a rename. That failure is the script's, since
-nothing distinguishes them (seed 17469 on 264703e).
+| Count | Examples | Check | Finding |
+|---|---|---|---|
+| 18 | 48825, 50246, 67107 | Rename | A delete precedes its new name. In those examined, the target was unreadable or had no event within 1 s. |
+| 19 | 9933, 46334, 10814 | Rename, race | A rename is published as a new file. The probe rejects it on a clone, after a touch, or after a write in place. |
+| 11 | 49048, 73198, 97384, 46974 | P4, P6, I10 | Probably a reused inode number that is taken for a rename. In the first three, a concurrent change is lost to it. |
+| 15 | 19891, 22444, 26084 | I10 | A record has no user's action. In those examined, a conflict's resolution published a save twice. |
+| 7 | 10024, 39091 | I10 | A deleted version is republished at a rename's target. |
+| 15 | 8777, 9641, 9699 | P2 | A replaced version is shown or flagged, at a rename's target or after a lost index. |
+| 2 | 76861, 85506 | P2 | A copy remains after a resolve and a power loss, or after an exclusion. |
+| 2 | 39289, 59309 | P5, P6 | A file that has the name of a local conflict copy is not installed. |
+| 2 | 31145, 96359 | P5 | In the first, a restored device repeats its move, which undoes a later one. |
+| 2 | 61774, 69250 | P3, P4 | A renamed version is lost. The first, one side of a conflict against its delete, is fixed in b5ab1a9. |
+| 1 | 84906 | P1 | A wait succeeds although a save is withheld. |
+| 1 | 60499 | I12 | An interrupted download does not finish within 3 minutes. |
 
 ## Promise checker
 
