@@ -45,7 +45,9 @@ class RunningTransfersTest {
     assertThat(running.streamProgress())
         .containsExactly(new TransferProgress("plan.dwg", Direction.UPLOAD, 11_000, 20_000, 100));
     running.cancelTransfers("plan.dwg");
-    assertThatThrownBy(() -> attached.getFirst().guard().checkAccess(0, 1))
+    assertThatThrownBy(() ->
+            world.awaitResult(
+                attached.getFirst().startStep(() -> CompletableFuture.completedFuture(true))))
         .hasMessageContaining("no longer needed");
     end.complete(null);
     assertThat(running.streamProgress()).isEmpty();
