@@ -42,23 +42,40 @@ Uploading the captured length and verifying it afterwards looks cheaper, but is 
 unread blocks would be published cut short. The first read therefore follows the end of the file until it stops moving. Only a file
 that grows in each of four rounds is published as a prefix.
 
+## Fast links
+
+At 1 Gbit/s five interruptions of 200 MB cost up to 1.17 times the sent and 1.33 times the received bytes. The target of 1.1 allows 32 ms of a
+download per interruption, less than is in flight.
+
+| Change | Worst ratio |
+|---|---|
+| A resumed transfer keeps 1/64 of its file unfinished; each fetch and journal record is written at once | 1.088 in one run, of which the first interruption is 4-5% |
+| Fewer blocks when their latency rises by 100 ms; removed | No gain |
+| 1/100 | 1.103 received |
+| 1/200 | 1.111 stored: probably one hedged pack, which changed the holders for good |
+| An upload returns to its main holders, with a backoff | 1.090 |
+
+The first attempt has no such limit, so an uninterrupted transfer keeps its speed. A resumed one takes up to 200 round trips, and sends
+about 1 MB in each if its file has less than 200 MB. That is slower than a fast and distant link.
+
 ## Measurements
 
-200 MB on 12 real servers, interrupted five times in each direction, relative to an uninterrupted transfer. The link is a `tbf` queue in
-a network namespace, and the bytes are the sockets' counters. One run each, at load averages of 50 to 80.
+200 MB on 12 real servers, interrupted five times in each direction, relative to an uninterrupted transfer. The link is a `tbf` queue between
+network namespaces, and the bytes are its interface's counters. Three runs, each on its own virtual machine with 8 cores.
 
 | Link | Interruption | Sent | Stored | Received |
 |---|---|---|---|---|
-| 20 Mbit/s | Pause | 1.007 | 1.007 | 1.00 |
-| | SIGKILL | 1.007 | 1.006 | 1.02 |
-| 200 Mbit/s | Pause | 1.03 | 1.03 | 1.03 |
-| | SIGKILL | 1.03 | 1.03 | 1.08 |
-| 1 Gbit/s | Pause | 1.08 | 1.10 | 1.01 |
-| | SIGKILL | **1.17** | **1.17** | **1.25** |
+| 20 Mbit/s | Pause | 1.006, 1.001, 0.998 | 1.005, 0.997, 1.003 | 1.010, 1.010, 1.010 |
+| | Disconnect | 1.005, 1.008, 0.997 | 1.006, 1.003, 1.001 | 1.010, 1.017, 1.014 |
+| | SIGKILL | 1.010, 1.009, 1.002 | 1.013, 1.006, 1.004 | 1.010, 1.009, 1.009 |
+| 200 Mbit/s | Pause | 1.039, 1.039, 1.028 | 1.041, 1.045, 1.043 | 1.043, 1.034, 1.038 |
+| | Disconnect | 1.049, 1.068, 1.020 | 1.050, 1.068, 1.027 | 1.045, 1.035, 1.028 |
+| | SIGKILL | 1.026, 1.041, 1.033 | 1.021, 1.043, 1.042 | 1.035, 1.038, 1.036 |
+| 1 Gbit/s | Pause | 1.065, 1.053, 1.038 | 1.062, 1.049, 1.036 | 1.044, 1.030, 1.028 |
+| | Disconnect | 1.068, 1.090, 1.059 | 1.066, 1.086, 1.052 | 1.043, 1.029, 1.025 |
+| | SIGKILL | 1.031, 1.069, 1.053 | 1.030, 1.066, 1.051 | 1.070, 1.055, 1.046 |
 
-The target of 1.1 is **missed** at 1 Gbit/s, where it allows 32 ms of a download per interruption, less than is in flight. With
-Flette's own bandwidth limits instead of `tbf`, the window is larger: at 200 Mbit/s the reader's sockets received 1.08 to 1.12 times the
-bytes, and at 1 Gbit/s the three ratios were 1.08 to 1.28.
+With Flette's own bandwidth limits the window is larger. They gave up to 1.28 before these changes, and were not measured again.
 
 ## What is left
 
