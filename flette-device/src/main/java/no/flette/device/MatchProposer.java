@@ -51,9 +51,24 @@ final class MatchProposer {
     LostChanges lostChanges =
         new LostChanges(
             index,
+            context.deviceName(),
             hasLostChanges() ? rebuild.matcher().getShownVersions() : ShownVersionTable.EMPTY);
+    // A file that was moved back to a former path would match as one that has yet to leave it.
+    List<Runnable> deferredMatches = new ArrayList<>();
     HistorySearch history =
-        new HistorySearch(context, search, this::needsSearch, this::proposeMatches, lostChanges);
+        new HistorySearch(
+            context,
+            search,
+            this::needsSearch,
+            (path, version) -> {
+              if (hasLostChanges()
+                  && rebuild.matcher().getShownVersions().hasMoveRecord(index.getEntry(path))) {
+                deferredMatches.add(() -> proposeMatches(path, version));
+              } else {
+                proposeMatches(path, version);
+              }
+            },
+            lostChanges);
     return context
         .log()
         .awaitBarrier()
@@ -63,6 +78,8 @@ final class MatchProposer {
         .thenCompose(startMillis ->
             awaitProposals()
                 .thenCompose(_ -> recoverChanges(lostChanges))
+                .thenRun(() -> deferredMatches.forEach(Runnable::run))
+                .thenCompose(_ -> awaitProposals())
                 .thenCompose(_ -> visitIndex(entry -> decideUnmatchedFile(entry, startMillis))));
   }
 

@@ -94,7 +94,8 @@ final class Inode {
 
   /** Returns a detached, fully synced copy of this subtree. */
   Inode copyTree() {
-    Inode copy = new Inode(number, type, changeNanos);
+    Inode copy = new Inode(number, type, birthNanos);
+    copy.changeNanos = changeNanos;
     copy.data.writeBytes(0, ByteBuffer.wrap(data.toByteArray()));
     copy.symlinkTarget = symlinkTarget;
     copy.modifiedNanos = modifiedNanos;

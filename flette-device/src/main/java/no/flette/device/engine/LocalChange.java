@@ -41,6 +41,9 @@ final class LocalChange {
   /** What the last scan found, if that is another file than the indexed one. */
   @Nullable FileStat newFileStat;
 
+  /** The file that the last scan found, which may be the indexed one with other attributes. */
+  @Nullable FileStat scannedStat;
+
   /** The other half of a rename. */
   @Nullable PathTask partner;
 

@@ -85,10 +85,10 @@ final class RenameCandidates {
   /** Records that a scan found {@code stat}, or nothing, where the index has {@code entry}. */
   void addChange(PathTask task, Entry entry, @Nullable FileStat stat, long nowNanos) {
     LocalFile file = entry.local();
-    // An unpublished save may have replaced the indexed file.
+    // An unpublished save may have changed or replaced the indexed file.
     FileStat lastStat =
-        task.change != null && task.change.newFileStat != null && !entry.isLocalDirectory()
-            ? task.change.newFileStat
+        task.change != null && task.change.scannedStat != null && !entry.isLocalDirectory()
+            ? task.change.scannedStat
             : findFormerStat(entry);
     removeTask(task);
     task.vanishedStat = stat == null ? lastStat : null;
@@ -114,8 +114,11 @@ final class RenameCandidates {
   /** Records that the task's path has {@code stat}, where the index has {@code file}. */
   void addTarget(PathTask task, @Nullable LocalFile file, FileStat stat) {
     removeTask(task);
-    if (stat.type() != FileStat.Type.DIRECTORY
-        && (file == null || !Key.of(stat, "").equals(Key.of(file.snapshot().stat(), "")))) {
+    if (stat.type() == FileStat.Type.DIRECTORY) {
+      return;
+    }
+    task.getChange().scannedStat = stat;
+    if (file == null || !Key.of(stat, "").equals(Key.of(file.snapshot().stat(), ""))) {
       task.getChange().newFileStat = stat;
       targets.put(Key.of(stat, task.path), task);
     }
@@ -128,6 +131,9 @@ final class RenameCandidates {
     if (task.change != null && task.change.newFileStat != null) {
       targets.remove(Key.of(task.change.newFileStat, task.path));
       task.change.newFileStat = null;
+    }
+    if (task.change != null) {
+      task.change.scannedStat = null;
     }
   }
 

@@ -52,15 +52,28 @@ public record MergedMoves(FolderIndex index) {
         && Objects.equals(findShownId(target), findShownId(path));
   }
 
-  /** Returns whether the removal of {@code removed}, a file of {@code path}, is not published. */
+  /**
+   * Returns whether {@code local}, a file of {@code path}, only repeats what the new path shows.
+   * Its removal is then no delete.
+   */
+  public boolean isDuplicate(String path, LocalFile local) {
+    if (!isShownAtTarget(path) || local.version() == null) {
+      return false;
+    }
+    FileState file = index.findFile(local.version().getFileId(path));
+    return file != null
+        && !file.getPath().equals(path)
+        && getShownDots(file.getPath()).containsAll(local.base().intersect(file.getDots()));
+  }
+
+  /** Returns whether the delete of {@code removed}, a file of {@code path}, loses to a move. */
   public boolean survivesDelete(String path, LocalFile removed) {
     Version version = removed.version();
     FileState file = version == null ? null : index.findFile(version.getFileId(path));
     return file != null
         && !file.getPath().equals(path)
-        && (isShownAtTarget(path)
-            || MoveRules.survivesLocalDelete(
-                file, path, removed.base(), root -> root.equals(path) || isRemoved(root)));
+        && MoveRules.survivesLocalDelete(
+            file, path, removed.base(), root -> root.equals(path) || isRemoved(root));
   }
 
   /**

@@ -2,6 +2,7 @@ package no.flette.device.publish;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -70,6 +71,12 @@ public final class RenameProbe {
                 .collect(Collectors.toSet()));
   }
 
+  private static boolean hasSameInode(FileStat before, FileStat after) {
+    return after.type() == before.type()
+        && after.inode() == before.inode()
+        && (before.generation() == 0 || after.generation() == before.generation());
+  }
+
   private boolean isSameEntry(Source source, String targetDiskPath) throws IOException {
     FileStat before = source.stat();
     FileStat after = fileSystem.statPath(targetDiskPath);
@@ -81,20 +88,32 @@ public final class RenameProbe {
         && after.size() == before.size()
         && after.modifiedNanos() == before.modifiedNanos()) {
       // Small files that were written together often have the same size and time.
-      return after.inode() == before.inode()
-          && (before.generation() == 0 || after.generation() == before.generation())
-          && (after.inode() != 0
+      return hasSameInode(before, after)
+          && (before.generation() != 0
               || after.size() > Content.MAX_CHUNK_BYTES
+              || (after.inode() != 0
+                  && predatesObservation(fileSystem.readBirthNanos(targetDiskPath), before, after))
               || (workingCopy.takeSnapshot(targetDiskPath) instanceof Snapshot(_, Hash hash, _)
                   && hash.equals(source.hash())));
     }
-    boolean hasSameInode = after.inode() != 0 && after.inode() == before.inode();
-    long birthNanos = hasSameInode ? fileSystem.readBirthNanos(targetDiskPath) : 0;
-    if (birthNanos == 0) {
-      return isDirectory && hasSameChildren(source, targetDiskPath);
+    boolean hasSameNumber = after.inode() == before.inode();
+    long birthNanos =
+        hasSameNumber && after.inode() != 0 ? fileSystem.readBirthNanos(targetDiskPath) : 0;
+    if (birthNanos != 0 && predatesObservation(birthNanos, before, after)) {
+      return true;
+    } else if (source.children().isEmpty()) {
+      return isDirectory
+          && hasSameNumber
+          && birthNanos == 0
+          && isOldEmptySibling(source, targetDiskPath);
     }
-    return predatesObservation(birthNanos, before, after)
-        || (!source.children().isEmpty() && hasSameChildren(source, targetDiskPath));
+    // Unrelated directories often have subdirectories of the same names, so only files can
+    // outweigh another generation.
+    Map<String, Snapshot> children = new LinkedHashMap<>(source.children());
+    if (hasSameNumber && !hasSameInode(before, after)) {
+      children.values().removeIf(Snapshot::isDirectory);
+    }
+    return !children.isEmpty() && hasSameChildren(children, targetDiskPath);
   }
 
   /** File systems give the number of a deleted inode to the next new one. */
@@ -103,7 +122,8 @@ public final class RenameProbe {
       return after.generation() == before.generation();
     }
     // A lower change time shows a step of the clock, and equal coarse times have no order.
-    return after.changeNanos() >= before.changeNanos()
+    return birthNanos != 0
+        && after.changeNanos() >= before.changeNanos()
         && (birthNanos < before.changeNanos()
             || (birthNanos == before.changeNanos() && FileStat.computeGeneration(birthNanos) != 0));
   }
@@ -134,26 +154,29 @@ public final class RenameProbe {
     return true;
   }
 
-  private boolean hasSameChildren(Source source, String targetDiskPath) throws IOException {
+  private boolean hasSameChildren(Map<String, Snapshot> children, String targetDiskPath)
+      throws IOException {
     int matchCount = 0;
+    boolean hasSameFile = false;
 
-    for (Map.Entry<String, Snapshot> child : source.children().entrySet()) {
+    for (Map.Entry<String, Snapshot> child : children.entrySet()) {
       Snapshot expected = child.getValue();
       FileStat stat = fileSystem.statPath(PathKeys.joinPath(targetDiskPath, child.getKey()));
       if (stat != null
           && stat.type() == expected.stat().type()
           && (expected.isDirectory()
-              || (stat.inode() == expected.stat().inode()
-                  && stat.size() == expected.stat().size()))) {
+              || (hasSameInode(expected.stat(), stat) && stat.size() == expected.stat().size()))) {
         matchCount++;
+        hasSameFile |= !expected.isDirectory();
       }
     }
-    if (source.children().isEmpty()) {
-      return PathKeys.getParent(source.diskPath()).equals(PathKeys.getParent(targetDiskPath))
-          && fileSystem.listNames(targetDiskPath).isEmpty()
-          && !workingCopy.isRecent(
-              fileSystem.readBirthNanos(targetDiskPath), MIN_EMPTY_DIRECTORY_AGE);
-    }
-    return 2 * matchCount >= source.children().size();
+    return 2 * matchCount > children.size() || (2 * matchCount == children.size() && hasSameFile);
+  }
+
+  private boolean isOldEmptySibling(Source source, String targetDiskPath) throws IOException {
+    return PathKeys.getParent(source.diskPath()).equals(PathKeys.getParent(targetDiskPath))
+        && fileSystem.listNames(targetDiskPath).isEmpty()
+        && !workingCopy.isRecent(
+            fileSystem.readBirthNanos(targetDiskPath), MIN_EMPTY_DIRECTORY_AGE);
   }
 }

@@ -160,7 +160,11 @@ public final class Sealer {
       addEdit(
           draft.path(), new Edit(draft.item(), file.base(), file.version(), draft.saveMillis()));
     } else {
-      if (!file.copy().isIncoming() && needsDelete(file.copy().ownerPath(), file)) {
+      // An edit replaces its version even if a move has shown that at another path too.
+      if (!file.copy().isIncoming()
+          && (draft.item() == null
+              ? needsDelete(file.copy().ownerPath(), file)
+              : !new MergedMoves(index).survivesDelete(file.copy().ownerPath(), file))) {
         // Changing a conflict copy deletes its sibling, unless the main file shows that sibling
         // too.
         LocalFile main = index.getEntry(file.copy().ownerPath()).getMain();
@@ -223,7 +227,8 @@ public final class Sealer {
                                 .intersect(state.addRepublishedDots(file.base()))
                                 .isEmpty()
                             && state.listLocations().equals(state.listUnappliedLocations(path))));
-    return !isDeleted && !new MergedMoves(index).survivesDelete(path, file);
+    MergedMoves moves = new MergedMoves(index);
+    return !isDeleted && !moves.isDuplicate(path, file) && !moves.survivesDelete(path, file);
   }
 
   private void addEdit(String path, Edit edit) {

@@ -67,6 +67,9 @@ public final class FileMatcher {
     if (file == null || !file.hasUnknownBase()) {
       return null;
     }
+    if (replay.isHidingVersions() && shownVersions.hasMoveRecord(entry)) {
+      return null; // The replay may be passing a state that had the file at this path before.
+    }
     Map<String, Step.Match> matches = new HashMap<>();
     BiConsumer<String, Step.Match> keepBest =
         (path, match) ->

@@ -164,6 +164,7 @@ public final class HistorySearch {
     if (version == null) {
       return;
     }
+    lostChanges.addVersion(path, version);
     FileId id = version.getFileId(path);
     String writtenPath = version.lineage().getWrittenPath(path);
     if (version.item() instanceof Item.Location location) {
@@ -172,7 +173,6 @@ public final class HistorySearch {
           .forEach(
               moved -> movedPathsById.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(moved));
     } else if (!version.isAttribute()) {
-      lostChanges.addVersion(path, version);
       Stream.concat(Stream.of(writtenPath), movedPathsById.getOrDefault(id, Set.of()).stream())
           .distinct()
           .forEach(shownPath -> onVersion.accept(shownPath, version.changePath(path, shownPath)));

@@ -1,5 +1,6 @@
 package no.flette.device.recovery;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
 import no.flette.core.CopyNames;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
@@ -15,6 +17,7 @@ import no.flette.core.FileId;
 import no.flette.core.FileMove;
 import no.flette.core.FileState;
 import no.flette.core.Hash;
+import no.flette.core.Item;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
@@ -29,7 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LostChanges {
   private final FolderIndex index;
+  private final String deviceName;
   private final ShownVersionTable records;
+  private final Set<FileId> changedIds = new HashSet<>();
+  private final Map<FileId, Version> lastOwnLocationsById = new HashMap<>();
   private final Map<Dot, Version> versionsByDot = new HashMap<>();
   private final Map<Dot, FileId> idsByDot = new LinkedHashMap<>();
   private final Map<FileId, FileMove> movesById = new LinkedHashMap<>();
@@ -37,16 +43,24 @@ public final class LostChanges {
   private final Map<String, String> directoryTargetsBySource = new HashMap<>();
   private final Set<Hash> removedHashes = new HashSet<>();
 
-  public LostChanges(FolderIndex index, ShownVersionTable records) {
+  public LostChanges(FolderIndex index, String deviceName, ShownVersionTable records) {
+    this.deviceName = deviceName;
     this.index = index;
     this.records = records;
   }
 
   /** The first pass: reports a version of the history, with its home path. */
   public void addVersion(String homePath, Version version) {
-    if (records.getChangedDots().containsDot(version.dot())) {
+    FileId id = version.getFileId(homePath);
+    if (version.item() instanceof Item.Location) {
+      if (changedIds.contains(id) && version.author().equals(deviceName)) {
+        lastOwnLocationsById.merge(
+            id, version, BinaryOperator.maxBy(Comparator.comparingLong(Version::rank)));
+      }
+    } else if (records.getChangedDots().containsDot(version.dot())) {
+      changedIds.add(id);
       versionsByDot.put(version.dot(), version);
-      idsByDot.put(version.dot(), version.getFileId(homePath));
+      idsByDot.put(version.dot(), id);
       removedHashes.add(Snapshot.getHash(version.item()));
     }
   }
@@ -67,6 +81,12 @@ public final class LostChanges {
     String source = file != null ? file.getPath() : version.lineage().getWrittenPath(id.homePath());
     LocalFile.Copy copy = LocalFile.Copy.findCopy(path, version, PathKeys.getName(source));
     String target = copy == null ? path : copy.ownerPath();
+    Version published = lastOwnLocationsById.get(id);
+    if ((file != null && target.equals(source))
+        || (published != null
+            && published.lineage().getWrittenPath(id.homePath()).equals(target))) {
+      return; // The record can outlast the commit of its move.
+    }
     FileMove parent = directoryMovesByTarget.get(PathKeys.getParent(target));
     int depth =
         parent != null

@@ -10,6 +10,7 @@ import java.util.zip.CRC32C;
 import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.Permissions;
+import no.flette.device.index.Entry;
 import no.flette.device.index.Snapshot;
 import no.flette.grid.format.FormatException;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +142,13 @@ public final class ShownVersionTable {
 
   public boolean isWithheld(String path, Snapshot snapshot) {
     return findDot(path, snapshot, ShownVersion.Kind.WITHHELD) != null;
+  }
+
+  /** Returns whether the file of {@code entry} had an unpublished move to its path. */
+  public boolean hasMoveRecord(Entry entry) {
+    return !changedDots.isEmpty()
+        && entry.local() != null
+        && findDot(entry.path(), entry.local().snapshot(), ShownVersion.Kind.MOVED) != null;
   }
 
   /** Returns a superset of the versions that have an unpublished move or delete. */

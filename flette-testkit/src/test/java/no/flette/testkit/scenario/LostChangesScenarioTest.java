@@ -8,6 +8,8 @@ import java.util.Map;
 import no.flette.device.disk.RootMarker;
 import no.flette.simulation.DelayRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code gamma} loses its index while its user's renames and deletes are not published. */
 class LostChangesScenarioTest extends BaseScenarioTest {
@@ -21,6 +23,31 @@ class LostChangesScenarioTest extends BaseScenarioTest {
 
     assertConflictEverywhere("new/plan.dwg", "from alpha", "from beta");
     assertThat(alpha.listEntries()).doesNotContainKey("old");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "old/plan.dwg, moved.dwg, false",
+    "old/plan.dwg, moved.dwg, true",
+    "old, new, false",
+    "old, new, true"
+  })
+  void renameToAFormerPathIsRecovered(String formerPath, String path, boolean isDeleted)
+      throws IOException {
+    writeAndSync(alpha, "old/plan.dwg", "text");
+    runFor(3);
+    alpha.getDisk().renamePath(formerPath, path);
+    syncAfterDelay();
+    setPaused(gamma, true);
+    gamma.getDisk().renamePath(path, formerPath);
+    loseIndex();
+    if (isDeleted) {
+      alpha.getDisk().deleteRecursively(path);
+      alpha.awaitAcknowledged();
+    }
+    startGamma();
+
+    assertEverywhere(Map.of("old/plan.dwg", "text"));
   }
 
   @Test

@@ -1,0 +1,158 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
+import no.flette.simulation.OperationHook.Operation;
+import org.junit.jupiter.api.Test;
+
+/** Which entries are one file under two names, and which only resemble each other. */
+class RenameIdentityScenarioTest extends BaseScenarioTest {
+  @Test
+  void directoryWithAReusedInodeAndTheSameSubdirectoriesIsNoRename() throws IOException {
+    runFor(1);
+    writeAndSync(alpha, "other", "other");
+    alpha.getDisk().createDirectories("Bridge/CAD");
+    syncAfterDelay();
+    long inode = getInode("Bridge");
+    alpha.getNode().crashNode();
+    alpha.getDisk().enableInodeReuse();
+    alpha.getDisk().runDurably(() -> alpha.getDisk().deleteRecursively("Bridge"));
+    alpha.getDisk().createDirectories("School/CAD");
+    assertThat(getInode("School")).isEqualTo(inode);
+    beta.writeText("Bridge/plan.dwg", "bridge");
+    beta.awaitAcknowledged();
+    alpha.startProcess();
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("other", "other", "Bridge/plan.dwg", "bridge"));
+  }
+
+  @Test
+  void directoryWithoutInodesThatSharesOnlyASubdirectoryNameIsNoRename() throws IOException {
+    startCluster(1, SERVER_COUNT, FileSystemProfile.WINDOWS);
+    beta.getDisk().createDirectories("Bridge/CAD");
+    writeAndSync(beta, "Bridge/plan.dwg", "original");
+    runFor(3);
+    setPaused(alpha, true);
+    alpha.writeText("Bridge/plan.dwg", "edited");
+    beta.getDisk().deleteRecursively("Bridge");
+    beta.getDisk().createDirectories("School/CAD");
+    runFor(10);
+    setPaused(alpha, false);
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("Bridge/plan.dwg", "edited"));
+  }
+
+  @Test
+  void emptyDirectoryWithoutAnIndexedInodeIsNoRename() throws IOException {
+    crashBefore(alpha, Operation.LIST, "Bridge"::equals);
+    beta.getDisk().createDirectory("Bridge");
+    waitUntil(() -> !alpha.isRunning());
+    alpha.getDisk().deleteDirectory("Bridge");
+    alpha.getDisk().createDirectory("School");
+    beta.writeText("Bridge/plan.dwg", "bridge");
+    runFor(5);
+    alpha.startProcess();
+    syncAfterDelay();
+
+    assertEverywhere(Map.of("Bridge/plan.dwg", "bridge"));
+  }
+
+  @Test
+  void renameOfAnOpenFileWithCoarseTimestampsIsAMove() throws IOException {
+    alpha.getDisk().setTimestampTick(Duration.ofSeconds(1));
+    writeAndSync(alpha, "a.dwg", "original");
+    runFor(5);
+    setPaused(beta, true);
+    beta.writeText("a.dwg", "edited");
+    try (FileHandle file = alpha.getDisk().openFile("a.dwg", OpenMode.READ_WRITE)) {
+      file.setAttributes(
+          file.getStat().modifiedNanos() + Duration.ofSeconds(5).toNanos(),
+          file.getStat().permissions());
+      cluster.getWorld().runFor(Duration.ofMillis(100));
+      alpha.getDisk().renamePath("a.dwg", "b.dwg");
+    }
+    runFor(10);
+    setPaused(beta, false);
+
+    assertEverywhere(Map.of("b.dwg", "edited"));
+  }
+
+  @Test
+  void reusedInodeWithTheSameSizeAndCoarseTimeIsNoRename() throws IOException {
+    alpha.getDisk().setTimestampTick(Duration.ofSeconds(1));
+    alpha.getDisk().enableInodeReuse();
+    writeAndSync(alpha, "other", "other");
+    writeAndSync(alpha, "a.dwg", "first");
+    FileStat deleted = Objects.requireNonNull(alpha.getDisk().statPath("a.dwg"));
+    setPaused(beta, true);
+    beta.writeText("a.dwg", "edited");
+    alpha.getDisk().runDurably(() -> alpha.getDisk().deleteFile("a.dwg"));
+    alpha.writeText("b.dwg", "fresh");
+    assertThat(alpha.getDisk().statPath("b.dwg")).isEqualTo(deleted);
+    runFor(10);
+    setPaused(beta, false);
+
+    assertEverywhere(Map.of("other", "other", "a.dwg", "edited", "b.dwg", "fresh"));
+  }
+
+  @Test
+  void editOfAConflictCopyReplacesItsVersionAtTheNewPath() throws IOException {
+    createConflict("D/p.dwg");
+    String mainText = gamma.readText("D/p.dwg");
+    String copyPath = findPath(gamma, mainText.equals("from alpha") ? "from beta" : "from alpha");
+    try (FileHandle _ = gamma.getDisk().openFile("D/p.dwg", OpenMode.READ_WRITE);
+        FileHandle copy = gamma.getDisk().openFile(copyPath, OpenMode.READ_WRITE)) {
+      copy.truncateFile(4);
+      alpha.getDisk().renamePath("D", "F");
+      // A file that stays open is published after 30 s.
+      runFor(45);
+    }
+    syncAfterDelay();
+
+    assertThat(beta.readAllTexts().values()).containsExactlyInAnyOrder(mainText, "from");
+  }
+
+  @Test
+  void deleteOfAnEditAtTheOldPathIsPublishedIfTheNewPathShowsAnotherVersion() throws IOException {
+    writeAndSync(alpha, "a.dwg", "original");
+    runFor(3);
+    gamma.writeText(".~lock.a.dwg#", "");
+
+    alpha.getDisk().renamePath("a.dwg", "b.dwg");
+    runFor(10);
+    assertThat(gamma.listEntries()).containsKeys("a.dwg", "b.dwg");
+    gamma
+        .getNode()
+        .setOperationHook((operation, _, path) -> {
+          if (operation == Operation.REPLACE && path.equals("b.dwg")) {
+            throw new IOException("injected failure of the install at b.dwg");
+          }
+        });
+    gamma.writeText("a.dwg", "edited");
+    runFor(5);
+    assertThat(beta.readText("b.dwg")).isEqualTo("edited");
+    gamma.getDisk().deleteFile("a.dwg");
+    runFor(5);
+    gamma.getNode().setOperationHook(OperationHook.NONE);
+    gamma.getDisk().deleteFile(".~lock.a.dwg#");
+
+    syncAfterDelay();
+
+    assertThat(beta.readAllTexts()).doesNotContainValue("edited");
+  }
+
+  private long getInode(String path) throws IOException {
+    return Objects.requireNonNull(alpha.getDisk().statPath(path)).inode();
+  }
+}
