@@ -143,13 +143,13 @@ final class RaceRunner {
   }
 
   /**
-   * Without inode numbers, nothing identifies a file that is renamed and edited. Clones have one
-   * device name, so both keep the same side of a conflict.
+   * Without inode numbers and exact birth times, nothing identifies a file that is renamed and
+   * edited. Clones have one device name, so both keep the same side of a conflict.
    */
   private boolean canRun(Race race) throws IOException {
     SimulatedDevice first = phase.actors.get(0).device;
     if (race.needsInodeNumbers()) {
-      return hasInodeNumbers(0);
+      return hasInodeNumbers(0) && !phase.actors.getFirst().hasCoarseTimestamps;
     }
     return !race.steps().contains("rm-copies")
         || !first.getDeviceName().equals(phase.actors.get(1).device.getDeviceName());

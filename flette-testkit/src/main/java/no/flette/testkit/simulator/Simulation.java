@@ -187,10 +187,12 @@ public final class Simulation {
       SimulatedDevice device = context.cluster.getDevice(index);
       device.getNode().setFileSystemProfile(scenario.profiles().get(index));
       device.getDisk().enableInodeReuse();
+      Workstation workstation = new Workstation(context, device);
       if (context.drawChance(0.1)) {
         device.getDisk().setTimestampTick(Duration.ofSeconds(1));
+        workstation.hasCoarseTimestamps = true;
       }
-      new Workstation(context, device).supervisor.setHeld(false);
+      workstation.supervisor.setHeld(false);
     }
   }
 

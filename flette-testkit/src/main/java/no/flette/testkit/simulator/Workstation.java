@@ -64,6 +64,7 @@ final class Workstation {
 
   boolean isResolving;
   boolean hasWatcherFaults;
+  boolean hasCoarseTimestamps;
 
   /** Whether events can be later than the delay of a delete, so that no scan finds a new name. */
   boolean hasLateWatcher;
