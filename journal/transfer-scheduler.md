@@ -112,3 +112,6 @@ The first large save pays for the window's growth from 128 KiB.
   shared link would each take the others' queue for their base delay.
 - A pack that is on fewer than 10 servers when the quorum is lost is sent again to all.
 - Servers treat large saves like imports.
+- When slow servers answer late in turn, an upload's packs spread over all of them, and the final holders rebuild most of their shares. In
+  seed 60499 on `090162d0`, three servers at 75 kB/s did, and the download missed its 3 minutes. Counting chunks per server instead of per
+  set of holders did not change that run.
