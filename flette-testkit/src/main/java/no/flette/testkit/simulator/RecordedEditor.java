@@ -130,10 +130,17 @@ final class RecordedEditor {
   }
 
   void renameFile(ShownVersion source, String target) throws IOException {
+    List<ShownVersion> copies =
+        workstation.reader.listVersions(
+            path -> WorkingCopyReader.removeCopyMarkers(path).equals(source.diskPath()));
     Write delete = recordDelete(source);
     Write save = moveOver(source.diskPath(), target, source.key().contentId());
     context.history.pairWrites(
         context.history.renames.addRename(source.diskPath(), target, false), delete, save);
+    copies.stream()
+        .filter(copy -> copy.role() == Role.CONFLICT_COPY)
+        .flatMap(copy -> context.history.findVersions(copy.key()).stream())
+        .forEach(version -> version.ownerTargets.add(save));
   }
 
   /** Renames {@code source}, which holds {@code contentId}, over {@code target}. */
