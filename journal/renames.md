@@ -81,7 +81,10 @@ path instead keeps the writer's context, minus what the writer showed there, unt
   was still settling, and 3 of 1,200 simulator seeds lost the delete. The new path now waits for a removed source.
 - Size and modification time seemed enough without inode numbers. Two files written together were swapped, so small files are hashed.
 - An inode number alone does not identify a file, because ext4 gives it to the next new file. Comparing its birth time with the indexed change time still failed after a step of the clock: with deletes queued behind a full grid, nine versions landed in unrelated files. Each row now has a 3-byte hash of the birth time.
-- A row that is marked as removed seemed to prove that the user had deleted a moved file. The mark can be from the old path, and 3 of 30,000 seeds lost the file.
+- A row that is marked as removed seemed to prove that the user had deleted a moved file. The mark can be from the old path, and 3 of 30,000 seeds lost the file. Ignoring the mark let other devices republish a file that its mover had deleted, so marked rows get a `stat` before their move is sealed.
+- Resemblance joined unrelated entries: a reused inode with the same size and whole-second time, directories with a subdirectory of the same name, and two empty directories. A wrong join sends a colleague's edit into another file, while a missed rename leaves it at the old name, so an undecidable case is no rename. With whole-second timestamps that includes a rename followed by a write in place.
+- A removal at the old path counted as that of a duplicate if the new path showed the same file. It must show the same versions.
+- A rebuild matched a file that was moved back to a former path with the history of that path, and undid the move. Files with the record of an unpublished move are matched last.
 
 ## Cost
 

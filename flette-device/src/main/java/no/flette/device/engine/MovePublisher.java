@@ -13,6 +13,7 @@ import no.flette.core.FileState;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.core.MoveRules;
+import no.flette.core.PathKeys;
 import no.flette.core.RecordSealer;
 import no.flette.core.ServerSet;
 import no.flette.core.Version;
@@ -23,6 +24,7 @@ import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.MergedMoves;
 import no.flette.device.index.PathSet;
+import no.flette.device.publish.RenameProbe;
 import no.flette.device.recovery.ForgottenMoves;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
@@ -32,7 +34,7 @@ import no.flette.platform.Lane;
 
 /**
  * Publishes the unpublished locations of the index, parents first, and the deletes of orphans. They
- * need no disk access and no content, so they bypass the tasks of their paths.
+ * need no content, so they bypass the tasks of their paths.
  */
 final class MovePublisher {
   private static final int MAX_PATH_COUNT = 1024;
@@ -108,12 +110,43 @@ final class MovePublisher {
                 index.getCount(Counter.UNPUBLISHED_MOVES) <= FolderLog.MAX_SAVE_RECORD_COUNT
                     ? Lane.INTERACTIVE
                     : Lane.BULK;
-            seals.addSegment(lane, () -> sealSegment(lane));
+            seals.addSegment(
+                lane,
+                () ->
+                    findDeletedPaths(lane)
+                        .thenCompose(deletedPaths -> sealSegment(lane, deletedPaths)));
           });
     }
   }
 
-  private CompletableFuture<Void> sealSegment(Lane lane) {
+  /**
+   * Returns the next moved paths that are absent from their renamed directory. The removal mark of
+   * a row proves nothing, because a scan of its old path may have set it.
+   */
+  private CompletableFuture<Set<String>> findDeletedPaths(Lane lane) {
+    List<RenameProbe.Descendant> removed = new ArrayList<>();
+    for (String path : index.listPaths(PathSet.UNPUBLISHED_MOVES, "", MAX_PATH_COUNT)) {
+      LocalFile main = index.getEntry(path).getMain();
+      if (main != null && main.isRemoved()) {
+        index.listFiles(path).stream()
+            .map(FileState::findUnpublishedLocation)
+            .filter(Objects::nonNull)
+            .map(location -> PathKeys.getAncestor(path, FileState.getMove(location).depth()))
+            .forEach(root ->
+                removed.add(
+                    new RenameProbe.Descendant(
+                        path, index.getDiskPath(path), index.getDiskPath(root))));
+      }
+    }
+    if (removed.isEmpty()) {
+      return CompletableFuture.completedFuture(Set.of());
+    }
+    return context
+        .getScheduler()
+        .offloadWork(lane, () -> RenameProbe.listAbsentPaths(context.workingCopy(), removed));
+  }
+
+  private CompletableFuture<Void> sealSegment(Lane lane, Set<String> deletedPaths) {
     List<FileState> files =
         index.listPaths(PathSet.UNPUBLISHED_MOVES, "", MAX_PATH_COUNT).stream()
             .flatMap(path -> index.listFiles(path).stream())
@@ -124,8 +157,10 @@ final class MovePublisher {
     List<LogRecord> records = new ArrayList<>();
     files.stream()
         .filter(file -> !forgottenMoves.isPublished(file))
-        .forEach(
-            file -> sealer.sealUnpublishedMove(file, getDroppedDots(file)).ifPresent(records::add));
+        .forEach(file ->
+            sealer
+                .sealUnpublishedMove(file, getDroppedDots(file, deletedPaths))
+                .ifPresent(records::add));
     for (FileId id : orphanIds) {
       FileState file = index.findFile(id);
       if (file != null && file.isOrphan()) {
@@ -158,16 +193,16 @@ final class MovePublisher {
   }
 
   /**
-   * Returns the moved versions whose file is now ignored, or replaced by a resolution or a
-   * directory. A row that is marked as removed proves nothing, because the mark may be from its old
-   * path. Its delete follows the move.
+   * Returns the moved versions whose file is now deleted, ignored, or replaced by a resolution or a
+   * directory.
    */
-  private DotSet getDroppedDots(FileState file) {
+  private DotSet getDroppedDots(FileState file, Set<String> deletedPaths) {
     Entry entry = index.getEntry(file.getPath());
     LocalFile main = entry.getMain();
     if (main == null || main.version() == null) {
       return DotSet.EMPTY;
-    } else if (context.filter().classifyEntry(entry) == PathFilter.Verdict.IGNORED) {
+    } else if ((main.isRemoved() && deletedPaths.contains(entry.path()))
+        || context.filter().classifyEntry(entry) == PathFilter.Verdict.IGNORED) {
       return main.base();
     } else if (main.isUnpublished()) {
       return main.base().computeDifference(DotSet.of(main.version().dot()));

@@ -42,6 +42,25 @@ class RepublicationScenarioTest extends BaseScenarioTest {
   }
 
   @Test
+  void fileThatWasDeletedBeforeTheRenameOfItsDirectoryIsNotRepublished() throws IOException {
+    writeFiles(alpha, Map.of("D/deleted", "deleted", "D/kept", "kept"));
+    runFor(3);
+    setPaused(beta, true);
+    beta.getDisk().deleteRecursively("D");
+    alpha.getDisk().deleteFile("D/deleted");
+    cluster.getWorld().runFor(Duration.ofMillis(200));
+    alpha.getDisk().renamePath("D", "F");
+    waitUntil(() -> gamma.listEntries().containsKey("F"));
+    alpha.getNode().crashNode();
+    setPaused(beta, false);
+    runFor(60);
+
+    assertThat(gamma.readAllTexts()).isEqualTo(Map.of("F/kept", "kept"));
+    alpha.startProcess();
+    assertEverywhere(Map.of("F/kept", "kept"));
+  }
+
+  @Test
   void bothVersionsOfARenamedConflictSurviveAnEarlierDelete() throws IOException {
     createConflict("D/p.dwg");
     renameDuringDelete();
