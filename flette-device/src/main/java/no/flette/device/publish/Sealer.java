@@ -3,6 +3,7 @@ package no.flette.device.publish;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import no.flette.core.DotSet;
+import no.flette.core.FileState;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
@@ -44,6 +46,7 @@ public final class Sealer {
   private final Map<String, Integer> positionsByPath = new HashMap<>();
   private final List<LogRecord> records = new ArrayList<>();
   private final Set<String> deletedAncestors = new LinkedHashSet<>();
+  private final Set<String> redundantPaths = new HashSet<>();
   private final List<Upload> uploads = new ArrayList<>();
 
   /** Seals {@code drafts} against the current knowledge of {@code index}. */
@@ -100,6 +103,14 @@ public final class Sealer {
       return previous;
     } else if (draft.snapshot() == null) {
       return null;
+    } else if (previous != null && redundantPaths.contains(draft.path())) {
+      return new LocalFile(
+          null,
+          previous.base(),
+          previous.version(),
+          draft.snapshot(),
+          draft.diskName(),
+          previous.base().countDots() > 1);
     } else if (draft.isTouch() && previous != null) {
       Version touched =
           Objects.requireNonNull(previous.version())
@@ -144,6 +155,8 @@ public final class Sealer {
               Objects.requireNonNullElse(displacedBase, DotSet.EMPTY),
               null,
               draft.saveMillis()));
+    } else if (isRepublished(draft, file)) {
+      redundantPaths.add(draft.path());
     } else if (draft.isTouch() && draft.item() instanceof Item.File item) {
       Version shown = Objects.requireNonNull(file.version());
       records.addAll(
@@ -213,6 +226,23 @@ public final class Sealer {
             .filter(version -> !(version.item() instanceof Item.Directory))
             .map(Version::dot)
             .toList());
+  }
+
+  /**
+   * Returns whether {@code draft} only repeats a version that another device has published again.
+   */
+  private boolean isRepublished(Draft draft, LocalFile file) {
+    Version shown = file.version();
+    Item item = draft.item();
+    if (!file.isUnpublished()
+        || shown == null
+        || item == null
+        || !file.base().equals(DotSet.of(shown.dot()))
+        || !file.showsContentAndMode(item)) {
+      return false;
+    }
+    FileState state = index.findFile(shown.getFileId(draft.path()));
+    return state != null && !state.addRepublishedDots(file.base()).equals(file.base());
   }
 
   private boolean needsDelete(String path, LocalFile file) {

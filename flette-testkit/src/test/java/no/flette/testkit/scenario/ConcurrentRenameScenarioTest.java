@@ -162,6 +162,26 @@ class ConcurrentRenameScenarioTest extends BaseScenarioTest {
     assertConflictEverywhere("q.dwg", "other", "v1");
   }
 
+  @Test
+  void moverDoesNotRepeatAMergedRepublication() throws IOException {
+    writeAndSync(alpha, "D/p.dwg", "text");
+    runFor(3);
+    setPaused(alpha, true);
+    runSteps(alpha, "mv D F");
+    runSteps(beta, "rm D; sleep");
+    alpha.getDisk().makeUnreadable("F/p.dwg");
+    setPaused(alpha, false);
+    runFor(25);
+    assertThat(gamma.readAllTexts()).containsOnlyKeys("F/p.dwg");
+    setPaused(gamma, true);
+    runSteps(gamma, "rm F/p.dwg");
+    alpha.getDisk().makeAllReadable();
+    runFor(70);
+    setPaused(gamma, false);
+
+    assertEverywhere(Map.of());
+  }
+
   private void runSteps(SimulatedDevice device, String steps) throws IOException {
     for (String step : steps.split("; ", -1)) {
       String[] words = step.split(" ", -1);
