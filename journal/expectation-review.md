@@ -18,11 +18,12 @@ independently of its author, and so were the four changes before it. "Verified" 
 |---|---|
 | A sync wait may omit what only written-off servers hold | **Looser, as the promise is.** It applies only after a server has named all 10 holders to that device. It trusts one server where the product needs a majority, so only `QuorumRuleTest` checks the majority. |
 | A rename against a delete keeps the moved version only if no concurrent edit follows it | Looser. The deleter had seen that version, and the file survives, so P4 holds. |
+| `Oracle.movedWithOwnerDuringDelete`, and the reversed test of a copy against a delete | Looser, for a rule that prevents a loss. It accepts the copy only at the rename's target, and only against other devices' deletes. |
 | `RaceRunner.padText` | Looser only without inode numbers, where equal twins are indistinguishable. The accepted trees are the same. |
-| `DeviceChecks.mayBeQueuedAt` | Slightly looser: a wait that names a blocked path does not cover a delete under the file's other names. |
+| `DeviceChecks.mayBeQueuedAt` | Slightly looser: a wait that names a blocked path does not cover a delete under the file's other names, or at a copy's owner. |
 | `LargeDotSetTest`, an absolute bound instead of a ratio | Looser, but a copy would exceed it 20 times. |
 | `OpenFileScenarioTest`, mass delete | It checks 30 files instead of one, but only their names. |
 | `editOfARenamedFileIsPublishedAfterTheRename` | It asserts the order itself instead of one consequence. |
 | Disk images of any age, restores into running devices, random lost rows, the download with slow servers, slow root removals, `BackupScenarioTest`, `DeviceRestoreTest`, the bounds of resumed transfers | Stricter. |
-| `CollectedVersionScenarioTest` with a damaged log, `RetentionBudgetTest`, rows of `ReconcilerTest`, `HostFileSystemContract`, `RootIdentityTest`, `FolderIndexTest` | As exact, for new rules. |
+| `CollectedVersionScenarioTest` with a damaged log, `RetentionBudgetTest`, rows of `ReconcilerTest`, `HostFileSystemContract`, `RootIdentityTest`, `FolderIndexTest`, `RunningTransfersTest`, birth times in disk images | As exact, for new rules. |
 | `MoveDevice` | It follows the new republication. The oracle beside it is unchanged. |

@@ -31,8 +31,8 @@ final class HistoryChecks {
       Operation save = saved.writers.getFirst();
       if (isRetainedSave(saved, listing.timeMillis())
           && save.isComplete()
-          && save.acknowledgedMillis() + Ancestry.CLOCK_TOLERANCE_MILLIS
-              < findFirstChangeMillis(saved, listing)
+          && save.acknowledgedMillis()
+              < findFirstChangeMillis(saved, listing) - Ancestry.CLOCK_TOLERANCE_MILLIS
           && (version.equals(saved)
               ? !hasFollowedRename(saved)
               : wasSettledAtPath(view, version, listing))) {

@@ -23,7 +23,7 @@ final class RenamedPaths {
     for (Operation operation : operations) {
       // A renamed copy becomes a new file.
       if (operation.getKind().isRename() && !FileNames.isCopy(operation.start().path())) {
-        fileTargets.add(operation.start().target());
+        operation.written().forEach(written -> fileTargets.add(written.file()));
         oldNamesByNewName.put(
             PathKeys.getName(operation.start().target()),
             PathKeys.getName(operation.start().path()));
@@ -52,7 +52,7 @@ final class RenamedPaths {
       return false;
     }
     // A device that defers a rename shows newer versions as copies beside the old name.
-    // The rename of a file also wins against a concurrent one of its directory.
+    // Each rename of a file or its directory can be the winning one that a device has merged.
     return FileNames.isCopy(file)
         || fileTargets.contains(file)
         || IntStream.range(0, names.length)
