@@ -5,8 +5,32 @@ The runs behind [performance.md](../docs/performance.md). [benchmarks.md](../doc
 ## Figures
 
 The machines are AMD EPYC virtual machines with 32 cores, 128 GiB and ext4 without a journal, except where noted. Each cell lists
-every run. Here, commit `116e143b` and release 0.1.0 (`95dcd2c`) alternated on an otherwise idle machine, with seeds 321 to 323.
-Bold ratios exceed the limit of 1.10 for a regression; the [journal](regressions.md) has the known causes.
+every run. Bold ratios exceed the limit of 1.10 for a regression; the [journal](regressions.md) has the known causes.
+
+Commit `cdd78d7f` and release 0.1.0 (`95dcd2c`) alternated on an otherwise idle machine, with seeds 411 to 413. Its host was contended: the last
+column has the CPU seconds that it withheld during each run, set-up included.
+
+| Figure | `cdd78d7f` | Release 0.1.0 | Ratio of medians | Withheld: `cdd78d7f`; 0.1.0 |
+|---|---|---|---|---|
+| **S1, save p99** | 224, 233, 241 ms | 371, 186, 208 ms | **1.12** | 7, 3, 7; 59, 3, 9 |
+| S1, save p50 | 89, 81, 86 ms | 121, 77, 81 ms | 1.06 | |
+| S1, duration of the import | 12.5, 13.1, 13.4 s | 13.5, 11.5, 11.7 s | **1.12** | |
+| S2, save p50 | 26.6, 27.6, 24.2 ms | 23.8, 20.1, 19.3 ms | **1.32** | 87, 48, 33; 29, 6, 2 |
+| S2, save p99 | 69, 73, 69 ms | 96, 66, 76 ms | 0.91 | |
+| S3, import | 8.38, 8.82, 9.73 s | 6.59, 8.22, 7.36 s | **1.20** | 8, 9, 35; 10, 0, 22 |
+| S3, CPU seconds of the writer; readers; servers | 24, 25, 27; 84, 89, 96; 28, 31, 35 | 20, 18, 21; 69, 65, 74; 21, 19, 23 | 1.25; 1.28; 1.44 | |
+| S6, restart, `--servers 10 --scale 0.4` | 1.20, 1.23, 1.61 s | 1.25, 1.12, 1.32 s | 0.98 | 2, 2, 2; 2, 3, 1 |
+
+Other runs of 0.1.0 had an S6 of 1.03 to 1.11 s, so that ratio may be too low. M3 ran on both commits at once, on tmpfs, on another machine at a
+load average of 20 to 90. The idle CPU time of `cdd78d7f` grows with the number of active processes.
+
+| `m3 --servers 10`: 400,000 files | `cdd78d7f` | Release 0.1.0 | Ratio of medians | Target |
+|---|---|---|---|---|
+| Index bytes per file | 264, 264, 263 | 241, 242, 241 | 1.10 | 300 |
+| Idle RSS | 198, 195, 198 MiB | 174, 174, 176 MiB | **1.14** | 200 MiB |
+| Idle CPU, of one core | 0.60, 0.57, 0.43% | 0.10, 0.13, 0.13% | **4.3** | **Missed:** 0.5% |
+
+Commit `116e143b` alternated with 0.1.0 in the same way, with seeds 321 to 323:
 
 | Figure | `116e143b` | Release 0.1.0 | Ratio of medians |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 After release 0.1.0 (`95dcd2c`) came the reconciler, the transfer scheduler, store digests, permissions, a disk reserve, new filters
 and renames. No row may get more than 10% worse without a recorded reason. Several still are: [benchmark-runs.md](benchmark-runs.md#figures)
-has the three final runs, of `116e143b`. The host withheld 35 and 24 CPU seconds in its second S1 and S2 runs, and 14 and 19 in
+has three runs each of `cdd78d7f` and `116e143b`. The host withheld 35 and 24 CPU seconds in the latter's second S1 and S2 runs, and 14 and 19 in
 the first and third S2 runs of 0.1.0.
 
 ## Earlier runs
@@ -41,30 +41,71 @@ Wrong guesses:
 - Repeated planning and `TaskCounts` each take under 0.3 s of a loop in S3.
 - Reading `/proc` with plain streams and fewer splits gained nothing measurable.
 
+## From `116e143b` to `cdd78d7f`
+
+System call traces and async-profiler found these on a loaded machine. The figures are single profiles or counts; no change was timed end to
+end by itself.
+
+| Change | Before | After |
+|---|---|---|
+| `PROCMAP_QUERY` filters mappings in the kernel, from Linux 6.11 | 34 ms per poll at a load average of 54 | 13 ms at 46, with the poll of hard links; 57 ms in a later profile at a load average of 70 |
+| The scan at an index's open has up to 8 connections; 80,000 files | 108 ms | 76 ms with the new range checksums, for 0.4 more CPU seconds |
+| zstd loads beside the other libraries | 90 ms on the loop after a restart | None on the loop |
+| `RecentStats` sorts a buffer instead of updating a tree under a lock | 9-16% of a scan's worker time | 5% of its CPU time |
+| A directory's inodes are keyed by path, not by hash | 70 ms on the loop in the first restart after an import | Not measured |
+| Paths are compared without allocation | 73% of a checkpoint verification's merges | Not measured |
+| A response completes in the task that received it | 97 loop tasks per save | 76 |
+| Holders are planned only when attempts are missing | 22 plans per save | 4 |
+| A scan or read batch lists the root markers once | 8 listings per save | 4 |
+| Rename candidates have no set per file; settled entries are not classified; paths are checked without a split | About 10% of an importer's loop | Not measured |
+
+Meanwhile, fixes of wrong results added work: the [change counter](restores.md) is read in each check of the root and synced with each batch,
+[reads of the index](store-damage.md) verify a range, and a writer checks each source after its sync.
+
+Not kept. These are single runs on an idle machine, shortly before `359ff412`; the host withheld 45 CPU seconds in the last row.
+
+| Device options | S1 p99, p50; import | S2e p50 | S6 |
+|---|---|---|---|
+| Release 0.1.0 | 230, 93 ms; 11.3 s | 25.8 ms | 1.03 s |
+| Default | 234, 89 ms; 13.0 s | 27.1 ms | 1.28 s |
+| 6 compiler threads | 191, 84 ms; 12.0 s | | 1.27 s |
+| Compile after 16 calls | 246, 90 ms; 13.3 s | 28.0 ms | 1.85 s |
+
+C2's one thread is busy for most of an import, so `359ff412` let the JVM choose the count, which is 15 on 32 cores. At a load average of 54, a
+restart then took 2.39 s, against 2.04 s with 4 threads and 1.69 s with 2 (medians of 5; 0.1.0: 1.45 s). It was reverted. With it, `291eea01`
+had an S2 p50 and p99 of 21.2 and 78 ms (0.1.0: 18.9 and 85 ms), and an S6 of 1.36 s (1.46 s, with 91 CPU seconds withheld). Its S3 took 14.7 s
+while the host withheld 197 CPU seconds (0.1.0: 6.39 s).
+
 ## What remains
 
-- **S6:** the index digest is verified before the folder opens (145 ms at 200,000 files), and a wait lists the memory mappings (about
-  100 ms when cold). Both are safety rules. They do not explain the whole difference.
-- **S3:** a reader checks each file for a consumed write error after `syncfs` (0.6 CPU seconds), and a flush reads each old row for the
-  digest (0.4). The writer's loop took 4.4 CPU seconds instead of 2.7, with no single cause.
-- **S1 and S2:** a save makes about 55% more system calls on each device, and twice as many on a server. The tail of S2 was not traced.
-- **S4:** the reader uses 13.3 CPU seconds instead of 8.3. A profile on the loaded machine did not reproduce that.
-- **Idle CPU:** probably the poll of mappings every 10 s, which grows with the machine's active processes. The 21 MiB of idle RSS are unexplained.
-- **Heap:** one of three M3 runs ended in an `OutOfMemoryError` on the writer, at a load average of 69. [import-heap.md](import-heap.md) has the cause.
+- **S6:** the index is verified before the folder opens, the scan looks up each directory's inode, and a wait lists the memory mappings. These are
+  safety rules. The JVM also loads 9% more classes from its cache, and opens two signed jars.
+- **Imports:** each device checks each file for a consumed write error after `syncfs`. For 50,000 files the writer makes 1.34 million system calls
+  instead of 0.89, and a reader 1.46 instead of 1.15. Their loops take 4.2 and 4.3 CPU seconds instead of 2.6 and 3.2, in flat profiles.
+  The servers use 44% more CPU time in S3. A reader makes 2.8 times the `write` calls, so smaller read requests are the first suspect.
+- **S2:** a save makes about twice the system calls on every node, mostly for the root marker, the counter, the store's watermark and lock names.
+  A device also verifies a checkpoint during the run.
+- **S4:** on `116e143b` the reader used 13.3 CPU seconds instead of 8.3. It was not run again.
+- **Idle CPU:** the polls of mappings and hard links are the largest addition. The former grows with the machine's active processes. A longer
+  interval would use up the margin of P5.
+- **Idle RSS:** 5 MiB are the larger start-up cache and 3 MiB compiled code. The other 5 to 15 MiB are mostly native memory, and were not attributed.
+- **Index:** 19 bytes per file more than `116e143b`, probably the catalog of names, which every device now builds.
 
 ## What one save crosses
 
 Method entries in real daemons: 10 servers, 2 devices, and 100 overwrites of 4 KiB, 0.3 s apart; one run each. A file counts if one of
-its methods ran at least 95 times. Loop tasks are calls of `EventLoop.execute`, without timers. Each cell has 0.1.0, then `116e143b`.
+its methods ran at least 95 times. Loop tasks are calls of `EventLoop.execute`, without timers. Each cell has 0.1.0, `116e143b` and `cdd78d7f`.
+The last commit's system calls include those of the poll of mappings, which the earlier count missed.
 
 | Per save | Writer | One server | Reader |
 |---|---|---|---|
-| Source files; together 283 of 557, then 364 of 743 | 189, 269 | 104, 113 | 190, 263 |
-| Methods | 1,071, 1,580 | 507, 613 | 1,062, 1,522 |
-| Loop tasks | 96, 97 | 11, 12 | 38, 35 |
-| Worker round trips | 7.2, 8.2 | 3.3, 3.3 | 9.9, 10.3 |
-| File system calls | 100, 155 | 15, 34 | 126, 193 |
-| Queues | 5, 6 | 3, 3 | 7, 7 |
+| Source files; together 283, 364, 386 | 189, 269, 287 | 105, 113, 119 | 186, 263, 277 |
+| Methods | 1,072, 1,580, 1,718 | 511, 613, 635 | 1,053, 1,522, 1,622 |
+| Loop tasks | 93, 97, 76 | 11, 12, 12 | 35, 35, 34 |
+| Worker round trips | 7.2, 8.2, 8.4 | 3.3, 3.3, 3.3 | 9.2, 10.3, 9.4 |
+| File system calls | 98, 155, 204 | 15, 34, 33 | 113, 193, 243 |
+| Queues | 5, 6, 6 | 3, 3, 3 | 7, 7, 7 |
 
 The writer's queues are `EventBatcher`, `ScanQueue`, `ReadyQueue`, `TransferQueue`, `BlockMemory` and `SealQueue`. The reader's are
-`SegmentLoader`, `CausalDelivery`, `ReadyQueue`, `TransferQueue`, `BlockMemory` and two `BatchQueue`s. The path did not get shorter.
+`SegmentLoader`, `CausalDelivery`, `ReadyQueue`, `TransferQueue`, `BlockMemory` and two `BatchQueue`s. An earlier run of 0.1.0 counted 96 tasks
+on the writer. Only the number of tasks fell.
