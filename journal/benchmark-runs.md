@@ -208,6 +208,7 @@ A daemon returns unused heap about 30 s after a burst. Saves that are made durin
 
 `bin/test --long -pl flette-testkit -am -Dtest=CausalMetadataTest -Dsurefire.failIfNoSpecifiedTests=false`, with the same figures on `116e143b` and 0.1.0, decodes
 the segments that simulated devices store, and checks every conflict flag. The target is 2 KiB of context per segment.
+On `cdd78d7f` the first three rows are the same; the last was stopped before it finished.
 
 | Active devices | Retired | Closed replicas | Context, mean | Context, max | Base vectors, per segment |
 |---|---|---|---|---|---|
