@@ -100,6 +100,25 @@ The checker found files under neither name for up to 87 s.
   delete now waits only if an unmatched file has its content.
 - The reader took a dot that was live at another path for dead. The index now keeps the path of each moved dot during a rebuild.
 
+## Runs of the lost-index plan
+
+The runs of a round were concurrent, on separate machines. Rounds 1 to 3 had a profiler, the others step tracing.
+Rounds 2 to 6 used builds of a work branch. No round passed three times.
+
+| Round | Violations in each run |
+|---|---|
+| 1, commit 4826311 | 6 of P3, 17 of P4 and 14 of P5 |
+| 2 | 3 of P4 and 28 of P5; not completed, after a hang in `Spool.movePaths` |
+| 3 | 2 of P5; 1 of P4 and 1 of P5 |
+| 4 | 1 of P2; 2 of P3; 1 of P4 and 2 of P5 |
+| 5 | 2 of P5; 1 of P3; 1 of P3, 4 of P5 and 2 of integrity |
+| 6 | None; none; 1 of P4 |
+| 7, commit 7201f4d | None; 7 of P5; none |
+
+Two simulator seeds with a lost index fail on 1d3a4d9. In 76233 a restored backup publishes an acknowledged save again. In 86445
+a recovered directory rename moves a file that the oracle does not count as renamed. Their causes are not established.
+
 ## Size
+
 
 The rebuild grew. `HashingOrder` replaced one wait condition, a fact and two timers, but the recovery of changes is new.

@@ -29,7 +29,8 @@ Every run converged, and its final reader found every acknowledged version that 
 
 | Run | Check | Finding |
 |---|---|---|
-| Lost indexes | P5 | In one of three runs a rebuilding device took up to 101 s. Not examined. |
+| Lost indexes | P5 | In one of three runs on 7201f4d, a rebuilding device took 65 s to remove six files and 80 s to show a burst. The merge ended after 8 s, but the scan reached one of the files after 31 s, the match after 45 s. Both cores were saturated throughout, about one by the recorder. |
+| Lost indexes, an earlier round | | A file was renamed twice, deleted, and revived by an edit. It returned to its first name when an offline device published an edit there. Not fixed. |
 
 ## Two fixes from the same search
 
