@@ -47,7 +47,7 @@ the file already has. That is harmless until another device has renamed or delet
 
 ## What only 20 devices showed
 
-Two six-minute runs with 20 devices found four faults that some 40 shorter runs with 3 or 4 devices did not show.
+Three runs of under ten minutes with 20 devices found faults that some 50 runs on one machine, with 3 or 4 devices, did not show.
 
 | Symptom | Cause |
 |---|---|
@@ -55,6 +55,7 @@ Two six-minute runs with 20 devices found four faults that some 40 shorter runs 
 | A deleted conflict copy returned. | A rename just after the copy's removal protected its version. |
 | A version returned 44 s late, after its directory's delete. | Its republication waited while a sibling was live. |
 | Deletes, and every wait behind them, took up to 333 s. | A new guard against a root's removal took steady deletes of conflict copies for one. |
+| They still took up to 417 s. | Probably repeated `touch` prolonged a suspected restore. The stalls were gone once that delay had a bound. |
 
 The checker almost missed the last: an operation's checks start at its acknowledgement, so a late one made them vacuous. It now limits
 that time, which fails 22 waits of that run and none of five earlier ones. It also took its final scans before the last follow-ups.
