@@ -29,6 +29,10 @@ Every run converged, and its final reader found every acknowledged version that 
 
 | Run | Check | Finding |
 |---|---|---|
+| Long | P4 | Five versions were absent after a sync, for 0.3 to 9 s on the first device that lacked them. Four were shown for a while after their rename or delete. Not traced. |
+| Long | P6 | Two waits for an acknowledgement took 180 and 68 s, although 10 servers were reachable. Not explained. |
+| Power loss | P4 | A restarted device installed a new file at a moved file's old path, and had the moved file only 10 s later. |
+| Power loss, on d24b93f | P4 | A file was renamed, and its old name saved again within 0.1 s. The save arrived 1.6 s before the new name. |
 | Lost indexes | P5 | In one of three runs on 7201f4d, a rebuilding device took 65 s to remove six files and 80 s to show a burst. The merge ended after 8 s, but the scan reached one of the files after 31 s, the match after 45 s. Both cores were saturated throughout, about one by the recorder. |
 | Lost indexes, an earlier round | | A file was renamed twice, deleted, and revived by an edit. It returned to its first name when an offline device published an edit there. Not fixed. |
 

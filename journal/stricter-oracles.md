@@ -44,6 +44,8 @@ the file already has. That is harmless until another device has renamed or delet
 `InterruptedMoveScenarioTest` does both.
 
 `write-without-site-limit` had been caught by chance: below 2 s a slow site is hardly ever hedged. The test now also has longer delays.
+`overlook-restored-backup` now disables every sign of a restore. Since the change count exists, neither 2,179 seeds nor
+`BackupScenarioTest` notice the loss of the root markers' comparison alone.
 
 ## What only 20 devices showed
 
@@ -55,7 +57,7 @@ Three runs of under ten minutes with 20 devices found faults that some 50 runs o
 | A deleted conflict copy returned. | A rename just after the copy's removal protected its version. |
 | A version returned 44 s late, after its directory's delete. | Its republication waited while a sibling was live. |
 | Deletes, and every wait behind them, took up to 333 s. | A new guard against a root's removal took steady deletes of conflict copies for one. |
-| They still took up to 417 s. | Probably repeated `touch` prolonged a suspected restore. The stalls were gone once that delay had a bound. |
+| They still took up to 417 s. | Probably repeated `touch` prolonged a suspected restore. With a bound on that delay, [two stalls](open-violations.md) remained in 15 minutes. |
 
 The checker almost missed the last: an operation's checks start at its acknowledgement, so a late one made them vacuous. It now limits
 that time, which fails 22 waits of that run and none of five earlier ones. It also took its final scans before the last follow-ups.
