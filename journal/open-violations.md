@@ -3,25 +3,26 @@
 The wider checks were kept although they fail, so that the failures stay visible. The causes below were read from traces, and no
 fix has confirmed them. Any change of the device's I/O changes which seeds fail: replay them on the named commit.
 
-## Simulator, commit 090162d
+## Simulator, commit 4e3d4e6
 
-95 of seeds 1 to 100,000 fail. The checks are stricter than on 2de3010, where 15 of 10,000 failed, and inode numbers are now reused.
-[rename-races.md](rename-races.md) has the causes that were removed in between.
+73 of seeds 1 to 100,000 fail, 5 of them among the first 10,000. On 2de3010, with other checks, 15 of 10,000 failed.
+[rename-races.md](rename-races.md) has the causes that were removed in between. Only some seeds of each row were examined.
 
 | Count | Examples | Check | Finding |
 |---|---|---|---|
-| 18 | 48825, 50246, 67107 | Rename | A delete precedes its new name. In those examined, the target was unreadable or had no event within 1 s. |
-| 19 | 9933, 46334, 10814 | Rename, race | A rename is published as a new file. The probe rejects it on a clone, after a touch, or after a write in place. |
-| 11 | 49048, 73198, 97384, 46974 | P4, P6, I10 | Probably a reused inode number that is taken for a rename. In the first three, a concurrent change is lost to it. |
-| 15 | 19891, 22444, 26084 | I10 | A record has no user's action. In those examined, a conflict's resolution published a save twice. |
-| 7 | 10024, 39091 | I10 | A deleted version is republished at a rename's target. |
-| 15 | 8777, 9641, 9699 | P2 | A replaced version is shown or flagged, at a rename's target or after a lost index. |
+| 16 | 2839, 48825, 50246, 67107 | Rename | A delete precedes its new name. The target was unreadable or had no event within 1 s. |
+| 3 | 26033, 67593, 89385 | Rename, race | A rename is published as a new file. |
+| 18 | 2180, 6590, 9641, 9699, 13836 | P2 | A replaced version is shown or flagged. In 13836, 79309 and 79824 the index is lost before the record of an install is written. |
 | 2 | 76861, 85506 | P2 | A copy remains after a resolve and a power loss, or after an exclusion. |
+| 7 | 19891, 22444, 26084, 76233 | I10 | An edit has no user's action. A conflict's resolution published a save twice. |
+| 7 | 40859, 49774, 50023, 86445 | I10 | A move has no user's action. Three may be the oracle's errors. |
+| 5 | 14596, 33750, 36688 | I10 | A deleted version is republished at a rename's target. |
+| 4 | 28210, 29219, 81840, 99140 | I10 | A delete has no user's action. Not examined. |
+| 4 | 21570, 23745, 57039, 69250 | P3, P5 | A renamed version is missing, in the first three after a device was cloned. Not explained. |
 | 2 | 39289, 59309 | P5, P6 | A file that has the name of a local conflict copy is not installed. |
-| 2 | 31145, 96359 | P5 | In the first, a restored device repeats its move, which undoes a later one. |
-| 2 | 61774, 69250 | P3, P4 | A renamed version is lost. The first, one side of a conflict against its delete, is fixed in b5ab1a9. |
-| 1 | 84906 | P1 | A wait succeeds although a save is withheld. |
-| 1 | 60499 | I12 | An interrupted download does not finish within 3 minutes. |
+| 3 | 38252, 54695, 50741 | P6 | A path shows content that no user saved there. The first two are ordinary files with a copy's name. Not explained. |
+| 1 | 84906 | P1 | A save made during a join that outlasts the retention is withheld, and a wait succeeds. |
+| 1 | 12334 | | The simulator's `PublicationMonitor` finds no folder key. |
 
 ## Promise checker
 
@@ -34,7 +35,6 @@ Every run converged, and its final reader found every acknowledged version that 
 | Power loss | P4 | A restarted device installed a new file at a moved file's old path, and had the moved file only 10 s later. |
 | Power loss, on d24b93f | P4 | A file was renamed, and its old name saved again within 0.1 s. The save arrived 1.6 s before the new name. |
 | Lost indexes | P5 | In one of three runs on 7201f4d, a rebuilding device took 65 s to remove six files and 80 s to show a burst. The merge ended after 8 s, but the scan reached one of the files after 31 s, the match after 45 s. Both cores were saturated throughout, about one by the recorder. |
-| Lost indexes, an earlier round | | A file was renamed twice, deleted, and revived by an edit. It returned to its first name when an offline device published an edit there. Not fixed. |
 
 ## Two fixes from the same search
 
