@@ -25,7 +25,7 @@ failures. But an office whose uplink was down acknowledged nothing, and with rem
 unacknowledged after 10 simulated minutes. Commits from before a site was named also needed a stored proof on each server.
 
 Write-offs need no site names and leave the write path alone. P5 covers only reachable holders, and a commit that appears late is
-what an offline device produces anyway. [repair.md](../docs/repair.md#losing-a-site) has the argument.
+what an offline device produces anyway. [architecture.md](../docs/architecture.md#written-off-servers) has the argument.
 
 ## Details
 
