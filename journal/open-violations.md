@@ -17,10 +17,10 @@ fix has confirmed them. Any change of the device's I/O changes which seeds fail:
 | 7 | 19891, 22444, 26084, 76233 | I10 | An edit has no user's action. A conflict's resolution published a save twice. |
 | 7 | 40859, 49774, 50023, 86445 | I10 | A move has no user's action. Three may be the oracle's errors. |
 | 5 | 14596, 33750, 36688 | I10 | A deleted version is republished at a rename's target. |
-| 4 | 28210, 29219, 81840, 99140 | I10 | A delete has no user's action. Not examined. |
+| 4 | 28210, 29219, 81840, 99140 | I10 | The oracle finds no action for a delete, although that device's user had deleted the path 1 to 2 s earlier. |
 | 4 | 21570, 23745, 57039, 69250 | P3, P5 | A renamed version is missing, in the first three after a device was cloned. Not explained. |
 | 2 | 39289, 59309 | P5, P6 | A file that has the name of a local conflict copy is not installed. |
-| 3 | 38252, 54695, 50741 | P6 | A path shows content that no user saved there. The first two are ordinary files with a copy's name. Not explained. |
+| 3 | 38252, 54695, 50741 | P6 | A path shows content that no user saved there. In the first two, the user was in the middle of a write to a file with a copy's name, so the oracle is probably wrong. |
 | 1 | 84906 | P1 | A save made during a join that outlasts the retention is withheld, and a wait succeeds. |
 | 1 | 12334 | | The simulator's `PublicationMonitor` finds no folder key. |
 
