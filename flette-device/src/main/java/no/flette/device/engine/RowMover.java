@@ -164,8 +164,8 @@ final class RowMover {
     }
   }
 
-  /** Moves the row of {@code entry}, and the files of the versions {@code rebuildLookups}. */
-  private void moveEntry(Entry entry, FileMove move, DotSet rebuildLookups, long generation) {
+  /** Moves the row of {@code entry}, and the files of the versions {@code movedDots}. */
+  private void moveEntry(Entry entry, FileMove move, DotSet movedDots, long generation) {
     String targetPath = move.targetPath();
     LocalFile file = entry.local();
 
@@ -176,7 +176,7 @@ final class RowMover {
                 || state.getLocalState(entry) instanceof LocalState.Unmatched);
 
     Version shown = file == null || file.copy() != null ? null : file.version();
-    Set<FileId> ids = new RecordSealer(index).listBaseIds(entry.path(), rebuildLookups, shown);
+    Set<FileId> ids = new RecordSealer(index).listBaseIds(entry.path(), movedDots, shown);
     for (FileState other : index.listFiles(entry.path())) {
       // A synced file that the user has not seen is concurrent with the rename: see FollowUps.
       if (!other.isOrphan() && (!isSynced || (other.isDirectory() && entry.isLocalDirectory()))) {
