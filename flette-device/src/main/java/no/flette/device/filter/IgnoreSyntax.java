@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import no.flette.core.PathKeys;
 import org.eclipse.jgit.ignore.FastIgnoreRule;
 
 /**
@@ -26,6 +27,12 @@ final class IgnoreSyntax {
   /** The escapes in which the backslash cannot be a Windows separator. */
   private static final Pattern ESCAPE =
       Pattern.compile("(?<=^|[/ ])\\\\[#!\\[]|\\\\[ \\]]|\\\\\\[(?=[^\\\\]*\\\\])");
+
+  private static final Pattern BRACKET_EXPRESSION =
+      Pattern.compile(
+          "\\[(?!:)(?:\\[:(?:al(?:num|pha)|blank|cntrl|x?digit|graph|lower|print|punct|space|upper|word):]|[^\\[\\]/])++]");
+
+  private static final Pattern CHARACTER_CLASS_START = Pattern.compile("\\[:[a-z]{2}");
 
   private record Ambiguity(Pattern pattern, String message) {
     Ambiguity(String regex, String message) {
@@ -62,6 +69,7 @@ final class IgnoreSyntax {
     if (pattern.endsWith("\\") && line.contains(pattern + " ")) {
       pattern += " ";
     }
+    checkNameLengths(pattern);
     String unescaped = ESCAPE.matcher(pattern).replaceAll("x");
     for (Ambiguity ambiguity : AMBIGUITIES) {
       if (ambiguity.pattern().matcher(unescaped).find()) {
@@ -69,11 +77,39 @@ final class IgnoreSyntax {
       }
     }
     checkWildcards(pattern);
-    FastIgnoreRule rule = new FastIgnoreRule(isNegation ? "!" + pattern : pattern);
+    checkCharacterClasses(unescaped);
+    // Paths are matched in lower case.
+    String glob = pattern.replace("[:upper:]", "[:lower:]");
+    return new IgnoreFile.Rule(pattern, compileRule(isNegation ? "!" + glob : glob));
+  }
+
+  private static FastIgnoreRule compileRule(String text) throws IOException {
+    FastIgnoreRule rule;
+    try {
+      rule = new FastIgnoreRule(text);
+    } catch (RuntimeException e) {
+      // JGit throws unchecked exceptions for some malformed bracket expressions.
+      throw new IOException("is not a valid pattern", e);
+    }
     if (rule.isEmpty()) {
       throw new IOException("is not a valid pattern");
     }
-    return new IgnoreFile.Rule(pattern, rule);
+    return rule;
+  }
+
+  /** The recursion depth of a match grows with the length of a bracket expression. */
+  private static void checkNameLengths(String pattern) throws IOException {
+    if (Arrays.stream(pattern.split("/", -1))
+        .anyMatch(name -> name.length() > PathKeys.MAX_NAME_BYTES)) {
+      throw new IOException("has a name of more than " + PathKeys.MAX_NAME_BYTES + " characters");
+    }
+  }
+
+  private static void checkCharacterClasses(String pattern) throws IOException {
+    if (CHARACTER_CLASS_START.matcher(BRACKET_EXPRESSION.matcher(pattern).replaceAll("x")).find()) {
+      throw new IOException(
+          "has a character class that is unknown or lacks its outer brackets; write it like '[[:digit:]]'");
+    }
   }
 
   private static String removeQuotes(String text) {

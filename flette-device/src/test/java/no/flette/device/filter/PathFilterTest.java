@@ -49,7 +49,13 @@ class PathFilterTest {
         "*.{bak,skb} => list",
         "Payroll/, Private/ => list",
         "Payroll | Private => list",
-        "Payroll; => list"
+        "Payroll; => list",
+        "[:digit:]* => character class",
+        "[:upper:]* => character class",
+        "a[:alpha] => character class",
+        "a[:digit:] => character class",
+        "[[:digits:]]* => character class",
+        "a[z-a] => not a valid pattern"
       })
   void reportsAmbiguousRuleAndAppliesTheOthers(String rule, String expectedCause) {
     PathFilter filter = createFilter("*.log\n" + rule + "\n*.old");
@@ -76,6 +82,24 @@ class PathFilterTest {
   })
   void negationOverridesDefaultRule(String rules, String path, Verdict expected) {
     assertThat(createFilter(rules).classifyPath(path, false)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Salary-[[:upper:]]*", "Salary-[[:lower:]]*", "Salary-[_[:upper:]][[:digit:]]*"})
+  void characterClassIgnoresLetterCase(String rule) {
+    PathFilter filter = createFilter(rule);
+    assertThat(filter.getProblem()).isEmpty();
+    assertThat(filter.classifyPath("Salary-Q1.xlsx", false)).isEqualTo(Verdict.IGNORED);
+    assertThat(filter.classifyPath("Salary-q1.xlsx", false)).isEqualTo(Verdict.IGNORED);
+    assertThat(filter.classifyPath("Salary-11.xlsx", false)).isEqualTo(Verdict.SYNCED);
+  }
+
+  @Test
+  void reportsBracketExpressionThatWouldOverflowTheStack() {
+    PathFilter filter = createFilter("[" + "a-cøæ".repeat(6000) + "]*");
+    assertThat(filter.classifyPath("€.dwg", false)).isEqualTo(Verdict.SYNCED);
+    assertThat(filter.getProblem().orElseThrow()).contains("line 1 ", "characters");
   }
 
   @Test
