@@ -25,7 +25,7 @@ final class ConfigFile {
   private static final String NAME_PLACEHOLDER = ".NAME";
   private static final Pattern QUOTED_VALUE = Pattern.compile("\"([^\"]*)\"\\h*(#.*)?");
 
-  private record Entry(int lineNumber, String value) {}
+  private record Entry(int lineNumber, String value, boolean isQuoted) {}
 
   private final Path file;
   private final Map<String, Entry> entries = new LinkedHashMap<>();
@@ -59,6 +59,11 @@ final class ConfigFile {
 
   boolean hasKey(String key) {
     return entries.containsKey(key);
+  }
+
+  boolean isQuoted(String key) {
+    Entry entry = entries.get(key);
+    return entry != null && entry.isQuoted();
   }
 
   /** Returns the value of {@code key}. The parser rejects it by IllegalArgumentException. */
@@ -125,11 +130,13 @@ final class ConfigFile {
       throw createError(lineNumber, "expected 'key = value', found '%s'".formatted(line));
     }
     String key = normalizeKey(stripSpaces(line.substring(0, separatorIndex)));
-    String value = parseValue(stripSpaces(line.substring(separatorIndex + 1)));
+    String text = stripSpaces(line.substring(separatorIndex + 1));
+    String value = parseValue(text);
     if (value.isEmpty()) {
       throw createError(lineNumber, "the key '%s' has no value".formatted(key));
     }
-    Entry previous = entries.put(key, new Entry(lineNumber, value));
+    Entry previous =
+        entries.put(key, new Entry(lineNumber, value, QUOTED_VALUE.matcher(text).matches()));
     if (previous != null) {
       throw createError(
           lineNumber,

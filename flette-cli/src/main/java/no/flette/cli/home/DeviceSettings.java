@@ -49,11 +49,14 @@ public record DeviceSettings(
     Path file = home.requireConfigFile(NodeKind.DEVICE);
     ConfigFile config = ConfigFile.readFile(file, KEYS);
     Map<String, Path> roots = new LinkedHashMap<>();
-    for (Map.Entry<String, Path> folder :
-        config.getNamedValues("folder", value -> FolderRoots.parseRoot(home, value)).entrySet()) {
-      Path root = FileSystems.canonicalizePath(folder.getValue());
-      FolderRoots.checkRoot(home, roots, folder.getKey(), root);
-      roots.put(folder.getKey(), root);
+    for (String name : config.getNamedValues("folder", value -> value).keySet()) {
+      String key = "folder." + name;
+      Path root =
+          FileSystems.canonicalizePath(
+              config.getValue(
+                  key, value -> FolderRoots.parseRoot(home, value, config.isQuoted(key))));
+      FolderRoots.checkRoot(home, roots, name, root);
+      roots.put(name, root);
     }
     return new DeviceSettings(
         roots,

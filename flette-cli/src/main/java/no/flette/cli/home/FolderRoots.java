@@ -5,26 +5,33 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import no.flette.core.PathKeys;
 import no.flette.platform.fs.FileSystems;
 
 /** The rules for the directory of a working copy. */
 public final class FolderRoots {
+  /** A '#' before a digit is a number sign, as in "Disk #2". */
+  private static final Pattern POSSIBLE_COMMENT = Pattern.compile(" #(?!\\d)");
+
   private FolderRoots() {}
 
-  static Path parseRoot(Home home, String value) {
+  static Path parseRoot(Home home, String value, boolean isQuoted) {
     // Resolving the links in a root takes time quadratic in its depth.
     if (Path.of(value).getNameCount() > PathKeys.MAX_DEPTH) {
       throw new IllegalArgumentException(
           "the path has more than " + PathKeys.MAX_DEPTH + " components");
     }
-    if (value.contains(" #") && !Files.isDirectory(home.directory().resolve(value))) {
+    Path root =
+        value.startsWith("~/")
+            ? Path.of(System.getProperty("user.home"), value.substring(2))
+            : home.directory().resolve(value);
+    if (!isQuoted && POSSIBLE_COMMENT.matcher(value).find() && !Files.isDirectory(root)) {
       throw new IllegalArgumentException(
-          "no directory '%s' exists; a comment needs a space after its '#'".formatted(value));
+          "no directory '%s' exists; a comment needs a space after its '#', and such a path needs double quotes"
+              .formatted(value));
     }
-    return value.startsWith("~/")
-        ? Path.of(System.getProperty("user.home"), value.substring(2))
-        : home.directory().resolve(value);
+    return root;
   }
 
   /** Fails if {@code root} overlaps one of {@code otherRoots} or the files of {@code home}. */

@@ -40,6 +40,13 @@ class DeviceSettingsTest {
         .isEqualTo(Map.of("Blåbær", home.directory().resolve("mine filer/Ø")));
   }
 
+  @ParameterizedTest
+  @CsvSource({"'\"Disk #B/a\"', Disk #B/a", "Disk #2/a, Disk #2/a", "device.conf/a, device.conf/a"})
+  void acceptsUnavailableRoot(String value, String expectedPath) throws IOException {
+    assertThat(readSettings("version = 1\nfolder.a = " + value).rootsByFolderName())
+        .isEqualTo(Map.of("a", home.directory().resolve(expectedPath)));
+  }
+
   @Test
   void followedRenameOverwritesNoSelectionOfTheUser() throws IOException {
     String prefix = "version = 1\nfolder.a = files\nexclude.a = ";

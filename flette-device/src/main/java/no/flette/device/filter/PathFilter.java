@@ -60,7 +60,7 @@ public final class PathFilter {
     this.isAwaitingRules = isAwaitingRules;
   }
 
-  PathFilter withSelection(Selection changed) {
+  public PathFilter withSelection(Selection changed) {
     return new PathFilter(changed, areIncludesMatched, ignoreFiles, isAwaitingRules);
   }
 

@@ -1,7 +1,7 @@
 package no.flette.platform.fs;
 
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import no.flette.platform.os.OperatingSystem;
 
@@ -30,14 +30,14 @@ public final class FileSystems {
     throw new IOException("unsupported platform: " + system + " on " + architecture);
   }
 
-  /** Resolves the symbolic links in the part of the absolute {@code path} that exists. */
+  /** Resolves the symbolic links in the part of the absolute {@code path} that is accessible. */
   public static Path canonicalizePath(Path path) throws IOException {
     try {
       return path.toRealPath();
-    } catch (NoSuchFileException missing) {
+    } catch (FileSystemException error) {
       Path parent = path.getParent();
       if (parent == null) {
-        throw missing;
+        throw error;
       }
       return canonicalizePath(parent).resolve(path.getFileName()).normalize();
     }
