@@ -303,8 +303,12 @@ public final class RecordSealer {
       Hash hash =
           Hash.computeHash(
               (homePath + '/' + knowledge.countDots()).getBytes(StandardCharsets.UTF_8));
-      homePath =
-          PathKeys.joinPath(PathKeys.getParent(path), HexFormat.of().toHexDigits(hash.word0()));
+      String name = HexFormat.of().toHexDigits(hash.word0());
+      homePath = PathKeys.joinPath(PathKeys.getParent(path), name);
+      if (PathKeys.findProblem(homePath).isPresent()) {
+        // The path would exceed the length limit.
+        homePath = name;
+      }
     }
     return homePath;
   }

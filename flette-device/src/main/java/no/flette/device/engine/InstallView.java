@@ -150,7 +150,12 @@ final class InstallView implements InstallFacts {
 
   @Override
   public Optional<String> findNameProblem() {
-    return state.context().getFileSystem().findNameProblem(PathKeys.getName(task.path));
+    // The path of a copy is longer than its owner's, and can exceed the limit.
+    return state
+        .context()
+        .getFileSystem()
+        .findNameProblem(PathKeys.getName(task.path))
+        .or(() -> isCopyOperation() ? PathKeys.findProblem(task.path) : Optional.empty());
   }
 
   @Override
