@@ -3,6 +3,7 @@ package no.flette.device;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import no.flette.device.engine.ChangeDiscarder;
@@ -21,6 +22,12 @@ public interface DeviceApi {
       Map<String, FolderStatus> folders,
       Map<String, List<TransferProgress>> transfers,
       List<HistoryApi.MassDelete> massDeletes) {
+    /** A daemon of release 0.1.0 sends neither {@code transfers} nor {@code massDeletes}. */
+    public Status {
+      transfers = Objects.requireNonNullElse(transfers, Map.of());
+      massDeletes = Objects.requireNonNullElse(massDeletes, List.of());
+    }
+
     public Status(
         int reachableServerCount,
         int serverCount,
@@ -53,6 +60,11 @@ public interface DeviceApi {
       List<OpenDocument> openElsewhere) {
     static final FolderStatus EMPTY =
         new FolderStatus(0, 0, 0, 0, 0, List.of(), List.of(), 0, List.of(), List.of());
+
+    /** A daemon of release 0.1.0 sends no {@code warnings}. */
+    public FolderStatus {
+      warnings = Objects.requireNonNullElse(warnings, List.of());
+    }
 
     FolderStatus withProblem(String problem) {
       return withProblems(Stream.concat(Stream.of(problem), problems.stream()).distinct().toList());
