@@ -28,8 +28,9 @@ public final class ApiMessages {
    * The outcome of a reload.
    *
    * @param isApplied false if the node is restarting to apply the configuration
+   * @param problem why a setting is not in effect
    */
-  public record ReloadResult(boolean isApplied) {}
+  public record ReloadResult(boolean isApplied, @Nullable String problem) {}
 
   public record ConflictList(List<Conflict> conflicts) {}
 

@@ -17,6 +17,7 @@ import no.flette.cli.home.DaemonInfo;
 import no.flette.cli.home.Home;
 import no.flette.cli.home.HomeLock;
 import no.flette.cli.home.Json;
+import no.flette.cli.home.LastFailure;
 import no.flette.cli.home.NodeKind;
 import no.flette.device.DeviceApi.Conflict;
 import no.flette.device.DeviceApi.ConflictVersion;
@@ -70,14 +71,19 @@ public final class DeviceClient {
     sendRequest("POST", isPaused ? "pause" : "resume", Map.of(), Empty.class);
   }
 
-  /** Waits until the daemon has applied its configuration file. Returns false if none runs. */
-  public boolean reloadSettings() throws IOException {
-    if (!new Deadline(RESPONSE_TIMEOUT).pollUntil(this::tryReload)) {
+  /**
+   * Waits until the daemon has applied its configuration file. Returns nothing if none runs.
+   *
+   * @throws IOException also if the daemon stops while it applies the file
+   */
+  public Optional<ApiMessages.ReloadResult> reloadSettings() throws IOException {
+    List<ApiMessages.ReloadResult> results = new ArrayList<>();
+    if (!new Deadline(RESPONSE_TIMEOUT).pollUntil(() -> tryReload(results))) {
       throw new IOException(
           "the daemon in %s did not apply its configuration within %d seconds"
               .formatted(home, RESPONSE_TIMEOUT.toSeconds()));
     }
-    return HomeLock.findDaemon(home).isPresent();
+    return results.isEmpty() ? Optional.empty() : Optional.of(results.getLast());
   }
 
   public List<String> listWithheldPaths(String folder) throws IOException {
@@ -166,13 +172,23 @@ public final class DeviceClient {
     return findApi().sendRequest(method, path, parameters, RESPONSE_TIMEOUT, responseType);
   }
 
-  private boolean tryReload() throws IOException {
+  /** Adds the daemon's answer to {@code results}. Returns false if the request must be repeated. */
+  private boolean tryReload(List<ApiMessages.ReloadResult> results) throws IOException {
     try {
-      return findApi()
-          .sendRequest("POST", "reload", Map.of(), RESPONSE_TIMEOUT, ApiMessages.ReloadResult.class)
-          .isApplied();
+      results.add(
+          findApi()
+              .sendRequest(
+                  "POST", "reload", Map.of(), RESPONSE_TIMEOUT, ApiMessages.ReloadResult.class));
+      return results.getLast().isApplied();
     } catch (UnavailableException _) {
-      return HomeLock.findDaemon(home).isEmpty();
+      boolean isStopped = HomeLock.findDaemon(home).isEmpty();
+      if (isStopped && !results.isEmpty()) {
+        throw new IOException(
+            "the daemon in %s stopped while it applied its configuration%s"
+                .formatted(
+                    home, LastFailure.findFailure(home).map(cause -> "; " + cause).orElse("")));
+      }
+      return isStopped;
     }
   }
 

@@ -1,6 +1,8 @@
 package no.flette.cli.command;
 
 import java.io.IOException;
+import java.util.Optional;
+import no.flette.cli.api.ApiMessages.ReloadResult;
 import no.flette.cli.home.DeviceSettings;
 import picocli.CommandLine.Command;
 
@@ -9,8 +11,13 @@ final class ReloadCommand extends HomeCommand {
   @Override
   void runCommand() throws IOException {
     DeviceSettings.readSettings(getHome());
+    Optional<ReloadResult> result = createDeviceClient().reloadSettings();
+    Optional<String> problem = result.map(ReloadResult::problem);
+    if (problem.isPresent()) {
+      throw new IOException(problem.get() + "; the other settings are applied");
+    }
     printLine(
-        createDeviceClient().reloadSettings()
+        result.isPresent()
             ? "the configuration is applied"
             : "the configuration is valid; no daemon is running");
   }

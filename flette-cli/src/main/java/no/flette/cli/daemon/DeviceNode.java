@@ -114,8 +114,13 @@ public record DeviceNode(
             new GridInspector(
                 context.environment(), context.network(), context.identity(), context.membership()),
             context.loop()));
+    Monitor monitor =
+        new Monitor(
+            context.loop(),
+            () -> CompletableFuture.completedFuture(NodeReports.describeDevice(device.getStatus())),
+            settings.metricsAddress());
     SettingsReloader reloader =
-        new SettingsReloader(home, settings, device, context.loop(), this::requestRestart);
+        new SettingsReloader(home, settings, device, context.loop(), monitor, this::requestRestart);
     routes.put("POST reload", reloader);
     routes.put("POST folder/selection", reloader::selectDirectory);
     for (String route : List.of("POST pause", "POST resume")) {
@@ -127,11 +132,7 @@ public record DeviceNode(
                 return new ApiMessages.Empty();
               });
     }
-    Monitor monitor =
-        new Monitor(
-            context.loop(),
-            () -> CompletableFuture.completedFuture(NodeReports.describeDevice(device.getStatus())),
-            settings.metricsAddress());
+
     return new Running(
         device,
         routes,

@@ -11,6 +11,7 @@ import no.flette.cli.api.LocalApiServer;
 import no.flette.cli.api.LoopBridge;
 import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.Home;
+import no.flette.cli.monitor.Monitor;
 import no.flette.cli.setup.SelectionEditor;
 import no.flette.device.Device;
 import no.flette.platform.fs.FileSystem;
@@ -25,11 +26,18 @@ final class SettingsReloader implements LocalApiServer.Handler {
   private final Home home;
   private final Device device;
   private final LoopBridge loop;
+  private final Monitor monitor;
   private final Runnable requestRestart;
   private DeviceSettings applied;
 
   SettingsReloader(
-      Home home, DeviceSettings applied, Device device, LoopBridge loop, Runnable requestRestart) {
+      Home home,
+      DeviceSettings applied,
+      Device device,
+      LoopBridge loop,
+      Monitor monitor,
+      Runnable requestRestart) {
+    this.monitor = monitor;
     this.home = home;
     this.applied = applied;
     this.device = device;
@@ -50,7 +58,7 @@ final class SettingsReloader implements LocalApiServer.Handler {
     DeviceSettings settings = DeviceSettings.readSettings(home);
     if (!settings.retainFolders(applied.rootsByFolderName().keySet()).equals(applied)) {
       requestRestart.run();
-      return new ApiMessages.ReloadResult(false);
+      return new ApiMessages.ReloadResult(false, null);
     }
     Set<String> folderNames = new HashSet<>(applied.rootsByFolderName().keySet());
     for (Map.Entry<String, Path> folder : settings.rootsByFolderName().entrySet()) {
@@ -63,6 +71,6 @@ final class SettingsReloader implements LocalApiServer.Handler {
         applied = settings.retainFolders(folderNames);
       }
     }
-    return new ApiMessages.ReloadResult(true);
+    return new ApiMessages.ReloadResult(true, monitor.retryListener().orElse(null));
   }
 }

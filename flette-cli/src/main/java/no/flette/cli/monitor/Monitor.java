@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import no.flette.cli.api.LocalApiServer;
 import no.flette.cli.api.LoopBridge;
 import no.flette.cli.home.DaemonInfo;
@@ -14,6 +16,7 @@ import no.flette.platform.Errors;
 import no.flette.platform.Futures;
 import no.flette.platform.net.Address;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves a node's metrics and health. Both are computed per request, so an idle node pays nothing.
@@ -34,6 +37,9 @@ public final class Monitor {
   /** Shared by concurrent requests, so that they cannot fill the queue of a stalled loop. */
   private @Nullable CompletableFuture<Report> pendingReport;
 
+  private Closeable listener = () -> {};
+  private @Nullable String listenerProblem;
+
   /**
    * Creates a monitor that runs {@code source} on the loop.
    *
@@ -52,13 +58,47 @@ public final class Monitor {
     return Map.of("GET health", _ -> checkHealth(), "GET metrics", _ -> new Metrics(readMetrics()));
   }
 
-  /** Serves the metrics and the health without a token, if there is a listen address. */
-  public Closeable startListener() throws IOException {
-    return listenAddress == null ? () -> {} : MonitorListener.startListener(this, listenAddress);
+  /**
+   * Serves the metrics and the health without a token, if there is a listen address. A failure to
+   * bind it makes the node unhealthy, and does not stop it.
+   */
+  public synchronized Closeable startListener() {
+    if (listenAddress != null) {
+      bindListener(listenAddress);
+    }
+    return this::stopListener;
+  }
+
+  /** Repeats a failed bind of the listen address, and returns its error if it fails again. */
+  public synchronized Optional<String> retryListener() {
+    if (listenAddress != null && listenerProblem != null) {
+      bindListener(listenAddress);
+    }
+    return Optional.ofNullable(listenerProblem);
+  }
+
+  private void bindListener(Address address) {
+    try {
+      listener = MonitorListener.startListener(this, address);
+      listenerProblem = null;
+    } catch (IOException error) {
+      listenerProblem = Errors.describeError(error);
+      LoggerFactory.getLogger(Monitor.class).error("{}", listenerProblem);
+    }
+  }
+
+  private synchronized void stopListener() throws IOException {
+    listenerProblem = null;
+    listener.close();
+  }
+
+  private synchronized List<String> listProblems(Report report) {
+    return Stream.concat(report.getProblems().stream(), Stream.ofNullable(listenerProblem))
+        .toList();
   }
 
   Health checkHealth() {
-    List<String> problems = readReport().getProblems();
+    List<String> problems = listProblems(readReport());
     return new Health(problems.isEmpty(), problems);
   }
 
@@ -67,7 +107,7 @@ public final class Monitor {
     Report node = readReport();
     Report process = new Report();
     process.addMetric(
-        "flette_healthy", "1 if the health check passes.", node.getProblems().isEmpty() ? 1 : 0);
+        "flette_healthy", "1 if the health check passes.", listProblems(node).isEmpty() ? 1 : 0);
     process.addMetric(
         "flette_status_delay_seconds",
         "How long the event loop took to answer this scrape.",
