@@ -1,7 +1,6 @@
 package no.flette.testkit.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -41,9 +40,11 @@ class MonitoringTest extends SharedClusterTest {
       try (ServerSocket occupant = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"))) {
         port = occupant.getLocalPort();
         Files.writeString(configFile, config + "metrics_listen = " + port + "\n");
-        assertThatIOException()
-            .isThrownBy(server::startDaemon)
-            .withMessageContaining("metrics_listen: cannot listen on 127.0.0.1:" + port);
+        server.startDaemon();
+        CommandResult health = CommandResult.runFlette("health", "--home=" + server.getHome());
+        assertThat(health.exitCode()).isEqualTo(1);
+        assertThat(health.toString())
+            .contains("metrics_listen: cannot listen on 127.0.0.1:" + port);
         server.killDaemon();
       }
       server.startDaemon();
@@ -58,6 +59,31 @@ class MonitoringTest extends SharedClusterTest {
       assertThat(sendRequest(port, "/api/v1/health").statusCode()).isEqualTo(404);
     } finally {
       Files.writeString(configFile, config);
+    }
+  }
+
+  @Test
+  void reloadReportsABusyMetricsPortAndBindsItOnceItIsFree()
+      throws IOException, InterruptedException {
+    Path configFile = first.getHome().getConfigFile(NodeKind.DEVICE);
+    String config = Files.readString(configFile);
+    try {
+      int port;
+      try (ServerSocket occupant = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"))) {
+        port = occupant.getLocalPort();
+        Files.writeString(configFile, config + "metrics_listen = " + port + "\n");
+        CommandResult reload = first.runFlette("reload");
+        assertThat(reload.exitCode()).isEqualTo(1);
+        assertThat(reload.toString())
+            .contains("metrics_listen: cannot listen on 127.0.0.1:" + port);
+        first.runFlette("status").requireSuccess();
+      }
+      first.runFlette("reload").requireSuccess();
+
+      assertThat(sendRequest(port, "/metrics").statusCode()).isEqualTo(200);
+    } finally {
+      Files.writeString(configFile, config);
+      first.runFlette("reload").requireSuccess();
     }
   }
 
