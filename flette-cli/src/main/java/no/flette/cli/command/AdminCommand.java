@@ -10,6 +10,7 @@ import no.flette.cli.setup.GridConnection;
 import no.flette.cli.setup.GridEditor;
 import no.flette.cli.setup.MembershipListing;
 import no.flette.cli.setup.SetupFiles;
+import no.flette.grid.trust.Membership;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -78,9 +79,9 @@ final class AdminCommand {
     @Override
     void runInSession(AdminSession session) throws IOException {
       warnIfDisconnected(session);
-      DurableFiles.writeFile(file, session.getMembership().toBytes());
-      printLine(
-          "wrote %s with %d servers".formatted(file, session.getMembership().listServers().size()));
+      Membership membership = session.getPublishedMembership();
+      DurableFiles.writeFile(file, membership.toBytes());
+      printLine("wrote %s with %d servers".formatted(file, membership.listServers().size()));
     }
   }
 
@@ -98,7 +99,8 @@ final class AdminCommand {
 
   @Command(
       name = "publish",
-      description = "Send changes that no server has received yet. Fail if none is reached.")
+      description =
+          "Send changes that no server has received yet. Fail if none is reached, or if a concurrent change has overridden one.")
   static final class Publish extends AdminSessionCommand {
     @Option(
         names = "--merge",
@@ -110,14 +112,21 @@ final class AdminCommand {
 
     @Override
     void runInSession(AdminSession session) throws IOException {
-      session.publishMembership(
-          membershipFile == null
-              ? session.getMembership()
-              : SetupFiles.readInvitation(membershipFile));
+      if (membershipFile != null) {
+        session.mergeMembership(SetupFiles.readInvitation(membershipFile));
+      }
+      session.publishMembership(session.getMembership());
       if (session.isDisconnected()) {
         throw new IOException(GridConnection.describeFailure(session.getLastExchange()));
       }
       reportPublication(session);
+      List<String> overrides = session.listOverrides();
+      if (!overrides.isEmpty()) {
+        session.clearOverrides();
+        throw new IOException(
+            "concurrent changes override these offline changes, which were dropped; repeat those that you still want:\n  "
+                + String.join("\n  ", overrides));
+      }
     }
   }
 
@@ -134,6 +143,11 @@ final class AdminCommand {
     @Override
     void editGrid(GridEditor editor, AdminSession session) throws IOException {
       editor.revokeDevices(deviceNames);
+    }
+
+    @Override
+    boolean isEndingAccess() {
+      return true;
     }
   }
 }

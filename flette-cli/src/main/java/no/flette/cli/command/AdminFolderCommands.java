@@ -80,7 +80,12 @@ final class AdminFolderCommands {
 
     @Override
     void editGrid(GridEditor editor, AdminSession session) throws IOException {
-      editor.unshareFolder(folderName, deviceNames);
+      editor.unshareFolder(folderName, deviceNames, session::mayHaveUnseenGrant);
+    }
+
+    @Override
+    boolean isEndingAccess() {
+      return true;
     }
   }
 

@@ -47,7 +47,8 @@ final class AdminKeyCommands {
       if (passphraseFile == null && !passphrase.equals(readPassphrase(null, "Repeat it: "))) {
         throw new IOException("the two passphrases differ");
       }
-      KeyBackup backup = new KeyBackup(session.getAdministrator(), session.getMembership());
+      KeyBackup backup =
+          new KeyBackup(session.getAdministrator(), session.getPublishedMembership());
       DurableFiles.writeFile(file, backup.encryptBackup(passphrase, new SecureRandom()));
       printLine("wrote %s; keep it and the passphrase off this machine".formatted(file));
     }

@@ -13,7 +13,13 @@ abstract class AdminSessionCommand extends HomeCommand {
   @Override
   final void runCommand() throws IOException {
     try (AdminSession session = new AdminSession(new AdminHome(getHome()))) {
-      runInSession(session);
+      try {
+        runInSession(session);
+      } finally {
+        session
+            .listOverrides()
+            .forEach(cause -> printWarning("an offline change was dropped: " + cause));
+      }
     }
   }
 

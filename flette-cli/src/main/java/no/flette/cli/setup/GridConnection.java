@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -35,14 +36,19 @@ public final class GridConnection implements Closeable {
   private final NettyNetwork network;
   private final MembershipStore store;
 
-  /** Works on a temporary copy of the membership, because a daemon may own the home's file. */
+  /**
+   * Works on a temporary copy of the membership, because a daemon may own the home's file. The copy
+   * omits an administrator's offline changes.
+   */
   public GridConnection(Home home) throws IOException {
     if (!Files.exists(home.directory().resolve(Identity.FILE_NAME))) {
       throw new IOException(home + " is not the home of a server, a device or an administrator");
     }
     FileSystem homeFiles = FileSystems.openRoot(home.directory());
     identity = Identity.loadIdentity(homeFiles);
-    Membership membership = MembershipStore.loadMembership(homeFiles);
+    Membership membership =
+        MembershipStore.loadMembership(homeFiles)
+            .omitStatements(OfflineChanges.loadChanges(home).statementIds());
     eventLoop = new EventLoop("flette", defect::completeExceptionally);
     network = new NettyNetwork(eventLoop, identity.toTlsCredentials());
     storeDirectory = Files.createTempDirectory("flette-grid-");
@@ -66,10 +72,16 @@ public final class GridConnection implements Closeable {
   /** Fetches statements from, and publishes them to, each server not in {@code knownFailures}. */
   public MembershipExchange.Result exchangeStatements(Map<ServerInfo, String> knownFailures)
       throws IOException {
-    MembershipExchange exchange =
-        new MembershipExchange(
-            eventLoop.createEnvironment(), network, identity.getFingerprint(), store);
-    return runOperation(() -> exchange.exchangeStatements(knownFailures));
+    return runOperation(() -> createExchange().exchangeStatements(knownFailures));
+  }
+
+  MembershipExchange.Result exchangeWithServers(List<ServerInfo> servers) throws IOException {
+    return runOperation(() -> createExchange().exchangeWithServers(servers));
+  }
+
+  private MembershipExchange createExchange() {
+    return new MembershipExchange(
+        eventLoop.createEnvironment(), network, identity.getFingerprint(), store);
   }
 
   public <T> T runInspection(Function<GridInspector, CompletableFuture<T>> inspection)

@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import no.flette.cli.home.DeviceSettings;
 import no.flette.cli.home.Durations;
 import no.flette.cli.home.Times;
 import no.flette.grid.FolderId;
 import no.flette.grid.placement.Placement;
+import no.flette.grid.proto.Signed;
 import no.flette.grid.trust.Administrator;
 import no.flette.grid.trust.DeviceInfo;
 import no.flette.grid.trust.EnrollmentRequest;
@@ -25,6 +27,7 @@ import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.MembershipEdit;
 import no.flette.grid.trust.Names;
 import no.flette.grid.trust.ServerInfo;
+import no.flette.grid.trust.StatementRebase;
 import no.flette.platform.net.Address;
 
 /**
@@ -38,6 +41,7 @@ public final class GridEditor {
   private final Administrator administrator;
   private final List<String> messages = new ArrayList<>();
   private Membership membership;
+  private boolean isPurgeAllowed = true;
 
   public GridEditor(Administrator administrator, Membership membership) {
     this.administrator = administrator;
@@ -46,6 +50,18 @@ public final class GridEditor {
 
   public Membership getMembership() {
     return membership;
+  }
+
+  /** Refuses purges, because servers that were not reached may have a cancellation. */
+  public void forbidPurges() {
+    isPurgeAllowed = false;
+  }
+
+  /** Repeats {@code statement}, which was signed on {@code signerView}, or fails with the cause. */
+  void rebaseStatement(Signed statement, Membership signerView) throws IOException {
+    MembershipEdit edit = administrator.startEdit(membership);
+    new StatementRebase(administrator, edit, signerView).rebaseStatement(statement);
+    applyEdit(edit);
   }
 
   /** Returns a line for each requested change. */
@@ -239,11 +255,16 @@ public final class GridEditor {
     applyEdit(edit);
   }
 
-  public void unshareFolder(String folderName, List<String> deviceNames) throws IOException {
+  /** Also signs for a device without a grant here, if {@code mayHaveUnseenGrant} holds for it. */
+  public void unshareFolder(
+      String folderName, List<String> deviceNames, BiPredicate<String, FolderId> mayHaveUnseenGrant)
+      throws IOException {
     MembershipEdit edit = administrator.startEdit(membership);
     FolderId folderId = getFolder(folderName).id();
     for (String name : resolveDeviceNames(deviceNames)) {
-      if (membership.canRead(name, folderId)) {
+      if (membership.canRead(name, folderId)
+          || (mayHaveUnseenGrant.test(name, folderId)
+              && !membership.findDevice(name).orElseThrow().isRevoked())) {
         edit.revokeAccess(name, folderId);
       }
       messages.add("folder '%s' is not shared with device '%s'".formatted(folderName, name));
@@ -286,6 +307,12 @@ public final class GridEditor {
   }
 
   private void applyEdit(MembershipEdit edit) throws IOException {
+    if (edit.hasPurge() && !isPurgeAllowed) {
+      throw new IOException(
+          "the folder is not purged, because %d or more servers were not reached, and it may be in use on them"
+              .formatted(Placement.HOLDER_COUNT));
+    }
+    edit.setSigningTime(System.currentTimeMillis());
     Membership edited = edit.toMembership();
     if (!edited.listServers().equals(membership.listServers())) {
       checkAddresses(edited.listServers());

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import no.flette.grid.placement.Placement;
 import no.flette.grid.trust.MembershipStore;
 import no.flette.grid.trust.ServerInfo;
 import no.flette.platform.Environment;
@@ -28,7 +29,15 @@ public final class MembershipExchange {
    * @param reachedServers each durably holds the statements that the store held at the start
    * @param failures the cause for every other server that was tried
    */
-  public record Result(List<ServerInfo> reachedServers, Map<ServerInfo, String> failures) {}
+  public record Result(List<ServerInfo> reachedServers, Map<ServerInfo, String> failures) {
+    /**
+     * Returns whether any 10 servers include a reached one. A save that is acknowledged under a
+     * statement needs 10, so the exchange then has every such statement.
+     */
+    public boolean hasQuorum() {
+      return failures.size() < Placement.HOLDER_COUNT;
+    }
+  }
 
   private final Environment environment;
   private final Scheduler scheduler;
@@ -48,6 +57,16 @@ public final class MembershipExchange {
   /** Tries every server that is not a key of {@code knownFailures}. Never fails. */
   public CompletableFuture<Result> exchangeStatements(Map<ServerInfo, String> knownFailures) {
     return tryRemainingServers(new Result(new ArrayList<>(), new LinkedHashMap<>(knownFailures)));
+  }
+
+  /** Tries only {@code servers}, whose addresses need not be those in the store. Never fails. */
+  public CompletableFuture<Result> exchangeWithServers(List<ServerInfo> servers) {
+    Result result = new Result(new ArrayList<>(), new LinkedHashMap<>());
+    return CompletableFuture.allOf(
+            servers.stream()
+                .map(server -> tryServer(server, result))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> result);
   }
 
   private CompletableFuture<Result> tryRemainingServers(Result result) {

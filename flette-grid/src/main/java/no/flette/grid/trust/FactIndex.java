@@ -70,13 +70,7 @@ final class FactIndex {
           ensureFolder(fact.getEpoch().getFolderId())
               .wrappedPreviousKeys
               .put(fact.getEpoch().getEpoch(), fact.getEpoch().getWrappedPreviousKey());
-      case KEY ->
-          ensureFolder(fact.getKey().getFolderId())
-              .newestKeys
-              .merge(
-                  fact.getKey().getDevice(),
-                  fact.getKey(),
-                  (previous, next) -> next.getEpoch() > previous.getEpoch() ? next : previous);
+      case KEY -> applyKey(fact.getKey());
       case ADMINISTRATOR_FINGERPRINT ->
           administratorKeys.add(
               PublicIdentity.decodeFingerprint(fact.getAdministratorFingerprint()));
@@ -132,13 +126,35 @@ final class FactIndex {
 
   private void applyGrant(GrantFact grant) {
     FolderFacts facts = ensureFolder(grant.getFolderId());
-    facts.grants.merge(
-        grant.getDevice(),
-        grant,
-        (previous, next) -> isOverriding(next, previous) ? next : previous);
+    if (isMemberKey(grant.getDevice(), grant.getDeviceFingerprint())) {
+      facts.grants.merge(
+          grant.getDevice(),
+          grant,
+          (previous, next) -> isOverriding(next, previous) ? next : previous);
+    }
     if (grant.getAccess() == Access.READ_WRITE) {
       facts.pastWriters.add(grant.getDevice());
     }
+  }
+
+  private void applyKey(KeyFact key) {
+    if (isMemberKey(key.getDevice(), key.getDeviceFingerprint())) {
+      ensureFolder(key.getFolderId())
+          .newestKeys
+          .merge(
+              key.getDevice(),
+              key,
+              (previous, next) -> next.getEpoch() > previous.getEpoch() ? next : previous);
+    }
+  }
+
+  /** Returns whether a fact for {@code fingerprint}, or for any key if empty, is the member's. */
+  private boolean isMemberKey(String device, ByteString fingerprint) {
+    return fingerprint.isEmpty()
+        || findDevice(device)
+            .filter(
+                info -> PublicIdentity.encodeFingerprint(info.fingerprint()).equals(fingerprint))
+            .isPresent();
   }
 
   private static boolean isOverriding(GrantFact next, GrantFact previous) {

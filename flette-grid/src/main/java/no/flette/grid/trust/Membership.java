@@ -23,6 +23,7 @@ import no.flette.grid.format.Envelope;
 import no.flette.grid.placement.Sites;
 import no.flette.grid.proto.Fact;
 import no.flette.grid.proto.FolderFact;
+import no.flette.grid.proto.GrantFact;
 import no.flette.grid.proto.GrantFact.Access;
 import no.flette.grid.proto.KeyFact;
 import no.flette.grid.proto.MembershipProto;
@@ -133,6 +134,14 @@ public final class Membership {
     return entries.size() == statements.size()
         ? this
         : new Membership(authority, verifier, entries);
+  }
+
+  /** Returns the membership without the statements that have {@code ids}. */
+  public Membership omitStatements(Collection<Long> ids) {
+    return new Membership(
+        authority,
+        verifier,
+        statements.values().stream().filter(entry -> !ids.contains(entry.getId())).toList());
   }
 
   /** Returns a digest that is equal exactly for equal sets of statements of one administrator. */
@@ -294,6 +303,14 @@ public final class Membership {
 
   public boolean canWrite(String device, FolderId folder) {
     return !isRetired(folder) && index.getAccess(device, folder.value()) == Access.READ_WRITE;
+  }
+
+  /** Returns the generation of the grant of {@code device}, which each end of access increments. */
+  public int getGrantGeneration(String device, FolderId folder) {
+    FolderFacts facts = index.folders.get(folder.value());
+    return facts == null
+        ? 0
+        : facts.grants.getOrDefault(device, GrantFact.getDefaultInstance()).getGeneration();
   }
 
   /** Returns whether {@code device} has or once had write access, so that it may have commits. */

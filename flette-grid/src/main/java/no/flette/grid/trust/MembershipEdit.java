@@ -46,6 +46,7 @@ public final class MembershipEdit {
   private final FactIndex index;
   private final List<Fact> facts = new ArrayList<>();
   private final Map<PublicIdentity, ByteString> sharedSecrets = new HashMap<>();
+  private long minSequence;
 
   MembershipEdit(Administrator administrator, Membership base) {
     this.administrator = administrator;
@@ -155,12 +156,7 @@ public final class MembershipEdit {
   public FolderId createFolder(String name, Duration retention, RandomGenerator random)
       throws IOException {
     String normalized = Names.normalizeFolderName(name);
-    for (FolderFacts existing : index.folders.values()) {
-      if (existing.folder != null
-          && administrator.decryptName(existing.folder).equalsIgnoreCase(normalized)) {
-        throw new IOException("a folder named '" + name + "' already exists");
-      }
-    }
+    requireUnusedFolderName(normalized);
     long folderId = random.nextLong();
     while (index.folders.containsKey(folderId)) {
       folderId = random.nextLong();
@@ -222,22 +218,31 @@ public final class MembershipEdit {
     DeviceInfo device = getDevice(name);
     long folderId = getFolderFact(folder).getFolderId();
     addKey(device, folderId);
-    addGrant(device.name(), folderId, canWrite ? Access.READ_WRITE : Access.READ_ONLY);
+    addGrant(device, folderId, canWrite ? Access.READ_WRITE : Access.READ_ONLY);
   }
 
-  /** Ends a device's access to a folder and rotates the folder's key. */
+  /** Ends a device's access to a folder, also by a concurrent grant, and rotates its key. */
   public void revokeAccess(String name, FolderId folder) throws IOException {
-    String device = getDevice(name).name();
-    if (index.getAccess(device, folder.value()) == Access.NONE) {
-      throw new IOException("device '" + device + "' has no access to folder " + folder);
-    }
-    addGrant(device, folder.value(), Access.NONE);
+    addGrant(getDevice(name), getFolderFact(folder).getFolderId(), Access.NONE);
     addEpoch(folder.value());
   }
 
   /** Starts a key epoch that only the folder's current devices can read. */
   public void rotateKey(FolderId folder) throws IOException {
     addEpoch(getFolderFact(folder).getFolderId());
+  }
+
+  /**
+   * Orders the changes after concurrent ones that were signed before {@code wallMillis}, so that an
+   * outdated membership does not displace their servers, devices and folders.
+   */
+  public void setSigningTime(long wallMillis) {
+    minSequence = wallMillis;
+  }
+
+  /** Returns whether the changes include a purge. */
+  public boolean hasPurge() {
+    return facts.stream().anyMatch(fact -> fact.getRetirement().getIsPurged());
   }
 
   /** Returns the signed changes: one statement, unless they exceed the size limit of one. */
@@ -247,7 +252,7 @@ public final class MembershipEdit {
       Statement.Builder statement =
           Statement.newBuilder()
               .setFormatVersion(SignedStatement.FORMAT_VERSION)
-              .setSequence(base.getNextSequence() + statements.size());
+              .setSequence(Math.max(base.getNextSequence(), minSequence) + statements.size());
       for (int size = 0; next < facts.size() && size < MAX_FACT_BYTES; next++) {
         statement.addFacts(facts.get(next));
         size += facts.get(next).getSerializedSize();
@@ -262,7 +267,26 @@ public final class MembershipEdit {
     return base.mergeStatements(signStatements());
   }
 
-  private void addFact(Fact.Builder builder) {
+  /** Returns the base's facts with the changes so far. */
+  FactIndex getIndex() {
+    return index;
+  }
+
+  boolean hasRotatedKey(long folderId) {
+    return facts.stream()
+        .anyMatch(fact -> fact.hasEpoch() && fact.getEpoch().getFolderId() == folderId);
+  }
+
+  void requireUnusedFolderName(String name) throws IOException {
+    for (FolderFacts existing : index.folders.values()) {
+      if (existing.folder != null
+          && administrator.decryptName(existing.folder).equalsIgnoreCase(name)) {
+        throw new IOException("a folder named '" + name + "' already exists");
+      }
+    }
+  }
+
+  void addFact(Fact.Builder builder) {
     Fact fact = builder.build();
     facts.add(fact);
     index.applyFact(fact);
@@ -296,8 +320,8 @@ public final class MembershipEdit {
     addFact(Fact.newBuilder().setRetirement(retirement.setFolderId(folderId)));
   }
 
-  private void addGrant(String device, long folderId, Access access) {
-    GrantFact previous = index.ensureFolder(folderId).grants.get(device);
+  private void addGrant(DeviceInfo device, long folderId, Access access) {
+    GrantFact previous = index.ensureFolder(folderId).grants.get(device.name());
     int generation =
         (previous == null ? 0 : previous.getGeneration()) + (access == Access.NONE ? 1 : 0);
     addFact(
@@ -305,7 +329,8 @@ public final class MembershipEdit {
             .setGrant(
                 GrantFact.newBuilder()
                     .setFolderId(folderId)
-                    .setDevice(device)
+                    .setDevice(device.name())
+                    .setDeviceFingerprint(PublicIdentity.encodeFingerprint(device.fingerprint()))
                     .setAccess(access)
                     .setGeneration(generation)));
   }
@@ -349,6 +374,7 @@ public final class MembershipEdit {
                 KeyFact.newBuilder()
                     .setFolderId(folderId)
                     .setDevice(device.name())
+                    .setDeviceFingerprint(PublicIdentity.encodeFingerprint(device.fingerprint()))
                     .setEpoch(epoch)
                     .setWrappedKey(wrapped)));
   }

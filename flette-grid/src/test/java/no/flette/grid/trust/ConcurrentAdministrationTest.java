@@ -1,0 +1,153 @@
+package no.flette.grid.trust;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import no.flette.platform.net.Address;
+import org.junit.jupiter.api.Test;
+
+/** Two copies of the administrator key sign without seeing each other's statements. */
+class ConcurrentAdministrationTest {
+  private static final Address ADDRESS = new Address("other", 1);
+  private static final Duration RETENTION = Duration.ofDays(60);
+
+  private final TestGrid grid = new TestGrid();
+  private final Identity first = Identity.generateIdentity(grid.random);
+  private final Identity second = Identity.generateIdentity(grid.random);
+
+  ConcurrentAdministrationTest() throws IOException {}
+
+  @Test
+  void laterEnrollmentOnAnOutdatedMembershipDisplacesNoServer() throws IOException {
+    Membership established =
+        grid.applyChange(
+            grid.applyChange(edit -> edit.setRetention(grid.folder, RETENTION)),
+            edit -> {
+              edit.setSigningTime(1_000);
+              edit.addServer(1, ADDRESS, first.getFingerprint());
+            });
+    Membership outdated =
+        grid.applyChange(edit -> {
+          edit.setSigningTime(2_000);
+          edit.addServer(1, ADDRESS, second.getFingerprint());
+        });
+
+    Membership merged = established.mergeStatements(outdated.listStatements());
+
+    assertThat(merged.findServer(1).orElseThrow().fingerprint()).isEqualTo(first.getFingerprint());
+  }
+
+  @Test
+  void grantDoesNotPassToAnotherKeyWithTheSameName() throws IOException {
+    Membership withoutGrant =
+        grid.applyChange(edit -> edit.addDevice("laptop", first.getPublicIdentity()));
+    Membership withGrant =
+        grid.applyChange(edit -> {
+          edit.setSigningTime(1_000);
+          edit.addDevice("laptop", second.getPublicIdentity());
+          edit.grantAccess("laptop", grid.folder, true);
+        });
+
+    Membership merged =
+        grid.applyChange(
+            withoutGrant.mergeStatements(withGrant.listStatements()),
+            edit -> edit.rotateKey(grid.folder));
+
+    assertThat(merged.findMember(first.getFingerprint())).isPresent();
+    assertThat(merged.canRead("laptop", grid.folder)).isFalse();
+    assertThat(merged.listFolders(first)).isEmpty();
+  }
+
+  @Test
+  void rebasedRevocationEndsAConcurrentGrantAndRotatesItsKey() throws IOException {
+    Membership base = grid.applyChange(edit -> edit.addDevice("carol", first.getPublicIdentity()));
+    Membership newest =
+        grid.applyChange(base, edit -> edit.grantAccess("carol", grid.folder, true));
+
+    for (TestGrid.Change change :
+        new TestGrid.Change[] {
+          edit -> edit.revokeDevice("carol"), edit -> edit.revokeAccess("carol", grid.folder)
+        }) {
+      Membership rebased = rebaseChange(base, change, newest);
+
+      assertThat(rebased.canRead("carol", grid.folder)).isFalse();
+      assertThat(rebased.findFolder(grid.folder).orElseThrow().keyEpoch()).isOne();
+      assertThat(rebased.listFolders(grid.alice).getFirst().canWrite()).isTrue();
+    }
+  }
+
+  @Test
+  void rebasedGrantHasTheCurrentKey() throws IOException {
+    Membership rebased =
+        rebaseChange(
+            grid.membership,
+            edit -> {
+              edit.addDevice("carol", first.getPublicIdentity());
+              edit.grantAccess("carol", grid.folder, true);
+            },
+            grid.applyChange(edit -> edit.revokeDevice("bob")));
+
+    assertThat(rebased.listFolders(first).getFirst().canWrite()).isTrue();
+  }
+
+  @Test
+  void refusesToRebaseAPurgeOverAnotherRetirement() throws IOException {
+    Membership retired = grid.applyChange(edit -> edit.retireFolder(grid.folder, 1));
+    Membership cancelled = grid.applyChange(retired, edit -> edit.cancelRetirement(grid.folder));
+    Membership retiredAgain =
+        grid.applyChange(cancelled, edit -> edit.retireFolder(grid.folder, 2));
+    TestGrid.Change purge = edit -> edit.purgeFolder(grid.folder);
+
+    assertThat(rebaseChange(retired, purge, retired).isPurged(grid.folder)).isTrue();
+    assertThatThrownBy(() -> rebaseChange(retired, purge, cancelled))
+        .hasMessageContaining("retirement");
+    assertThatThrownBy(() -> rebaseChange(retired, purge, retiredAgain))
+        .hasMessageContaining("retirement");
+  }
+
+  @Test
+  void refusesToRebaseAChangeWhoseSubjectHasChanged() {
+    assertOverridden(
+        edit -> edit.addServer(1, ADDRESS, second.getFingerprint()),
+        edit -> edit.addServer(1, ADDRESS, first.getFingerprint()),
+        "another has number 1");
+    assertOverridden(
+        edit -> edit.setServerAddress(0, ADDRESS),
+        edit -> edit.setServerDraining(0, true),
+        "was changed");
+    assertOverridden(
+        edit -> edit.addDevice("laptop", second.getPublicIdentity()),
+        edit -> edit.addDevice("Laptop", first.getPublicIdentity()),
+        "is taken");
+    TestGrid.Change creation = edit -> edit.createFolder("Bygg", RETENTION, grid.random);
+    assertOverridden(creation, creation, "already exists");
+    assertOverridden(
+        edit -> edit.setRetention(grid.folder, RETENTION),
+        edit -> edit.setRetention(grid.folder, Duration.ofDays(365)),
+        "retention");
+    assertOverridden(
+        edit -> edit.grantAccess("bob", grid.folder, true),
+        edit -> edit.revokeAccess("bob", grid.folder),
+        "access was changed");
+  }
+
+  private void assertOverridden(
+      TestGrid.Change offlineChange, TestGrid.Change publishedChange, String expectedMessage) {
+    assertThatThrownBy(
+            () -> rebaseChange(grid.membership, offlineChange, grid.applyChange(publishedChange)))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private Membership rebaseChange(Membership base, TestGrid.Change change, Membership newest)
+      throws IOException {
+    Membership offline = grid.applyChange(base, change);
+    return grid.applyChange(
+        newest,
+        edit ->
+            new StatementRebase(grid.administrator, edit, base)
+                .rebaseStatement(offline.listStatements().getLast()));
+  }
+}
