@@ -196,6 +196,7 @@ final class Folder implements Closeable {
             new LockNames(BootClock.loadClock(environment, index.getMetadata())),
             shared.locklessTypes(),
             writeAccess,
+            massDeletes.getDeleteLog()::getRetention,
             shared.grid().openLog(access.id()),
             content,
             new FolderTransfers(

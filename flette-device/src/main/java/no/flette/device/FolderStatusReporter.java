@@ -1,5 +1,6 @@
 package no.flette.device;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -47,8 +48,9 @@ final class FolderStatusReporter {
         !context.index().getMetadata().isRebuilding()
             && !index.getKnowledge().isEmpty()
             && context.log().getUnmergedRecordCount() + merger.getRemainingEntryCount() == 0;
-    List<PathWarning> selectionWarnings =
-        isLogMerged ? filterLoader.listSelectionWarnings() : List.of();
+    List<PathWarning> folderWarnings =
+        new ArrayList<>(isLogMerged ? filterLoader.listSelectionWarnings() : List.of());
+    engine.findDiscardWarning().ifPresent(folderWarnings::add);
     List<String> problems =
         Stream.of(
                 scanner.getRootProblem(),
@@ -80,8 +82,8 @@ final class FolderStatusReporter {
         index.getCount(Counter.FILES),
         problems,
         blocked,
-        selectionWarnings.size() + detector.getProblems().countWarnings(),
-        Stream.concat(selectionWarnings.stream(), detector.getProblems().streamWarnings())
+        folderWarnings.size() + detector.getProblems().countWarnings(),
+        Stream.concat(folderWarnings.stream(), detector.getProblems().streamWarnings())
             .limit(MAX_REPORTED_PATH_COUNT)
             .toList(),
         context.notices().listOpenPaths().entrySet().stream()

@@ -3,27 +3,94 @@ package no.flette.device.disk;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import no.flette.core.PathKeys;
 import no.flette.platform.Environment;
 import no.flette.platform.Errors;
 import no.flette.platform.Lane;
 import no.flette.platform.Scheduler;
 import no.flette.platform.Workers;
+import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.WriterState;
 import org.slf4j.LoggerFactory;
 
 /** The backups of discarded changes, in one directory per discard that is named by its time. */
 public final class DiscardedFiles {
   public static final Duration RETENTION = Duration.ofDays(30);
 
-  private static final String ROOT = PathKeys.METADATA_DIRECTORY + "/discarded";
+  public static final String ROOT = PathKeys.METADATA_DIRECTORY + "/discarded";
+
+  private static final String AUTOMATIC_SUFFIX = "-automatic";
+  private static final Pattern DIRECTORY_NAME =
+      Pattern.compile("([0-9]{13})(" + AUTOMATIC_SUFFIX + ")?");
   private static final Duration EXPIRY_INTERVAL = Duration.ofHours(4);
 
   private DiscardedFiles() {}
 
   public static String formatDirectory(long wallMillis) {
     return ROOT + "/" + wallMillis;
+  }
+
+  /** Returns the directory for files that the device discards without a command. */
+  public static String formatAutomaticDirectory(long wallMillis) {
+    return formatDirectory(wallMillis) + AUTOMATIC_SUFFIX;
+  }
+
+  /** Returns the names of those directories, oldest first. Blocking. */
+  public static List<String> listAutomaticDirectories(FileSystem fileSystem) throws IOException {
+    return fileSystem.statPath(ROOT) == null
+        ? List.of()
+        : fileSystem.listNames(ROOT).stream()
+            .filter(name -> name.endsWith(AUTOMATIC_SUFFIX))
+            .sorted()
+            .toList();
+  }
+
+  /**
+   * Durably moves the private file {@code privatePath} to {@code path} in {@code directory}, unless
+   * an earlier attempt has. Copies a file that may be open for writing. Blocking.
+   */
+  public static void keepPrivateFile(
+      WorkingCopy workingCopy, String privatePath, String directory, String path)
+      throws IOException {
+    FileSystem fileSystem = workingCopy.fileSystem();
+    FileStat stat = fileSystem.statPath(privatePath);
+    if (stat == null) {
+      return;
+    }
+    String backupPath = prepareBackupPath(fileSystem, privatePath, directory, path);
+    if (stat.type() == FileStat.Type.FILE
+        && fileSystem.probeWriters(privatePath) != WriterState.CLOSED) {
+      try {
+        workingCopy.copyFile(privatePath, backupPath);
+        fileSystem.syncPaths(List.of(backupPath));
+      } catch (IOException e) {
+        workingCopy.discardFiles(List.of(backupPath));
+        throw e;
+      }
+    } else {
+      fileSystem.renamePath(privatePath, backupPath);
+    }
+    fileSystem.syncPaths(List.of(PathKeys.getParent(backupPath)));
+  }
+
+  /** Falls back to the private file's unique name if {@code path} is taken or too long. */
+  private static String prepareBackupPath(
+      FileSystem fileSystem, String privatePath, String directory, String path) throws IOException {
+    FileOperations.ensureDirectory(fileSystem, directory);
+    String backupPath = PathKeys.joinPath(directory, path);
+    try {
+      FileOperations.ensureDirectory(fileSystem, PathKeys.getParent(backupPath));
+      if (fileSystem.statPath(backupPath) == null) {
+        return backupPath;
+      }
+    } catch (IOException e) {
+      LoggerFactory.getLogger(DiscardedFiles.class).debug("cannot use {}", backupPath, e);
+    }
+    return PathKeys.joinPath(directory, PathKeys.getName(privatePath));
   }
 
   /** Deletes the expired backups now and periodically. Call on the event loop. */
@@ -46,7 +113,8 @@ public final class DiscardedFiles {
       return;
     }
     for (String name : fileSystem.listNames(ROOT)) {
-      if (name.matches("[0-9]{13}") && Long.parseLong(name) < oldestMillis) {
+      Matcher matcher = DIRECTORY_NAME.matcher(name);
+      if (matcher.matches() && Long.parseLong(matcher.group(1)) < oldestMillis) {
         deleteTree(fileSystem, PathKeys.joinPath(ROOT, name));
       }
     }

@@ -14,18 +14,29 @@ import no.flette.platform.fs.DirectoryEntry;
 import no.flette.platform.fs.FileOperations;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.WriterState;
 
 /**
  * The private files of lost indexes. Some may exist nowhere else (I8). All methods are blocking.
  *
  * @param paths all files that remain
- * @param saves those of them that are saves displaced by an install
+ * @param displacedFiles those of them that an install had displaced
  */
-public record Orphans(List<String> paths, List<Save> saves) {
+public record Orphans(List<String> paths, List<DisplacedFile> displacedFiles) {
   private static final String NAME_PREFIX = "orphans-";
 
-  /** A displaced save. */
-  public record Save(String orphanPath, DisplacedName name, Snapshot snapshot) {}
+  /**
+   * A file that an install had displaced.
+   *
+   * @param mayBeOpen whether the operating system cannot rule out a writer
+   */
+  public record DisplacedFile(
+      String orphanPath, DisplacedName name, Snapshot snapshot, boolean mayBeOpen) {
+    /** Returns whether the file differs from what the install expected to displace. */
+    public boolean isSave() {
+      return !name.isExpected(snapshot.hash());
+    }
+  }
 
   /** Moves the private files that are not in {@code usedPaths} aside. */
   public static void preservePrivateArea(
@@ -43,8 +54,7 @@ public record Orphans(List<String> paths, List<Save> saves) {
   }
 
   /**
-   * Lists the orphans. Deletes empty directories, and the displaced files that are unchanged, as
-   * their install would have. Does not read the files in {@code examinedPaths}.
+   * Lists the orphans. Deletes empty directories. Does not read the files in {@code examinedPaths}.
    */
   public static Orphans collectOrphans(WorkingCopy workingCopy, Set<String> examinedPaths)
       throws IOException {
@@ -89,18 +99,14 @@ public record Orphans(List<String> paths, List<Save> saves) {
 
   private void addFile(WorkingCopy workingCopy, String path, FileStat stat) throws IOException {
     DisplacedName name = DisplacedName.parseSuffix(path);
+    WriterState writers =
+        name != null && stat.type() == FileStat.Type.FILE
+            ? workingCopy.fileSystem().probeWriters(path)
+            : WriterState.CLOSED;
     Snapshot snapshot =
-        name == null
-                || (stat.type() == FileStat.Type.FILE
-                    && workingCopy.fileSystem().isOpenForWriting(path))
-            ? null
-            : workingCopy.takeSnapshot(path);
+        name == null || writers == WriterState.OPEN ? null : workingCopy.takeRacySnapshot(path);
     if (name != null && snapshot != null) {
-      if (name.isExpected(snapshot.hash())) {
-        workingCopy.fileSystem().deleteFile(path);
-        return;
-      }
-      saves.add(new Save(path, name, snapshot));
+      displacedFiles.add(new DisplacedFile(path, name, snapshot, writers == WriterState.UNKNOWN));
     }
     paths.add(path);
   }

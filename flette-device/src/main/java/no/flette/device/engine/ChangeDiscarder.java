@@ -13,6 +13,7 @@ import no.flette.core.PathKeys;
 import no.flette.device.disk.DiscardedFiles;
 import no.flette.device.filter.OsMetadata;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.index.Snapshot;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.install.OpenDocuments;
 import no.flette.device.reconcile.DiskState;
@@ -75,17 +76,31 @@ public final class ChangeDiscarder {
         .thenApply(_ -> result);
   }
 
-  /** Runs {@link Step.WithdrawSpooled}. */
-  void withdrawSave(PathTask task) {
+  /** Runs {@link Step.WithdrawSpooled} and {@link Step.DiscardSpooled}. */
+  void discardOldestSave(PathTask task) {
     SpooledFile file = Objects.requireNonNull(state.spool().findOldest(task.path));
+    String diskPath = context.index().getDiskPath(task.path, file.diskName());
+    DiskState next =
+        task.getChange().getState() instanceof DiskState.Absent
+            ? new DiskState.Absent()
+            : new DiskState.Suspected();
     state.table().startStep(task, PathTask.Status.RUNNING);
     context
         .getScheduler()
         .observeFuture(
-            Workers.runAction(context.getScheduler(), task.lane, () -> moveSaveToBackup(file)),
+            state
+                .automaticBackups()
+                .runBackup(
+                    task.lane,
+                    directory -> {
+                      Snapshot current = context.workingCopy().takeSnapshot(diskPath);
+                      if (current == null || !current.hasContentOf(file.snapshot())) {
+                        moveSaveToBackup(file, directory);
+                      }
+                    }),
             _ -> {
               state.spool().discardFile(file);
-              task.getChange().setHint(new DiskState.Absent(), context.getMonotonicNanos());
+              task.getChange().setHint(next, context.getMonotonicNanos());
               state.table().finishStep(task);
             },
             error -> {
@@ -97,12 +112,12 @@ public final class ChangeDiscarder {
             });
   }
 
-  /** After a crash, the file may be there already. */
-  private void moveSaveToBackup(SpooledFile file) throws IOException {
-    context.workingCopy().verifyRoot();
-    if (context.getFileSystem().statPath(file.spoolPath()) != null) {
-      moveToBackup(file.spoolPath(), PathKeys.joinPath("save-" + file.sequence(), file.path()));
-    }
+  private void moveSaveToBackup(SpooledFile file, String directory) throws IOException {
+    DiscardedFiles.keepPrivateFile(
+        context.workingCopy(),
+        file.spoolPath(),
+        directory,
+        PathKeys.joinPath("save-" + file.sequence(), file.path()));
   }
 
   private static boolean hasEdit(PathTask task) {
@@ -122,10 +137,16 @@ public final class ChangeDiscarder {
     PathFilter filter = context.filter();
     return FolderContext.recoverFromFailure(
         Workers.runAction(context.getScheduler(), Lane.BULK, () -> removeEntry(diskPath, filter))
+            .thenCompose(
+                _ -> AsyncLoop.repeatStep(context.getScheduler(), () -> discardNextSave(path)))
             .thenRun(() -> {
-              discardSpooledSaves(path);
               result.discardedPaths().add(path);
-              state.table().requestRead(path, task.lane, generation);
+              LocalChange change =
+                  state.table().requestRead(path, task.lane, generation).getChange();
+              // No scan reports a file that was already absent.
+              if (change.getState() instanceof DiskState.Queued) {
+                change.setHint(new DiskState.Suspected(), context.getMonotonicNanos());
+              }
             }),
         error -> result.failuresByPath().put(path, Errors.describeError(error)));
   }
@@ -134,11 +155,22 @@ public final class ChangeDiscarder {
     return context.log().findWriteProblem().isEmpty() || state.spool().hasCommitted(path);
   }
 
-  private void discardSpooledSaves(String path) {
-    SpooledFile file;
-    while (!isPublishable(path) && (file = state.spool().findOldest(path)) != null) {
-      state.spool().discardFile(file);
+  /** Completes with whether {@code path} had a spooled save to discard. */
+  private CompletableFuture<Boolean> discardNextSave(String path) {
+    SpooledFile file = state.spool().findOldest(path);
+    if (file == null || isPublishable(path)) {
+      return CompletableFuture.completedFuture(false);
     }
+    return Workers.runAction(
+            context.getScheduler(),
+            Lane.BULK,
+            () -> moveSaveToBackup(file, result.backupDirectory()))
+        .thenApply(_ -> {
+          if (file.equals(state.spool().findOldest(path)) && !isPublishable(path)) {
+            state.spool().discardFile(file);
+          }
+          return true;
+        });
   }
 
   private void removeEntry(String diskPath, PathFilter filter) throws IOException {
@@ -156,12 +188,12 @@ public final class ChangeDiscarder {
             .isPresent()) {
       throw new IOException("the file is open in an application; close it first");
     } else {
-      moveToBackup(diskPath, diskPath);
+      moveToBackup(diskPath);
     }
   }
 
-  private void moveToBackup(String diskPath, String relativePath) throws IOException {
-    String backupPath = PathKeys.joinPath(result.backupDirectory(), relativePath);
+  private void moveToBackup(String diskPath) throws IOException {
+    String backupPath = PathKeys.joinPath(result.backupDirectory(), diskPath);
     FileOperations.ensureDirectory(context.getFileSystem(), PathKeys.getParent(backupPath));
     context.getFileSystem().renamePath(diskPath, backupPath);
   }

@@ -2,9 +2,11 @@ package no.flette.device.engine;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -12,17 +14,19 @@ import java.util.stream.Collectors;
 import no.flette.core.DotSet;
 import no.flette.device.disk.DisplacedName;
 import no.flette.device.disk.Orphans;
-import no.flette.device.index.Entry;
 import no.flette.device.index.IndexCursor;
+import no.flette.device.index.LocalFile;
 import no.flette.device.publish.Spool;
 import no.flette.device.work.FolderContext;
 import no.flette.platform.Errors;
+import no.flette.platform.Futures;
 import no.flette.platform.Lane;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Publishes the displaced saves among the {@link Orphans} as concurrent versions (P3), and reports
- * the other files until the user removes them.
+ * Publishes the displaced saves among the {@link Orphans} as concurrent versions (P3), retains the
+ * displaced files that may still get a save or that the grid may lack, and reports the other files
+ * until the user removes them.
  */
 public final class DisplacedFileRecovery {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
@@ -32,10 +36,10 @@ public final class DisplacedFileRecovery {
   private final Spool spool;
   private final EngineState state;
 
-  /** The saves that are queued, or whose path the folder no longer has. */
+  /** The displaced files that are queued, or whose path the folder no longer has. */
   private final Set<String> examinedPaths = new HashSet<>();
 
-  /** Those of them that are in the spool or already published. */
+  /** Those of them that are in the spool or no longer needed. */
   private final Set<String> queuedPaths = new HashSet<>();
 
   private @Nullable String problem;
@@ -58,8 +62,8 @@ public final class DisplacedFileRecovery {
         context
             .getScheduler()
             .offloadWork(Lane.BULK, () -> collectOrphans(skippedPaths))
-            .thenCompose(
-                orphans -> queueSaves(orphans.saves()).thenRun(() -> finishPass(orphans.paths()))),
+            .thenCompose(orphans ->
+                queueFiles(orphans.displacedFiles()).thenRun(() -> finishPass(orphans.paths()))),
         error -> {
           problem = "cannot search for the files of a lost index: " + Errors.describeError(error);
           schedulePass();
@@ -76,26 +80,48 @@ public final class DisplacedFileRecovery {
     return orphans;
   }
 
-  private CompletableFuture<Void> queueSaves(List<Orphans.Save> saves) {
-    saves.forEach(save -> examinedPaths.add(save.orphanPath()));
-    Map<Long, List<Orphans.Save>> savesByDigest =
-        saves.stream().collect(Collectors.groupingBy(save -> save.name().pathDigest()));
+  private CompletableFuture<Void> queueFiles(List<Orphans.DisplacedFile> files) {
+    Map<Long, @Nullable String> pathsByDigest = new HashMap<>();
+    files.forEach(file -> pathsByDigest.put(file.name().pathDigest(), null));
     return new IndexCursor(context.index(), PAGE_ENTRY_COUNT)
         .visitEntries(
             context.getScheduler(),
-            () -> !saves.isEmpty(),
+            () -> !files.isEmpty(),
             entry ->
-                savesByDigest
-                    .getOrDefault(DisplacedName.computePathDigest(entry.path()), List.of())
-                    .forEach(save -> queueSave(entry, save)));
+                pathsByDigest.replace(DisplacedName.computePathDigest(entry.path()), entry.path()))
+        .thenCompose(_ ->
+            Futures.awaitAll(
+                files.stream()
+                    .map(file -> queueFile(file, pathsByDigest.get(file.name().pathDigest())))
+                    .toList()));
   }
 
-  private void queueSave(Entry entry, Orphans.Save save) {
-    queuedPaths.add(save.orphanPath());
-    if (entry.getLive().stream()
-        .noneMatch(version -> save.snapshot().hasContentOf(version.item()))) {
-      state.addDisplacedSave(entry.path(), save.orphanPath(), save.snapshot(), DotSet.EMPTY);
+  /** {@code path} is null if the folder no longer has the file's path. */
+  private CompletableFuture<Void> queueFile(Orphans.DisplacedFile file, @Nullable String path) {
+    boolean isLastCopy =
+        state
+            .retentionTracker()
+            .mayBeLastCopy(
+                Objects.requireNonNullElse(path, ""),
+                LocalFile.ofUnpublished(file.snapshot(), null));
+    boolean isNeeded = file.isSave() || file.mayBeOpen() || isLastCopy;
+    if (path != null && isNeeded && !file.isSave()) {
+      return state
+          .retainedFiles()
+          .adoptOrphan(path, file, isLastCopy)
+          .thenRun(() -> queuedPaths.add(file.orphanPath()));
     }
+    examinedPaths.add(file.orphanPath());
+    if (path != null || !isNeeded) {
+      queuedPaths.add(file.orphanPath());
+    }
+    if (path != null
+        && file.isSave()
+        && context.index().getEntry(path).getLive().stream()
+            .noneMatch(version -> file.snapshot().hasContentOf(version.item()))) {
+      state.addDisplacedSave(path, file.orphanPath(), file.snapshot(), DotSet.EMPTY);
+    }
+    return CompletableFuture.completedFuture(null);
   }
 
   private void finishPass(List<String> paths) {

@@ -34,6 +34,8 @@ record EngineState(
     RestoreDetector restoreDetector,
     BlockedTargets blockedTargets,
     RetainedFiles retainedFiles,
+    RetentionTracker retentionTracker,
+    AutomaticBackups automaticBackups,
     LoadedDocuments loadedDocuments,
     Rebuild rebuild) {
   RenamePairs getRenamePairs() {

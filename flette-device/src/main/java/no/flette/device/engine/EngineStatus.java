@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import no.flette.device.filter.PathWarning;
 import no.flette.device.index.Counter;
 import no.flette.device.publish.Activity;
 import no.flette.device.work.BlockedPath;
@@ -41,6 +42,11 @@ public final class EngineStatus {
     PathTask task = table.findTask(path);
     return state.outbox().containsPath(path)
         || (task != null && task.share.isIn(TaskCounts.Group.QUEUED));
+  }
+
+  /** Returns the warning about files that the device has moved to {@code .flette/discarded}. */
+  public Optional<PathWarning> findDiscardWarning() {
+    return state.automaticBackups().findWarning();
   }
 
   public int getBlockedCount() {

@@ -6,11 +6,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import no.flette.core.DotSet;
+import no.flette.core.PathKeys;
 import no.flette.core.Version;
+import no.flette.device.disk.DiscardedFiles;
+import no.flette.device.disk.Orphans;
 import no.flette.device.index.RetainedFile;
 import no.flette.device.index.Snapshot;
 import no.flette.device.install.SwapExecutor;
@@ -19,14 +23,17 @@ import no.flette.device.publish.Spool;
 import no.flette.device.reconcile.RetentionBudget;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.Generations;
+import no.flette.platform.Errors;
 import no.flette.platform.Lane;
+import no.flette.platform.Workers;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the displaced files whose writers the operating system cannot report, and publishes each
- * save through a remaining descriptor as a concurrent version (I8). See journal/open-files.md.
+ * save through a remaining descriptor as a concurrent version (I8). See journal/open-files.md. Also
+ * holds those that the grid may lack, until they are among the discarded files.
  */
 final class RetainedFiles {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
@@ -40,9 +47,12 @@ final class RetainedFiles {
   private final PathTable table;
   private final Spool spool;
   private final Map<String, RetainedFile> filesByPrivatePath = new LinkedHashMap<>();
+  private final AutomaticBackups backups;
   private boolean isPollScheduled;
+  private boolean isBackingUp;
 
-  RetainedFiles(FolderContext context, PathTable table, Spool spool) {
+  RetainedFiles(FolderContext context, PathTable table, Spool spool, AutomaticBackups backups) {
+    this.backups = backups;
     this.context = context;
     this.table = table;
     this.spool = spool;
@@ -52,16 +62,111 @@ final class RetainedFiles {
     schedulePoll();
   }
 
-  void retainFile(PathTask task, SwapExecutor.Displaced displaced, DotSet base) {
-    putFile(
+  void retainFile(
+      PathTask task, SwapExecutor.Displaced displaced, DotSet base, boolean isLastCopy) {
+    addFile(
         new RetainedFile(
             task.path,
             displaced.path(),
             displaced.snapshot(),
             base,
             context.environment().clock().getWallMillis(),
-            task.lane == Lane.BULK));
+            task.lane == Lane.BULK,
+            isLastCopy));
+  }
+
+  /** Retains a file that a lost index had displaced from {@code path}. A save of it has no base. */
+  CompletableFuture<Void> adoptOrphan(
+      String path, Orphans.DisplacedFile orphan, boolean isLastCopy) {
+    String privatePath =
+        PathKeys.joinPath(
+            context.privateArea().chooseDirectory(Lane.BULK),
+            PathKeys.getName(orphan.orphanPath()));
+    RetainedFile file =
+        new RetainedFile(
+            path,
+            privatePath,
+            orphan.snapshot(),
+            DotSet.EMPTY,
+            context.environment().clock().getWallMillis(),
+            true,
+            isLastCopy);
+    // A start deletes each private file that has no row, and a poll each row that has no file.
+    context.index().getJournal().putRetained(file);
+    return context
+        .index()
+        .getTransactions()
+        .syncStore(Lane.BULK)
+        .thenCompose(_ ->
+            Workers.runAction(
+                context.getScheduler(),
+                Lane.BULK,
+                () -> context.getFileSystem().renamePath(orphan.orphanPath(), privatePath)))
+        .thenRun(() -> addFile(file));
+  }
+
+  private void addFile(RetainedFile file) {
+    putFile(file);
     schedulePoll();
+    if (file.isLastCopy()) {
+      backUpLastCopies();
+    }
+  }
+
+  /** Waits for the index, because the recovery of an intent needs its displaced file. */
+  private void backUpLastCopies() {
+    if (isBackingUp) {
+      return;
+    }
+    isBackingUp = true;
+    context
+        .getScheduler()
+        .execute(() -> {
+          Set<String> spooledPaths = spool.listDisplacedFiles();
+          List<RetainedFile> files =
+              filesByPrivatePath.values().stream()
+                  .filter(file -> file.isLastCopy() && !spooledPaths.contains(file.privatePath()))
+                  .toList();
+          if (files.isEmpty()) {
+            isBackingUp = false;
+            return;
+          }
+          context
+              .getScheduler()
+              .observeFuture(
+                  context
+                      .index()
+                      .getTransactions()
+                      .syncStore(Lane.BULK)
+                      .thenCompose(_ ->
+                          backups.runBackup(
+                              Lane.BULK,
+                              directory -> {
+                                for (RetainedFile file : files) {
+                                  DiscardedFiles.keepPrivateFile(
+                                      context.workingCopy(),
+                                      file.privatePath(),
+                                      directory,
+                                      file.path());
+                                }
+                              })),
+                  _ -> {
+                    files.stream()
+                        .map(file -> filesByPrivatePath.get(file.privatePath()))
+                        .filter(Objects::nonNull)
+                        .forEach(file -> putFile(file.markBackedUp()));
+                    isBackingUp = false;
+                    backUpLastCopies();
+                  },
+                  error -> {
+                    LoggerFactory.getLogger(RetainedFiles.class)
+                        .warn(
+                            "cannot move files to {}: {}",
+                            DiscardedFiles.ROOT,
+                            Errors.describeError(error));
+                    isBackingUp = false;
+                  });
+        });
   }
 
   /** Makes the merged version of {@code draft} the base of its retained file's next save. */
@@ -166,6 +271,8 @@ final class RetainedFiles {
         removeFile(file);
       } else if (!current.equals(observation.file().snapshot())) {
         recordState(file, current);
+      } else if (file.isLastCopy()) {
+        backUpLastCopies();
       } else if (!spooledPaths.contains(file.privatePath())) {
         unchanged.add(file);
       }

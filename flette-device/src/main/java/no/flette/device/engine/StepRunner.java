@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
 import no.flette.device.index.Entry;
 import no.flette.device.index.LocalFile;
-import no.flette.device.index.SpooledFile;
 import no.flette.device.publish.Spool;
 import no.flette.device.rebuild.Rebuild;
 import no.flette.device.reconcile.DeleteBurst;
@@ -56,6 +55,7 @@ final class StepRunner {
     this.context = context;
     this.table = new PathTable(context, scans, this::reconcileTask);
     Spool spool = new Spool(context);
+    AutomaticBackups automaticBackups = new AutomaticBackups(context);
     this.state =
         new EngineState(
             context,
@@ -70,7 +70,9 @@ final class StepRunner {
             new DeleteBurst(),
             new RestoreDetector(context, rebuild),
             new BlockedTargets(context),
-            new RetainedFiles(context, table, spool),
+            new RetainedFiles(context, table, spool, automaticBackups),
+            new RetentionTracker(context),
+            automaticBackups,
             new LoadedDocuments(context, table),
             rebuild);
     this.sweep = new IndexSweep(state);
@@ -219,11 +221,8 @@ final class StepRunner {
       }
       case Step.Resolve _ -> publications.resolveForCopy(task);
       case Step.Spool(DiskState.Present content) -> publications.spoolSave(task, content);
-      case Step.DiscardSpooled(SpooledFile file) -> {
-        state.spool().discardFile(file);
-        queueRead(task);
-      }
-      case Step.WithdrawSpooled _ -> new ChangeDiscarder(state).withdrawSave(task);
+      case Step.DiscardSpooled _, Step.WithdrawSpooled _ ->
+          new ChangeDiscarder(state).discardOldestSave(task);
       case Step.Upload _ -> publications.addUpload(task);
       case Step.Seal _ -> seals.addChange(task);
       case Step.Match match -> probes.verifyMatch(task, match);

@@ -4,6 +4,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import no.flette.core.DotSet;
+import no.flette.core.FileState;
+import no.flette.core.MoveRules;
+import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.Intent;
@@ -133,7 +136,10 @@ final class SwapRecorder {
     }
   }
 
-  /** An old file that differs from its base is a save that raced with the swap. */
+  /**
+   * The only place that releases the bytes of a removed or replaced file (I8). One that differs
+   * from its base is a save that raced with the swap.
+   */
   private void handleDisplaced(
       PathTask task,
       @Nullable LocalFile previous,
@@ -147,11 +153,32 @@ final class SwapRecorder {
     if (isSave) {
       state.addDisplacedSave(task.path, displaced.path(), displaced.snapshot(), base);
     }
-    if (displaced.mayBeOpen()) {
-      state.retainedFiles().retainFile(task, displaced, base);
-    } else if (!isSave) {
+    boolean isLastCopy = !isSave && state.retentionTracker().mayBeLastCopy(task.path, previous);
+    boolean isRepublished = isLastCopy && tryRepublishMoved(task.path, previous, displaced);
+    if (displaced.mayBeOpen() || (isLastCopy && !isRepublished)) {
+      state.retainedFiles().retainFile(task, displaced, base, isLastCopy && !isRepublished);
+    } else if (!isSave && !isRepublished) {
       garbage.add(displaced.path());
     }
+  }
+
+  /**
+   * Publishes a version whose delete loses to this device's move, and that the history may lack.
+   */
+  private boolean tryRepublishMoved(
+      String path, LocalFile previous, SwapExecutor.Displaced displaced) {
+    Version version = previous.version();
+    FileState file =
+        version == null ? null : index.findFile(version.getFileId(previous.getOwnerPath(path)));
+    if (version == null
+        || file == null
+        || !file.isMovedBy(context.deviceName())
+        || !MoveRules.getDotsToRepublish(index, file).containsDot(version.dot())) {
+      return false;
+    }
+    state.addDisplacedSave(
+        file.getPath(), displaced.path(), displaced.snapshot(), DotSet.of(version.dot()));
+    return true;
   }
 
   private void requestScans(PathTask task, Intent intent, SwapExecutor.Result result) {

@@ -40,6 +40,10 @@ public final class DeleteLog {
     this.getRetention = getRetention;
   }
 
+  public Duration getRetention() {
+    return getRetention.get();
+  }
+
   /** Returns the time of the oldest delete that can be undone. */
   public long getOldestMillis() {
     return environment.clock().getWallMillis() - getRetention.get().toMillis();

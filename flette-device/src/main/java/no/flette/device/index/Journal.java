@@ -100,6 +100,15 @@ public final class Journal {
         .toList();
   }
 
+  public void putReplacedDots(List<ReplacedDots> groups) {
+    putRow(Table.REPLACED_DOTS.getStartKey(), ReplacedDots.encodeGroups(groups));
+  }
+
+  public List<ReplacedDots> listReplacedDots() {
+    byte[] row = store.getValue(Table.REPLACED_DOTS.getStartKey());
+    return row == null ? List.of() : RowCodec.parseRow(() -> ReplacedDots.decodeGroups(row));
+  }
+
   public void putLoaded(LoadedDocument document) {
     putRow(Table.LOADED_DOCUMENTS.getKey(document.path()), RowCodec.encodeLoaded(document));
   }

@@ -140,6 +140,11 @@ public record LocalFile(
     return snapshot.isDirectory();
   }
 
+  /** Returns the path whose version this file, which is at {@code path}, shows. */
+  public String getOwnerPath(String path) {
+    return copy == null ? path : copy.ownerPath();
+  }
+
   public boolean isConflictCopy() {
     return copy != null && !copy.isIncoming();
   }

@@ -3,11 +3,13 @@ package no.flette.device.index;
 import no.flette.core.DotSet;
 
 /**
- * A file that an install has displaced from {@code path}, and that a process may still have open.
+ * A file that an install has displaced from {@code path}, and that a process may still have open or
+ * the grid may lack.
  *
  * @param snapshot its last state that is published or spooled
  * @param base the dots that a later state replaces
  * @param isBulk whether it was displaced in the bulk lane
+ * @param isLastCopy whether it has yet to be saved to the discarded files
  */
 public record RetainedFile(
     String path,
@@ -15,13 +17,20 @@ public record RetainedFile(
     Snapshot snapshot,
     DotSet base,
     long displacedMillis,
-    boolean isBulk) {
+    boolean isBulk,
+    boolean isLastCopy) {
   public RetainedFile withState(Snapshot newSnapshot, DotSet newBase) {
-    return new RetainedFile(path, privatePath, newSnapshot, newBase, displacedMillis, isBulk);
+    return new RetainedFile(
+        path, privatePath, newSnapshot, newBase, displacedMillis, isBulk, isLastCopy);
   }
 
   public RetainedFile withPath(String newPath) {
-    return new RetainedFile(newPath, privatePath, snapshot, base, displacedMillis, isBulk);
+    return new RetainedFile(
+        newPath, privatePath, snapshot, base, displacedMillis, isBulk, isLastCopy);
+  }
+
+  public RetainedFile markBackedUp() {
+    return new RetainedFile(path, privatePath, snapshot, base, displacedMillis, isBulk, false);
   }
 
   public long getSize() {

@@ -29,6 +29,10 @@ final class RowCodec {
   private static final int HAS_PLACEMENT = 1 << 2;
   private static final int PENDING_IS_DEPARTED = 1 << 3;
 
+  // The flags of a retained file.
+  private static final int IS_BULK = 1;
+  private static final int IS_LAST_COPY = 1 << 1;
+
   private RowCodec() {}
 
   /**
@@ -148,19 +152,26 @@ final class RowCodec {
     LocalFileRows.writeSnapshot(row, file.snapshot(), null);
     row.writeBytes(WireTypes.toProto(file.base()).toByteArray());
     row.writeNumber(file.displacedMillis());
-    row.writeNumber(file.isBulk() ? 1 : 0);
+    row.writeNumber((file.isBulk() ? IS_BULK : 0) | (file.isLastCopy() ? IS_LAST_COPY : 0));
     return row.toBytes();
   }
 
   static RetainedFile decodeRetained(byte[] bytes) throws IOException {
     RowReader row = new RowReader(bytes);
+    String path = row.readText();
+    String privatePath = row.readText();
+    Snapshot snapshot = LocalFileRows.readSnapshot(row, null);
+    DotSet base = WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes()));
+    long displacedMillis = row.readNumber();
+    int flags = row.readInt();
     return new RetainedFile(
-        row.readText(),
-        row.readText(),
-        LocalFileRows.readSnapshot(row, null),
-        WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes())),
-        row.readNumber(),
-        row.readNumber() != 0);
+        path,
+        privatePath,
+        snapshot,
+        base,
+        displacedMillis,
+        (flags & IS_BULK) != 0,
+        (flags & IS_LAST_COPY) != 0);
   }
 
   static byte[] encodeLoaded(LoadedDocument document) {

@@ -41,6 +41,7 @@ enum Table {
   VERIFICATION('K'),
   SPOOL('s'),
   RETAINED_FILES('h'),
+  REPLACED_DOTS('D'),
   LOADED_DOCUMENTS('L'),
   BLOCKED_ENTRIES('z'),
   RESTORE('B'),

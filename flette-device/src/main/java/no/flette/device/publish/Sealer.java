@@ -11,18 +11,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import no.flette.core.Dot;
 import no.flette.core.DotSet;
 import no.flette.core.FileState;
 import no.flette.core.Item;
+import no.flette.core.Lineage;
 import no.flette.core.LogRecord;
 import no.flette.core.PathKeys;
 import no.flette.core.RecordSealer;
 import no.flette.core.Segment;
 import no.flette.core.SegmentMerge;
+import no.flette.core.ServerSet;
 import no.flette.core.Version;
+import no.flette.device.disk.DisplacedName;
 import no.flette.device.index.FolderIndex;
 import no.flette.device.index.LocalFile;
 import no.flette.device.index.MergedMoves;
+import no.flette.device.index.Snapshot;
 import no.flette.grid.content.Upload;
 import org.jspecify.annotations.Nullable;
 
@@ -153,7 +158,7 @@ public final class Sealer {
           new Edit(
               draft.item(),
               Objects.requireNonNullElse(displacedBase, DotSet.EMPTY),
-              null,
+              findMovedVersion(draft),
               draft.saveMillis()));
     } else if (isRepublished(draft, file)) {
       redundantPaths.add(draft.path());
@@ -186,6 +191,40 @@ public final class Sealer {
       }
       addEdit(draft.path(), new Edit(draft.item(), DotSet.EMPTY, null, draft.saveMillis()));
     }
+  }
+
+  /**
+   * Returns the deleted version that {@code draft} publishes again, if it is an unchanged displaced
+   * file. Its row is gone, so only its dot, item and file are the original ones.
+   */
+  private @Nullable Version findMovedVersion(Draft draft) {
+    DotSet base = draft.findDisplacedBase();
+    Item item = draft.item();
+    DisplacedName name =
+        draft.spooled() == null ? null : DisplacedName.parseSuffix(draft.spooled().spoolPath());
+    if (base == null
+        || base.countDots() != 1
+        || item == null
+        || name == null
+        || !name.isExpected(Snapshot.getHash(item))) {
+      return null;
+    }
+    for (FileState file : index.listFiles(draft.path())) {
+      if (file.listLocations().stream()
+          .anyMatch(location -> FileState.getMove(location).shownDots().containsAll(base))) {
+        DotSet.Interval only = base.getInterval(0);
+        return new Version(
+            new Dot(only.replicaId(), only.first()),
+            "",
+            draft.saveMillis(),
+            0,
+            item,
+            ServerSet.EMPTY,
+            new Lineage(file.id().creationDot(), null),
+            file.id().homePath());
+      }
+    }
+    return null;
   }
 
   /**

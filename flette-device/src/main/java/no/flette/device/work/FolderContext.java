@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import no.flette.device.disk.LockNames;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
@@ -38,6 +39,7 @@ public record FolderContext(
     LockNames lockNames,
     LocklessTypes locklessTypes,
     WriteAccess writeAccess,
+    Supplier<Duration> retention,
     FolderLog log,
     FolderContent content,
     FolderTransfers transfers,

@@ -47,6 +47,7 @@ class RetentionBudgetTest {
         new Snapshot(stat, Snapshot.DIRECTORY_HASH, false),
         DotSet.EMPTY,
         displacedMillis,
-        isBulk);
+        isBulk,
+        false);
   }
 }

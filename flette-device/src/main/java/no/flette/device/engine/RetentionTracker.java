@@ -1,0 +1,160 @@
+package no.flette.device.engine;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import no.flette.core.Dot;
+import no.flette.core.DotSet;
+import no.flette.core.FileState;
+import no.flette.core.Version;
+import no.flette.device.index.Counter;
+import no.flette.device.index.Entry;
+import no.flette.device.index.FolderIndex;
+import no.flette.device.index.IndexCursor;
+import no.flette.device.index.LocalFile;
+import no.flette.device.index.ReplacedDots;
+import no.flette.device.work.FolderContext;
+
+/**
+ * Decides whether the grid still has the bytes of a local file (I8). The servers keep a version for
+ * the retention after its replacement, so this needs a lower bound of that time. Periodic checks
+ * provide it: a version that is live after a barrier is replaced later than that barrier began.
+ */
+final class RetentionTracker {
+  private static final int CHECKS_PER_RETENTION = 8;
+  private static final long MIN_POLL_MILLIS = 500;
+  private static final long MAX_POLL_MILLIS = 10_000;
+  private static final int PAGE_ENTRY_COUNT = 256;
+
+  private final FolderContext context;
+  private final FolderIndex index;
+
+  /** Oldest first. The last is that of the latest check, and stands for all other dots. */
+  private List<ReplacedDots> groups;
+
+  RetentionTracker(FolderContext context) {
+    this.context = context;
+    this.index = context.index();
+    this.groups = index.getJournal().listReplacedDots();
+    if (groups.isEmpty()) {
+      // An index of an earlier release may have merged its last segment at any time.
+      setGroups(List.of(createGroup(index.getKnowledge().isEmpty() ? getWallMillis() : 0)));
+    }
+    schedulePoll();
+  }
+
+  /**
+   * Returns whether {@code file}, which has left {@code path}, may be the only copy of its bytes.
+   */
+  boolean mayBeLastCopy(String path, LocalFile file) {
+    String ownerPath = file.getOwnerPath(path);
+    return !isWithinRetention(file) && !isLive(ownerPath, file) && !isShown(ownerPath, file);
+  }
+
+  private boolean isWithinRetention(LocalFile file) {
+    Version version = file.version();
+    if (version == null) {
+      // The checks do not cover the time before a rebuild, and a version is younger than its mtime.
+      long modifiedMillis = TimeUnit.NANOSECONDS.toMillis(file.snapshot().stat().modifiedNanos());
+      long ageMillis = getWallMillis() - modifiedMillis;
+      return !file.isWithheld() && ageMillis >= 0 && ageMillis < getRetentionMillis();
+    }
+    ReplacedDots group =
+        groups.stream()
+            .filter(candidate -> candidate.dots().containsDot(version.dot()))
+            .findFirst()
+            .orElse(groups.getLast());
+    return getWallMillis() - Math.max(group.afterMillis(), version.timeMillis())
+        < Math.min(group.retentionMillis(), getRetentionMillis());
+  }
+
+  private boolean isLive(String ownerPath, LocalFile file) {
+    Version version = file.version();
+    FileState moved = version == null ? null : index.findFile(version.getFileId(ownerPath));
+    return Stream.concat(
+            index.getEntry(ownerPath).getLive().stream(),
+            moved == null ? Stream.empty() : moved.listContentVersions().stream())
+        .anyMatch(live -> file.snapshot().hasContentOf(live.item()));
+  }
+
+  private boolean isShown(String ownerPath, LocalFile file) {
+    return Stream.concat(Stream.of(ownerPath), index.getEntry(ownerPath).copyPaths().stream())
+        .map(path -> index.getEntry(path).local())
+        .anyMatch(other ->
+            other != null && !other.isRemoved() && other.snapshot().hasContentOf(file.snapshot()));
+  }
+
+  private void schedulePoll() {
+    long delayMillis = Math.clamp(getCheckIntervalMillis(), MIN_POLL_MILLIS, MAX_POLL_MILLIS);
+    context.getScheduler().scheduleTask(Duration.ofMillis(delayMillis), this::checkIfDue);
+  }
+
+  private void checkIfDue() {
+    ReplacedDots next = createGroup(getWallMillis());
+    if (Math.abs(next.afterMillis() - groups.getLast().afterMillis()) < getCheckIntervalMillis()) {
+      schedulePoll();
+      return;
+    }
+    List<Dot> replaced = new ArrayList<>();
+    CompletableFuture<Void> check =
+        context
+            .log()
+            .awaitBarrier()
+            .thenCompose(_ ->
+                new IndexCursor(index, PAGE_ENTRY_COUNT)
+                    .visitEntries(
+                        context.getScheduler()::executeDeferred,
+                        () -> index.getCount(Counter.UNSETTLED) > 0,
+                        entry -> addIfReplaced(entry, replaced)))
+            .thenRun(() -> recordCheck(DotSet.ofDots(replaced), next));
+    context.getScheduler().observeFuture(check, _ -> schedulePoll(), _ -> schedulePoll());
+  }
+
+  private void addIfReplaced(Entry entry, List<Dot> replaced) {
+    LocalFile file = entry.local();
+    if (file != null
+        && file.version() != null
+        && !entry.isSettled()
+        && !isLive(file.getOwnerPath(entry.path()), file)) {
+      replaced.add(file.version().dot());
+    }
+  }
+
+  private void recordCheck(DotSet replaced, ReplacedDots next) {
+    List<ReplacedDots> updated = new ArrayList<>();
+    DotSet remaining = replaced;
+    for (ReplacedDots group : groups.subList(0, groups.size() - 1)) {
+      updated.add(group.withDots(group.dots().intersect(replaced)));
+      remaining = remaining.computeDifference(group.dots());
+    }
+    updated.add(groups.getLast().withDots(remaining));
+    updated.removeIf(group -> group.dots().isEmpty());
+    updated.add(next);
+    setGroups(updated);
+  }
+
+  private void setGroups(List<ReplacedDots> newGroups) {
+    groups = newGroups;
+    index.getJournal().putReplacedDots(newGroups);
+  }
+
+  private ReplacedDots createGroup(long afterMillis) {
+    return new ReplacedDots(afterMillis, getRetentionMillis(), DotSet.EMPTY);
+  }
+
+  private long getCheckIntervalMillis() {
+    return Math.min(groups.getLast().retentionMillis(), getRetentionMillis())
+        / CHECKS_PER_RETENTION;
+  }
+
+  private long getRetentionMillis() {
+    return context.retention().get().toMillis();
+  }
+
+  private long getWallMillis() {
+    return context.environment().clock().getWallMillis();
+  }
+}

@@ -1,0 +1,220 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import no.flette.device.filter.PathWarning;
+import no.flette.platform.fs.FileHandle;
+import no.flette.platform.fs.FileStat;
+import no.flette.platform.fs.FileSystem;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.simulation.OperationHook;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A device removes or replaces bytes that the grid may not have. */
+class LastCopyScenarioTest extends BaseHistoryScenarioTest {
+  private static final Duration RETENTION = Duration.ofSeconds(8);
+  private static final int COLLECTION_SECONDS = 45;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void collectedVersionsMoveToTheDiscardedFiles(boolean isStopped) throws IOException {
+    startShortRetentionCluster();
+    writeFiles(alpha, Map.of("d/deleted", "deleted", "replaced", "old", "kept", "kept"));
+    runFor(5);
+    setPaused(gamma, true);
+    if (isStopped) {
+      gamma.getNode().crashNode();
+    }
+    alpha.getDisk().deleteRecursively("d");
+    alpha.writeText("replaced", "new");
+    runFor(COLLECTION_SECONDS);
+    cluster.startAll();
+    setPaused(gamma, false);
+
+    assertEverywhere(Map.of("replaced", "new", "kept", "kept"));
+    runFor(2);
+    assertThat(readDiscardedTexts(gamma)).containsExactlyInAnyOrder("deleted", "old");
+    assertThat(gamma.getFolderStatus().warnings())
+        .extracting(PathWarning::path)
+        .containsExactly(".flette/discarded");
+
+    gamma.getDisk().deleteRecursively(".flette/discarded");
+    runFor(15);
+    assertThat(gamma.getFolderStatus().warningCount()).isZero();
+  }
+
+  @Test
+  void oldVersionThatWasJustReplacedIsNotKept() throws IOException {
+    startShortRetentionCluster();
+    writeAndSync(alpha, "plan", "old");
+    runFor(COLLECTION_SECONDS);
+    writeAndSync(alpha, "plan", "new");
+    runFor(15);
+
+    assertThat(gamma.readText("plan")).isEqualTo("new");
+    assertThat(readDiscardedTexts(gamma)).isEmpty();
+  }
+
+  @Test
+  void documentThatStaysOpenBeyondTheRetentionIsKept() throws IOException {
+    startShortRetentionCluster();
+    writeAndSync(alpha, "plan.odt", "old");
+    gamma.writeText(".~lock.plan.odt#", "lock");
+    runFor(2);
+    alpha.writeText("plan.odt", "new");
+    runFor(COLLECTION_SECONDS);
+    gamma.getDisk().deleteFile(".~lock.plan.odt#");
+    runFor(2);
+
+    assertEverywhere(Map.of("plan.odt", "new"));
+    runFor(2);
+    assertThat(readDiscardedTexts(gamma)).containsExactly("old");
+  }
+
+  @Test
+  void powerLossDuringTheRemovalKeepsTheCollectedVersion() throws IOException {
+    boolean hasCrashed = true;
+    for (int step = 1; hasCrashed; step += 2) {
+      startShortRetentionCluster();
+      writeAndSync(alpha, "plan", "only copy");
+      runFor(5);
+      setPaused(gamma, true);
+      alpha.getDisk().deleteFile("plan");
+      runFor(COLLECTION_SECONDS);
+      setPaused(gamma, false);
+      losePowerAtStep(gamma, step);
+      runFor(1);
+      hasCrashed = !gamma.isRunning();
+      gamma.getNode().setOperationHook(OperationHook.NONE);
+      cluster.startAll();
+
+      assertEverywhere(Map.of());
+      runFor(15);
+      assertThat(readDiscardedTexts(gamma)).as("step %d", step).contains("only copy");
+    }
+  }
+
+  @Test
+  void conflictInARenamedDirectorySurvivesACollectedDelete() throws IOException {
+    startShortRetentionCluster();
+    createConflict("Draft/plan.dwg");
+    runFor(3);
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("Draft", "Final");
+    beta.getDisk().deleteRecursively("Draft");
+    runFor(COLLECTION_SECONDS);
+    setPaused(alpha, false);
+    syncAfterDelay();
+
+    assertConflictEverywhere("Final/plan.dwg", "from alpha", "from beta");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renamedVersionWithALiveSiblingSurvivesACollectedDelete(boolean isCopyDeleted)
+      throws IOException {
+    startShortRetentionCluster();
+    createConflict("plan.dwg");
+    runFor(3);
+    setPaused(alpha, true);
+    alpha.getDisk().renamePath("plan.dwg", "site.dwg");
+    runFor(3);
+    if (isCopyDeleted) {
+      beta.getDisk().deleteFile("plan.dwg");
+    } else {
+      SimulatedDevice renamer = gamma.readText("plan.dwg").equals("from alpha") ? alpha : beta;
+      setPaused(alpha, false);
+      cluster.awaitSynced();
+      runFor(3);
+      setPaused(renamer, true);
+      renamer.getDisk().renamePath("site.dwg", "final.dwg");
+      gamma.getDisk().deleteFile("site.dwg");
+    }
+    runFor(COLLECTION_SECONDS);
+    setPaused(alpha, false);
+    setPaused(beta, false);
+    syncAfterDelay();
+
+    assertConflictEverywhere(isCopyDeleted ? "site.dwg" : "final.dwg", "from alpha", "from beta");
+  }
+
+  @Test
+  void discardKeepsEverySpooledSave() throws IOException {
+    writeAndSync(alpha, "plan", "base");
+    changeMembership(edit -> edit.grantAccess(gamma.getDeviceName(), getFolderId(), false));
+    for (String text : List.of("first", "second")) {
+      gamma.writeText("plan", text);
+      runFor(3);
+    }
+    gamma.writeText("sketch", "removed");
+    runFor(3);
+    gamma.getDisk().deleteFile("sketch");
+    runFor(3);
+
+    gamma.awaitResult(() -> gamma.getProgram().discardChanges(SimulatedCluster.FOLDER, ""));
+    runFor(5);
+
+    assertEverywhere(Map.of("plan", "base"));
+    assertThat(readDiscardedTexts(gamma)).contains("first", "second", "removed");
+  }
+
+  @Test
+  void overwrittenSpooledSaveOfAnIgnoredFileIsKept() throws IOException {
+    setPaused(gamma, true);
+    for (String text : List.of("first", "second")) {
+      gamma.writeText("plan.bak", text);
+      runFor(3);
+    }
+    gamma.writeText(".fletteignore", "*.bak\n");
+    runFor(3);
+    setPaused(gamma, false);
+    syncAfterDelay();
+
+    assertThat(gamma.readText("plan.bak")).isEqualTo("second");
+    assertThat(readDiscardedTexts(gamma)).containsExactly("first");
+  }
+
+  @Test
+  void saveThroughAnUndetectedDescriptorSurvivesALostIndex() throws IOException {
+    writeAndSync(alpha, "plan", "first");
+    runFor(5);
+    beta.getDisk().setWritersUnknown(true);
+    try (FileHandle file = beta.getDisk().openFile("plan", FileSystem.OpenMode.READ_WRITE)) {
+      writeAndSync(alpha, "plan", "second");
+      runFor(5);
+      beta.getNode().wipeStores();
+      beta.startProcess();
+      cluster.awaitSynced();
+      file.writeBytes(0, ByteBuffer.wrap("from beta".getBytes(StandardCharsets.UTF_8)));
+    }
+
+    assertConflictEverywhere("plan", "second", "from beta");
+    assertThat(beta.listOrphanPaths()).isEmpty();
+  }
+
+  private void startShortRetentionCluster() throws IOException {
+    startCluster(new SimulatedCluster(1, SERVER_COUNT, 3, RETENTION), FileSystemProfile.LINUX);
+  }
+
+  private static List<String> readDiscardedTexts(SimulatedDevice device) throws IOException {
+    List<String> texts = new ArrayList<>();
+    for (Map.Entry<String, FileStat> entry : device.getDisk().listRecursively().entrySet()) {
+      if (entry.getKey().startsWith(".flette/discarded/")
+          && entry.getValue().type() == FileStat.Type.FILE) {
+        texts.add(device.readText(entry.getKey()));
+      }
+    }
+    return texts;
+  }
+}
