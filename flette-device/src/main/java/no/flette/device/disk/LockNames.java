@@ -1,11 +1,15 @@
 package no.flette.device.disk;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import no.flette.core.PathKeys;
 import no.flette.platform.Clock;
@@ -14,6 +18,7 @@ import no.flette.platform.fs.FileStat;
 /** The names of the lock files that scans and events have shown, by directory. Thread-safe. */
 public final class LockNames {
   private final Clock clock;
+  private final RecentReleases releases;
   private final Map<String, List<String>> namesByDirectory = new ConcurrentHashMap<>();
 
   /** The minimum over all observations, so that a step of the wall clock expires no lock (I6). */
@@ -23,19 +28,45 @@ public final class LockNames {
 
   public LockNames(Clock clock) {
     this.clock = clock;
+    this.releases = new RecentReleases(clock);
     this.bootWallMillis = new AtomicLong(clock.getBootWallMillis());
   }
 
   /** Returns names that may have been deleted since, or nothing before the first scan has ended. */
   public Optional<List<String>> findNames(String diskDirectory) {
-    return isScanned
-        ? Optional.of(
-            namesByDirectory.getOrDefault(PathKeys.normalizePath(diskDirectory), List.of()))
-        : Optional.empty();
+    return isScanned ? Optional.of(listKnownNames(diskDirectory)) : Optional.empty();
+  }
+
+  public List<String> listKnownNames(String diskDirectory) {
+    return namesByDirectory.getOrDefault(PathKeys.normalizePath(diskDirectory), List.of());
+  }
+
+  public RecentReleases getReleases() {
+    return releases;
   }
 
   public void setNames(String directory, List<String> diskNames) {
-    namesByDirectory.compute(directory, (_, _) -> diskNames.isEmpty() ? null : diskNames);
+    updateNames(directory, _ -> diskNames);
+  }
+
+  /** Records that a lock file is absent. That is a release if its name was known. */
+  public void removeName(String directory, String diskName) {
+    updateNames(directory, known -> known.stream().filter(name -> !name.equals(diskName)).toList());
+  }
+
+  /** The release is recorded first, so that a concurrent lookup finds either it or the name. */
+  private void updateNames(String directory, UnaryOperator<List<String>> update) {
+    namesByDirectory.compute(
+        directory,
+        (_, previous) -> {
+          List<String> known = Objects.requireNonNullElse(previous, List.of());
+          List<String> names = update.apply(known);
+          Set<String> retained = new HashSet<>(names);
+          known.stream()
+              .filter(name -> !retained.contains(name))
+              .forEach(name -> releases.addRelease(PathKeys.joinPath(directory, name)));
+          return names.isEmpty() ? null : names;
+        });
   }
 
   public void addName(String directory, String diskName) {

@@ -69,8 +69,13 @@ final class InstallProgress {
     return fetched != null && fetched.getVersion().equals(operation.getVersion());
   }
 
-  /** A command is attempted once. Any other operation is retried. */
+  /** A command ends with its first final outcome. Any other operation is retried. */
   void recordOutcome(Outcome outcome, Executor executor) {
+    if (outcome.kind() == Outcome.Kind.RELEASED) {
+      failure = outcome;
+      isFailureFresh = true;
+      return;
+    }
     Command ended = command;
     command = null;
     if (ended != null) {

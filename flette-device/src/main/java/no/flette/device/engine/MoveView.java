@@ -72,7 +72,8 @@ record MoveView(EngineState state, FolderIndex index, PathTask task, Entry entry
     boolean hasTargetFailed =
         target != null
             && target.install.failure != null
-            && !target.install.hasFailed(Outcome.Kind.UNAVAILABLE);
+            && !target.install.hasFailed(Outcome.Kind.UNAVAILABLE)
+            && !target.install.hasFailed(Outcome.Kind.RELEASED);
     return !hasTargetEnded
             && !hasTargetFailed
             && !isShownAt(index.getEntry(targetPath), file)

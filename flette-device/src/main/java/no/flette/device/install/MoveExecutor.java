@@ -59,9 +59,7 @@ public final class MoveExecutor {
     try {
       FileStat stat = fileSystem.statPath(request.sourceDiskPath());
       // An application saves an open document to the path at which it has opened it.
-      if (stat == null
-          || !expected.matchesStat(stat)
-          || (expected.isFile() && openDocuments.findHold(request.sourceDiskPath()).isPresent())) {
+      if (stat == null || !expected.matchesStat(stat) || (expected.isFile() && isHeld(request))) {
         return Optional.empty();
       }
       fileSystem.renamePath(request.sourceDiskPath(), request.targetDiskPath());
@@ -74,6 +72,11 @@ public final class MoveExecutor {
         expected.isRacy()
             ? expected
             : workingCopy.observeRenamedFile(request.targetDiskPath(), expected));
+  }
+
+  private boolean isHeld(Request request) throws IOException {
+    return openDocuments.findReplacementHold(request.sourceDiskPath()).isPresent()
+        || openDocuments.findCreationHold(request.targetDiskPath()).isPresent();
   }
 
   /** An unreadable path is no evidence of a move. A later scan recognizes it as a rename. */

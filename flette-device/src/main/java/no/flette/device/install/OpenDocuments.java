@@ -34,27 +34,62 @@ public final class OpenDocuments {
   /** Returns why the file must stay as it is, if an application has it open. */
   public Optional<Outcome> findHold(String diskPath) throws IOException {
     Optional<String> lockName = findLockName(diskPath);
-    return lockName.isPresent()
-            || fileSystem.isOpenForWriting(diskPath)
-            || fileSystem.isRenameBlocked(diskPath)
+    return lockName.isPresent() || hasDescriptor(diskPath)
         ? Optional.of(new Outcome(Outcome.Kind.OPEN, lockName.orElse("")))
         : Optional.empty();
   }
 
-  public Optional<String> findLockName(String diskPath) throws IOException {
+  /** Like {@link #findHold}, and also covers a document that was released a moment ago. */
+  public Optional<Outcome> findReplacementHold(String diskPath) throws IOException {
+    return findHold(diskPath).or(() -> findRelease(diskPath));
+  }
+
+  /**
+   * Returns why the vacant {@code diskPath} must stay vacant: an application that saves by renaming
+   * its document away keeps the lock file. That lock predates the indexed absence, so it is known.
+   */
+  public Optional<Outcome> findCreationHold(String diskPath) throws IOException {
     String directory = PathKeys.getParent(diskPath);
-    String name = PathKeys.getName(diskPath);
-    for (String lockName : listCandidates(directory, name)) {
+    Optional<List<String>> scanned = lockNames.findNames(directory);
+    return findLockName(diskPath, scanned.isPresent() ? scanned.get() : listLockNames(directory))
+        .map(lockName -> new Outcome(Outcome.Kind.OPEN, lockName))
+        .or(() -> findRelease(diskPath));
+  }
+
+  public Optional<String> findLockName(String diskPath) throws IOException {
+    return findLockName(
+        diskPath, listCandidates(PathKeys.getParent(diskPath), PathKeys.getName(diskPath)));
+  }
+
+  private Optional<String> findLockName(String diskPath, List<String> candidates)
+      throws IOException {
+    String directory = PathKeys.getParent(diskPath);
+    for (String lockName : candidates) {
       String lockPath = PathKeys.joinPath(directory, lockName);
-      FileStat stat =
-          IgnoreRules.isLockFor(lockName, name) && filter.isLockFile(lockPath)
-              ? fileSystem.statPath(lockPath)
-              : null;
-      if (stat != null && !lockNames.isStale(stat)) {
-        return Optional.of(lockName);
+      if (IgnoreRules.isLockFor(lockName, PathKeys.getName(diskPath))
+          && filter.isLockFile(lockPath)) {
+        FileStat stat = fileSystem.statPath(lockPath);
+        if (stat == null) {
+          lockNames.removeName(PathKeys.normalizePath(directory), lockName);
+        } else if (!lockNames.isStale(stat)) {
+          lockNames.addName(PathKeys.normalizePath(directory), lockName);
+          return Optional.of(lockName);
+        }
       }
     }
     return Optional.empty();
+  }
+
+  private boolean hasDescriptor(String diskPath) throws IOException {
+    boolean isOpen = fileSystem.isOpenForWriting(diskPath) || fileSystem.isRenameBlocked(diskPath);
+    lockNames.getReleases().recordDescriptor(diskPath, isOpen);
+    return isOpen;
+  }
+
+  private Optional<Outcome> findRelease(String diskPath) {
+    return lockNames.getReleases().containsDocument(diskPath)
+        ? Optional.of(Outcome.of(Outcome.Kind.RELEASED))
+        : Optional.empty();
   }
 
   /**
@@ -70,10 +105,17 @@ public final class OpenDocuments {
           .filter(lockName -> fileSystem.findNameProblem(lockName).isEmpty())
           .toList();
     }
+    return listLockNames(directory);
+  }
+
+  /** Includes the known names, so that the absence of one is noticed. */
+  private List<String> listLockNames(String directory) throws IOException {
     List<String> listed = listedNamesByDirectory.get(directory);
     if (listed == null) {
       listed =
-          fileSystem.listNames(directory).stream()
+          Stream.concat(
+                  fileSystem.listNames(directory).stream(),
+                  lockNames.listKnownNames(directory).stream())
               .filter(lockName -> filter.isLockFile(PathKeys.joinPath(directory, lockName)))
               .toList();
       listedNamesByDirectory.put(directory, listed);

@@ -153,11 +153,14 @@ public final class SwapExecutor {
     return completeIntent(intent, DisplacedName.formatPath(intent), false);
   }
 
-  /** A new path needs no check, because the rename and mkdir never replace anything. */
+  /** A new path need not be examined, because the rename and mkdir never replace anything. */
   private @Nullable Outcome findFailedPrecondition(Intent intent) throws IOException {
     LocalFile previous = intent.previous();
     if (previous == null) {
-      return null;
+      LocalFile next = Objects.requireNonNull(intent.next());
+      return next.copy() == null && next.snapshot().isFile()
+          ? openDocuments.findCreationHold(intent.diskPath()).orElse(null)
+          : null;
     }
     Snapshot expected = previous.snapshot();
     FileStat stat = fileSystem.statPath(intent.diskPath());
@@ -168,7 +171,7 @@ public final class SwapExecutor {
     }
     Optional<Outcome> hold =
         expected.isFile() && !isRebase(intent)
-            ? openDocuments.findHold(intent.diskPath())
+            ? openDocuments.findReplacementHold(intent.diskPath())
             : Optional.empty();
     if (hold.isPresent()) {
       return hold.get();

@@ -23,6 +23,8 @@ final class InstallRules {
   /** How long a file stays while another device is to publish it again. */
   private static final Duration REPUBLICATION_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final Duration RELEASE_POLL_INTERVAL = Duration.ofMillis(500);
+
   /** A failing path is reported after this many attempts. */
   private static final int BLOCKED_FAILURE_COUNT = 6;
 
@@ -99,6 +101,7 @@ final class InstallRules {
       case OPEN ->
           new Step.Wait(WaitCondition.CLOSED_FILE, delay)
               .withBlockage(path, failure.describeFailure(), BlockedPath.Kind.NOTICE);
+      case RELEASED -> new Step.Wait(WaitCondition.INSTALL_RETRY, RELEASE_POLL_INTERVAL);
       case NOT_EMPTY -> new Step.Wait(WaitCondition.EMPTY_DIRECTORY, delay);
       case ILLEGAL_NAME ->
           retry.withBlockage(path, failure.describeFailure(), BlockedPath.Kind.NOTICE);

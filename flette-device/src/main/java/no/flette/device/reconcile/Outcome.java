@@ -15,6 +15,8 @@ public record Outcome(Kind kind, String reason) {
     CHANGED,
     /** An application has the document open. The reason is the name of its lock file, if any. */
     OPEN,
+    /** The document was open a moment ago, and its application may be saving it. */
+    RELEASED,
     /** The directory holds files that are not synced. */
     NOT_EMPTY,
     ILLEGAL_NAME,
