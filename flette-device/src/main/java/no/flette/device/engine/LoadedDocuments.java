@@ -2,14 +2,19 @@ package no.flette.device.engine;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import no.flette.core.FileMove;
 import no.flette.core.PathKeys;
+import no.flette.core.Version;
 import no.flette.device.filter.LocklessTypes;
 import no.flette.device.index.Intent;
 import no.flette.device.index.Journal;
@@ -18,13 +23,17 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.install.SwapExecutor;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.work.FolderContext;
+import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.ReadMonitor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
  * Gives the save of a document of the {@link LocklessTypes} the base that its editor has loaded, if
- * no process has read the version that was installed since (P3). See journal/open-files.md.
+ * no process has read the version that was installed since (P3). A document counts as loaded once
+ * another process has read or written it, or if events about it may have been lost. An editor saves
+ * to a path, so the record stays at the old path of a move and is copied to the new one. See
+ * journal/open-files.md.
  */
 public final class LoadedDocuments implements Closeable {
   /** A backup program reads every document. The least recently read ones are forgotten. */
@@ -32,7 +41,7 @@ public final class LoadedDocuments implements Closeable {
 
   /** Which file a read at this position of the event stream has read. */
   private enum Phase {
-    /** The one that the current swap is about to replace. */
+    /** The one that the current swap or move is about to replace. */
     BEFORE_SWAP,
     INSTALLED,
     /** A save that is not captured yet. */
@@ -51,6 +60,9 @@ public final class LoadedDocuments implements Closeable {
 
   private final AtomicBoolean hasLoggedFailure = new AtomicBoolean();
 
+  /** Every access since this wall time is recorded. */
+  private long completeSinceMillis;
+
   LoadedDocuments(FolderContext context, PathTable table) {
     this.context = context;
     this.journal = context.index().getJournal();
@@ -62,7 +74,7 @@ public final class LoadedDocuments implements Closeable {
             .createReadMonitor(context.getScheduler(), types::matchesPath, this::handleEvent);
     long bootMillis = context.index().getMetadata().getBootMillis();
     for (LoadedDocument document : journal.listLoaded()) {
-      if (document.readMillis() < bootMillis || !types.matchesPath(document.path())) {
+      if (document.readMillis() < bootMillis || !isMonitored(document.path())) {
         journal.removeLoaded(document.path());
       } else {
         documentsByPath.put(document.path(), document);
@@ -71,6 +83,7 @@ public final class LoadedDocuments implements Closeable {
         }
       }
     }
+    recoverLostEvents();
   }
 
   /**
@@ -81,6 +94,8 @@ public final class LoadedDocuments implements Closeable {
       if (names.anyMatch(types::matchesPath)) {
         monitor.addDirectory(diskDirectory);
       }
+    } catch (NoSuchFileException _) {
+      // The scan of a new directory registers it.
     } catch (IOException e) {
       if (!hasLoggedFailure.getAndSet(true)) {
         LoggerFactory.getLogger(LoadedDocuments.class)
@@ -96,15 +111,17 @@ public final class LoadedDocuments implements Closeable {
     monitor.close();
   }
 
+  void watchDocument(String diskPath) {
+    watchDirectory(PathKeys.getParent(diskPath), Stream.of(diskPath));
+  }
+
   void beginSwap(Intent intent) {
     if (isMonitored(intent)) {
       monitor.deliverEvents();
-      // A swap over a save fails, and must not hide that save.
-      phasesByPath.compute(
-          intent.path(), (_, phase) -> phase == Phase.OVERWRITTEN ? phase : Phase.BEFORE_SWAP);
-      LoadedDocument document = documentsByPath.get(intent.path());
-      if (document != null && document.pinned() == null) {
-        putDocument(document.withPinned(findDocumentRow(intent.path())));
+      if (intent.previous() == null) {
+        beginCreation(intent.path(), Objects.requireNonNull(intent.next()));
+      } else {
+        beginReplacement(intent.path());
       }
     }
   }
@@ -113,63 +130,212 @@ public final class LoadedDocuments implements Closeable {
   void endSwap(Intent intent, boolean isApplied) {
     if (isMonitored(intent)) {
       monitor.deliverEvents();
-      String path = intent.path();
-      if (findPinned(path) == null) {
-        phasesByPath.remove(path);
-      } else if (!isApplied || intent.next() == null) {
-        // The swap has caused no event, so any that arrived is a save.
-        advancePhase(path);
+      endChange(intent.path(), isApplied && intent.next() != null);
+    }
+  }
+
+  /** Call before a merged move is applied to the disk. */
+  void beginMove(String sourcePath, String targetPath) {
+    if (isMonitored(sourcePath) || isMonitored(targetPath)) {
+      monitor.deliverEvents();
+      beginReplacement(sourcePath);
+      beginCreation(
+          targetPath, Objects.requireNonNull(context.index().getEntry(sourcePath).local()));
+      if (findPinned(targetPath) == null) {
+        copyDocument(sourcePath, targetPath);
+      }
+    }
+  }
+
+  /** Call before the index records the outcome. */
+  void endMove(String sourcePath, String targetPath, boolean isApplied) {
+    if (isMonitored(sourcePath) || isMonitored(targetPath)) {
+      monitor.deliverEvents();
+      endChange(sourcePath, false);
+      endChange(targetPath, isApplied);
+      if (isApplied && phasesByPath.get(sourcePath) == Phase.OVERWRITTEN) {
+        // A save that races with a move follows it.
+        advancePhase(targetPath);
+      }
+    }
+  }
+
+  /** Call after the row {@code file} has followed its user's rename. */
+  void followRename(FileMove move, LocalFile file) {
+    String targetPath = move.targetPath();
+    if (file.copy() != null || !file.snapshot().isFile() || !isMonitored(targetPath)) {
+      return;
+    }
+    monitor.deliverEvents();
+    pinRow(move.sourcePath(), file);
+    // The event of a file's own rename has removed the target's record, so this is a later read.
+    boolean isReloaded =
+        move.depth() == 0
+            && documentsByPath.containsKey(targetPath)
+            && findPinned(targetPath) == null;
+    if (!isReloaded) {
+      removeDocument(targetPath);
+      copyDocument(move.sourcePath(), targetPath);
+      if (findPinned(targetPath) != null) {
+        phasesByPath.put(targetPath, Phase.INSTALLED);
+        verifyPhase(targetPath);
       }
     }
   }
 
   /** Gives the task's row the pinned base, if {@code capture} is a save over an unread version. */
   void observeCapture(PathTask task, DiskState.Present capture) {
-    if (findPinned(task.path) == null) {
+    if (!isMonitored(task.path) || capture.stat().type() != FileStat.Type.FILE) {
       return;
     }
+    monitor.deliverEvents();
     LocalFile installed = findDocumentRow(task.path);
     if (installed != null
         && (capture.hash() == null
             ? installed.snapshot().matchesStat(capture.stat())
             : installed.snapshot().hash().equals(capture.hash()))) {
-      if (!installed.snapshot().hasSizeAndTimeOf(capture.stat())) {
+      if (phasesByPath.get(task.path) == Phase.OVERWRITTEN && isOnDisk(task.path, capture.stat())) {
         // The write has kept the content, so a later read is still one of the installed version.
-        monitor.deliverEvents();
-        phasesByPath.replace(task.path, Phase.INSTALLED);
+        phasesByPath.put(task.path, Phase.INSTALLED);
       }
       return;
     }
-    monitor.deliverEvents();
     LocalFile pinned = findPinned(task.path);
-    if (pinned == null) {
-      return;
+    boolean isOverwritten = phasesByPath.get(task.path) == Phase.OVERWRITTEN;
+    if (pinned != null && installed != null) {
+      if (isOverwritten && isOutdated(pinned, installed)) {
+        table.setRow(task, createConcurrentRow(task.path, pinned, installed));
+      } else if (!isOverwritten
+          && capture.hash() == null
+          && capture.stat().size() == installed.snapshot().stat().size()) {
+        return; // Only the attributes of a large file have changed.
+      }
     }
-    putDocument(Objects.requireNonNull(documentsByPath.get(task.path)).withPinned(null));
-    // The reads before a save that had no event, as while the device was stopped, are unknown too.
-    if (phasesByPath.remove(task.path) == Phase.OVERWRITTEN
-        && installed != null
-        && !installed.snapshot().hasContentOf(pinned.snapshot())) {
-      table.setRow(task, pinned.markUnpublished(pinned.base()).withDiskName(installed.diskName()));
+    phasesByPath.remove(task.path);
+    if (pinned != null || !mayHaveLostEvents(capture.stat())) {
+      putDocument(task.path, null);
+    }
+  }
+
+  /** Another file may have taken the path. The save then stays there, and replaces nothing. */
+  private static LocalFile createConcurrentRow(String path, LocalFile pinned, LocalFile installed) {
+    Version loaded = pinned.version();
+    Version unread = installed.version();
+    return loaded != null && unread != null && loaded.getFileId(path).equals(unread.getFileId(path))
+        ? pinned.markUnpublished(pinned.base()).withDiskName(installed.diskName())
+        : LocalFile.ofUnpublished(installed.snapshot(), installed.diskName());
+  }
+
+  private static boolean isOutdated(LocalFile pinned, LocalFile installed) {
+    return pinned.hasUnknownBase() || !installed.snapshot().hasContentOf(pinned.snapshot());
+  }
+
+  private void beginReplacement(String path) {
+    // A swap over a save fails, and must not hide that save.
+    phasesByPath.compute(
+        path, (_, phase) -> phase == Phase.OVERWRITTEN ? phase : Phase.BEFORE_SWAP);
+    LocalFile row = findDocumentRow(path);
+    if (row != null) {
+      pinRow(path, row);
+    }
+  }
+
+  /** A document that was loaded from a path which its user has vacated has no base there. */
+  private void beginCreation(String path, LocalFile next) {
+    phasesByPath.put(path, Phase.BEFORE_SWAP);
+    if (documentsByPath.containsKey(path) && findPinned(path) == null) {
+      putDocument(path, LocalFile.ofUnpublished(next.snapshot(), null));
+    }
+  }
+
+  private void endChange(String path, boolean hasWrittenPath) {
+    if (findPinned(path) == null) {
+      phasesByPath.remove(path);
+    } else if (hasWrittenPath) {
+      // The event of that write may have been lost.
+      phasesByPath.replace(path, Phase.BEFORE_SWAP, Phase.INSTALLED);
+    } else {
+      // The swap has caused no event, so any that arrived is a save.
+      advancePhase(path);
+    }
+  }
+
+  /** Pins {@code row}, which is about to leave {@code path}, if it is the loaded version. */
+  private void pinRow(String path, LocalFile row) {
+    if (isMonitored(path)
+        && findPinned(path) == null
+        && (documentsByPath.containsKey(path) || mayHaveLostEvents(row.snapshot().stat()))) {
+      putDocument(path, row);
+      phasesByPath.putIfAbsent(path, Phase.INSTALLED);
+    }
+  }
+
+  private void copyDocument(String sourcePath, String targetPath) {
+    LocalFile pinned = findPinned(sourcePath);
+    if (pinned != null && isMonitored(targetPath)) {
+      putDocument(targetPath, pinned.changePath(sourcePath, targetPath));
     }
   }
 
   private void handleEvent(ReadMonitor.Event event) {
     String path = PathKeys.normalizePath(event.path());
     Phase phase = phasesByPath.getOrDefault(path, Phase.INSTALLED);
-    if (event.kind() == ReadMonitor.Kind.WRITTEN) {
+    if (event.kind() == ReadMonitor.Kind.OVERFLOW) {
+      recoverLostEvents();
+    } else if (event.kind() == ReadMonitor.Kind.WRITTEN) {
       advancePhase(path);
+      if (documentsByPath.containsKey(path)
+          && !table.isSwapping(path)
+          && findDocumentRow(path) == null) {
+        // A user has put a file at the vacant path, and its capture or its rename records it.
+        removeDocument(path);
+      }
     } else if (phase != Phase.OVERWRITTEN) {
-      LoadedDocument known = documentsByPath.get(path);
-      putDocument(
-          new LoadedDocument(
-              path,
-              known != null ? known.readMillis() : context.environment().clock().getWallMillis(),
-              phase == Phase.BEFORE_SWAP ? findDocumentRow(path) : null));
+      putDocument(path, phase == Phase.BEFORE_SWAP ? findDocumentRow(path) : null);
       if (!table.isSwapping(path)) {
         phasesByPath.remove(path);
       }
     }
+  }
+
+  /** Assumes that every existing document was loaded, and that no pinned one was loaded again. */
+  private void recoverLostEvents() {
+    completeSinceMillis = context.environment().clock().getWallMillis();
+    List.copyOf(phasesByPath.keySet()).forEach(this::verifyPhase);
+  }
+
+  /**
+   * Finds a save over an unread version whose event may have been lost. It blocks the loop, so that
+   * no later read of that save passes for a read of the version.
+   */
+  private void verifyPhase(String path) {
+    LocalFile pinned = findPinned(path);
+    LocalFile installed = findDocumentRow(path);
+    if (pinned != null
+        && installed != null
+        && isOutdated(pinned, installed)
+        && !table.isSwapping(path)) {
+      watchDocument(context.index().getDiskPath(path));
+      if (!isOnDisk(path, installed.snapshot().stat())) {
+        phasesByPath.put(path, Phase.OVERWRITTEN);
+      }
+    }
+  }
+
+  private boolean isOnDisk(String path, FileStat expected) {
+    try {
+      FileStat actual = context.getFileSystem().statPath(context.index().getDiskPath(path));
+      return actual != null
+          && actual.inode() == expected.inode()
+          && actual.size() == expected.size()
+          && actual.modifiedNanos() == expected.modifiedNanos();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private boolean mayHaveLostEvents(FileStat stat) {
+    return TimeUnit.NANOSECONDS.toMillis(stat.getLastChangeNanos()) < completeSinceMillis;
   }
 
   private void advancePhase(String path) {
@@ -178,7 +344,12 @@ public final class LoadedDocuments implements Closeable {
   }
 
   private boolean isMonitored(Intent intent) {
-    return types.matchesPath(intent.path()) && !SwapExecutor.isRebase(intent);
+    return isMonitored(intent.path()) && !SwapExecutor.isRebase(intent);
+  }
+
+  /** Where no read is reported, a reload could never end a pin. */
+  private boolean isMonitored(String path) {
+    return !monitor.equals(ReadMonitor.NONE) && types.matchesPath(path);
   }
 
   private @Nullable LocalFile findPinned(String path) {
@@ -191,14 +362,24 @@ public final class LoadedDocuments implements Closeable {
     return main != null && main.snapshot().isFile() ? main : null;
   }
 
-  private void putDocument(LoadedDocument document) {
-    if (!document.equals(documentsByPath.putLast(document.path(), document))) {
+  private void putDocument(String path, @Nullable LocalFile pinned) {
+    long wallMillis = context.environment().clock().getWallMillis();
+    LoadedDocument known = documentsByPath.get(path);
+    LoadedDocument document =
+        new LoadedDocument(path, known == null ? wallMillis : known.readMillis(), pinned);
+    if (!document.equals(documentsByPath.putLast(path, document))) {
       journal.putLoaded(document);
     }
     if (documentsByPath.size() > MAX_DOCUMENT_COUNT) {
-      String oldestPath = documentsByPath.pollFirstEntry().getKey();
-      phasesByPath.remove(oldestPath);
-      journal.removeLoaded(oldestPath);
+      removeDocument(documentsByPath.firstEntry().getKey());
+      completeSinceMillis = wallMillis;
+    }
+  }
+
+  private void removeDocument(String path) {
+    phasesByPath.remove(path);
+    if (documentsByPath.remove(path) != null) {
+      journal.removeLoaded(path);
     }
   }
 }

@@ -53,6 +53,7 @@ final class MoveSteps {
   void startMove(PathTask target, String sourcePath) {
     Move move = reservePaths(table.requestPrerequisite(sourcePath, target), target);
     index.getMoves().fileMoves().addMove(move.toJournalRow());
+    state.loadedDocuments().beginMove(sourcePath, target.path);
     batches.addValue(target.lane, move);
   }
 
@@ -101,7 +102,13 @@ final class MoveSteps {
             new OpenDocuments(context.getFileSystem(), context.filter(), context.lockNames()));
     return context
         .retryOnWorker(
-            lane, retryCount -> () -> executor.executeMoves(requests, isRecovery || retryCount > 0))
+            lane,
+            retryCount ->
+                () -> {
+                  requests.forEach(
+                      request -> state.loadedDocuments().watchDocument(request.targetDiskPath()));
+                  return executor.executeMoves(requests, isRecovery || retryCount > 0);
+                })
         .thenCompose(results -> {
           CompletableFuture<Void> done = new CompletableFuture<>();
           Iterator<Optional<Snapshot>> remaining = results.iterator();
@@ -123,6 +130,7 @@ final class MoveSteps {
     PathTask source = move.source();
     PathTask target = move.target();
     index.getMoves().fileMoves().removeMove(move.toJournalRow());
+    state.loadedDocuments().endMove(source.path, target.path, moved != null);
     target.install.hasMoveFailed = moved == null;
     if (moved != null) {
       LocalFile file =

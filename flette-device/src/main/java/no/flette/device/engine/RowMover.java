@@ -190,6 +190,7 @@ final class RowMover {
     if (file != null) {
       index.setLocal(entry.path(), null);
       index.setLocal(targetPath, file.changePath(entry.path(), targetPath));
+      state.loadedDocuments().followRename(move, file);
     }
     ids.forEach(id -> publisher.addMove(id, move, generation));
     if (ids.isEmpty()) {

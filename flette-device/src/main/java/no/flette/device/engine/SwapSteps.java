@@ -8,8 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import no.flette.core.PathKeys;
 import no.flette.core.Permissions;
 import no.flette.device.disk.PrivateArea;
 import no.flette.device.filter.PathFilter;
@@ -133,9 +131,7 @@ final class SwapSteps {
             lane,
             retryCount ->
                 () -> {
-                  intents.forEach(intent ->
-                      documents.watchDirectory(
-                          PathKeys.getParent(intent.diskPath()), Stream.of(intent.path())));
+                  intents.forEach(intent -> documents.watchDocument(intent.diskPath()));
                   return new SwapExecutor(context.workingCopy(), filter, context.lockNames())
                       .executeIntents(intents, conflictCopies, attempt + retryCount > 0);
                 })

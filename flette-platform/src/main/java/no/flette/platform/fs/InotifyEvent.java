@@ -14,6 +14,7 @@ record InotifyEvent(int watchNumber, int mask, String name) {
   static final int IN_MODIFY = 0x2;
   static final int IN_MOVED_TO = 0x80;
   static final int IN_CREATE = 0x100;
+  static final int IN_Q_OVERFLOW = 0x4000;
   static final int IN_IGNORED = 0x8000;
   static final int IN_EXCL_UNLINK = 0x4000000;
 

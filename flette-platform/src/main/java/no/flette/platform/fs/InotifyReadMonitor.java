@@ -141,7 +141,9 @@ final class InotifyReadMonitor implements ReadMonitor {
 
   private void translateEvent(InotifyWatches watches, InotifyEvent event) {
     String directory = watches.findPath(event.watchNumber());
-    if ((event.mask() & IN_IGNORED) != 0) {
+    if ((event.mask() & InotifyEvent.IN_Q_OVERFLOW) != 0) {
+      pendingEvents.add(new Event(Kind.OVERFLOW, ""));
+    } else if ((event.mask() & IN_IGNORED) != 0) {
       watches.forgetWatch(event.watchNumber());
     } else if (directory != null) {
       String path = PathKeys.joinPath(directory, event.name());

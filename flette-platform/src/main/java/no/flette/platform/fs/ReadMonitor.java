@@ -13,7 +13,9 @@ public interface ReadMonitor extends Closeable {
     /** Another process has read the file. */
     READ,
     /** Any process has created or written the file, or renamed another one to its path. */
-    WRITTEN
+    WRITTEN,
+    /** Events of any path were lost. The path of this event is empty. */
+    OVERFLOW
   }
 
   /** One access, with a path relative to the root. Equal consecutive events may be merged. */
