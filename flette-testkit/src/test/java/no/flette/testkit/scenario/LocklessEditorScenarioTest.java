@@ -3,13 +3,16 @@ package no.flette.testkit.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import no.flette.device.DeviceConfig;
 import no.flette.device.filter.LocklessTypes;
 import no.flette.platform.fs.FileHandle;
 import no.flette.platform.fs.FileSystem.OpenMode;
+import no.flette.testkit.simulator.SimulatedDevice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Editors that load a document, close it without a lock file, and save it later. */
@@ -73,7 +76,8 @@ class LocklessEditorScenarioTest extends BaseScenarioTest {
 
   @Test
   void saveWithoutALoadReplaces() throws IOException {
-    writeAndSync(beta, PATH, "first");
+    runFor(5);
+    writeAndSync(alpha, PATH, "first");
     writeAndSync(alpha, PATH, "second");
     assertSaveReplaces(PATH);
   }
@@ -89,14 +93,16 @@ class LocklessEditorScenarioTest extends BaseScenarioTest {
   }
 
   @Test
-  void reloadAndSaveWhileTheDeviceIsStoppedReplace() throws IOException {
+  void saveWhileTheDeviceIsStoppedIsAConflict() throws IOException {
     installAfterLoad(PATH);
     runFor(5);
     beta.getNode().crashNode();
-    loadDocument(PATH);
     beta.writeText(PATH, "from beta");
+
     beta.startProcess();
-    assertEverywhere(Map.of(PATH, "from beta"));
+    loadDocument(PATH);
+
+    assertConflictEverywhere(PATH, "second", "from beta");
   }
 
   @Test
@@ -108,6 +114,143 @@ class LocklessEditorScenarioTest extends BaseScenarioTest {
     installAfterLoad("sketch.kra");
     beta.writeText("sketch.kra", "sketch");
     assertConflictEverywhere("sketch.kra", "from beta", "second", "sketch");
+  }
+
+  @Test
+  void saveAfterASaveAsIsAConflict() throws IOException {
+    writeAndSync(beta, PATH, "first");
+    writeAndSync(alpha, PATH, "second");
+
+    beta.writeText(PATH, "from beta");
+
+    assertConflictEverywhere(PATH, "second", "from beta");
+  }
+
+  @Test
+  void loadWhileTheDeviceIsStoppedCounts() throws IOException {
+    writeAndSync(alpha, PATH, "first");
+    runFor(5);
+    beta.getNode().crashNode();
+    loadDocument(PATH);
+    beta.startProcess();
+    writeAndSync(alpha, PATH, "second");
+
+    beta.writeText(PATH, "from beta");
+
+    assertConflictEverywhere(PATH, "second", "from beta");
+  }
+
+  @Test
+  void reloadAfterARestartCounts() throws IOException {
+    installAfterLoad(PATH);
+    runFor(5);
+    beta.restartProcess();
+    cluster.awaitSynced();
+    loadDocument(PATH);
+
+    assertSaveReplaces(PATH);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"P, Q, Q/facade.psd", "P/facade.psd, P/west.psd, P/west.psd"})
+  void loadedVersionFollowsMoves(String source, String target, String movedPath)
+      throws IOException {
+    for (boolean isLocal : List.of(true, false)) {
+      for (boolean isEditedFirst : List.of(true, false)) {
+        startDefaultCluster();
+        writeAndSync(alpha, PATH, "first");
+        loadDocument(PATH);
+        if (isEditedFirst) {
+          writeAndSync(alpha, PATH, "second");
+        }
+        renameAndSync(isLocal ? beta : alpha, source, target);
+        if (!isEditedFirst) {
+          writeAndSync(alpha, movedPath, "second");
+        }
+
+        beta.writeText(movedPath, "from beta");
+
+        assertConflictEverywhere(movedPath, "second", "from beta");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"P, Q, Q/facade.psd", "P/facade.psd, P/west.psd, P/west.psd"})
+  void reloadAfterAMoveCounts(String source, String target, String movedPath) throws IOException {
+    for (boolean isLocal : List.of(true, false)) {
+      startDefaultCluster();
+      installAfterLoad(PATH);
+      (isLocal ? beta : alpha).getDisk().renamePath(source, target);
+      waitUntil(() -> beta.listEntries().containsKey(movedPath));
+      loadDocument(movedPath);
+      syncAfterDelay();
+
+      assertSaveReplaces(movedPath);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void saveOverTheUnreadSuccessorOfAnArchivedDocumentIsAConflict(
+      boolean isArchivedLocally, boolean isSuccessorMoved) throws IOException {
+    writeFiles(alpha, Map.of(PATH, "first", "next.psd", "next"));
+    loadDocument(PATH);
+    renameAndSync(isArchivedLocally ? beta : alpha, PATH, "archived.psd");
+    if (isSuccessorMoved) {
+      renameAndSync(alpha, "next.psd", PATH);
+    } else {
+      alpha.getDisk().deleteFile("next.psd");
+      syncAfterDelay();
+      writeAndSync(alpha, PATH, "next");
+    }
+
+    beta.writeText(PATH, "from beta");
+
+    assertConflictEverywhere(PATH, "first", "next", "from beta");
+    assertThat(alpha.readText("archived.psd")).isEqualTo("first");
+  }
+
+  @Test
+  void saveOverAVersionThatFilledTheVacantNameIsAConflict() throws IOException {
+    writeAndSync(alpha, PATH, "first");
+    loadDocument(PATH);
+    beta.getDisk().deleteFile(PATH);
+    writeAndSync(alpha, PATH, "second");
+    syncAfterDelay();
+
+    beta.writeText(PATH, "from beta");
+
+    assertConflictEverywhere(PATH, "second", "from beta");
+  }
+
+  @Test
+  void saveStaysInTheDocumentThatItsUserMovedToAPinnedName() throws IOException {
+    writeAndSync(alpha, "proposal.psd", "proposal");
+    installAfterLoad(PATH);
+    loadDocument("proposal.psd");
+    renameAndSync(beta, PATH, "retired.psd");
+    renameAndSync(beta, "proposal.psd", PATH);
+
+    beta.writeText(PATH, "from beta");
+
+    assertEverywhere(Map.of(PATH, "from beta", "retired.psd", "second"));
+  }
+
+  @Test
+  void saveAfterAMoveAndItsReversalReplaces() throws IOException {
+    writeAndSync(alpha, PATH, "first");
+    loadDocument(PATH);
+    renameAndSync(alpha, "P", "Q");
+    renameAndSync(alpha, "Q", "P");
+
+    assertSaveReplaces(PATH);
+  }
+
+  private void renameAndSync(SimulatedDevice device, String source, String target)
+      throws IOException {
+    device.getDisk().renamePath(source, target);
+    syncAfterDelay();
   }
 
   private void installAfterLoad(String path) throws IOException {

@@ -32,7 +32,7 @@ class FileAccessTest extends SharedGridTest {
 
   @Test
   void onlyASaveOverAnUnreadVersionOfALoadedDocumentIsAConflict() throws IOException {
-    writeDocuments(ownerRoot, "first");
+    writeDocuments(guestRoot, "first");
     assertThat(ownerRoot.resolve("stale.psd")).hasContent("first");
     assertThat(ownerRoot.resolve("reloaded.psd")).hasContent("first");
     writeDocuments(guestRoot, "second");
