@@ -1,5 +1,7 @@
 package no.flette.device.history;
 
+import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
@@ -19,6 +21,9 @@ interface Destination {
 
   /** Writes a file whose parent exists. */
   CompletableFuture<Boolean> writeFile(RestorePlanner.Step step, Lane lane);
+
+  /** Fails if another file has the name of the former {@code versions} of {@code current}. */
+  default void checkIdentity(Entry current, List<Version> versions) throws IOException {}
 
   /** Makes the completed writes durable. */
   CompletableFuture<Void> syncWrites();

@@ -12,6 +12,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -20,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import no.flette.core.Dot;
+import no.flette.core.FileId;
 import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.PathKeys;
@@ -28,6 +30,7 @@ import no.flette.core.Version;
 import no.flette.device.engine.Restorations;
 import no.flette.device.index.LocalFile;
 import no.flette.device.work.FolderContext;
+import no.flette.grid.history.FileLifetimes;
 import no.flette.grid.history.FileScope;
 import no.flette.grid.history.LogSearch;
 import no.flette.grid.history.PathChange;
@@ -152,17 +155,19 @@ public final class FolderHistory implements HistoryApi {
     if (output != null && (isDryRun || remover != null)) {
       throw new IOException("a restore to an output has no dry run, and removes nothing");
     }
+    RestoreGuard guard = new RestoreGuard(context, remover != null);
     WorkingCopyDestination workingCopy =
-        new WorkingCopyDestination(context, isDryRun ? restorations.createDryRun() : restorations);
+        new WorkingCopyDestination(
+            context, isDryRun ? restorations.createDryRun() : restorations, guard);
     CompletableFuture<Void> isReady;
     RestoreRun run;
 
     if (output == null) {
-      run = addRestore(workingCopy, source, remover == null ? _ -> {} : remover::keepPath);
+      run = addRestore(workingCopy, source, remover == null ? _ -> {} : remover::keepPath, guard);
       isReady = awaitWorkingCopy(run, dot != null || context.index().getEntry(path).hasLiveFile());
     } else {
       OutputDestination outputDestination = new OutputDestination(context, path, output);
-      run = addRestore(outputDestination, source, _ -> {});
+      run = addRestore(outputDestination, source, _ -> {}, guard);
       isReady = outputDestination.requireAbsent();
     }
     run.finishAfter(
@@ -170,9 +175,10 @@ public final class FolderHistory implements HistoryApi {
             .thenCompose(_ -> movedFiles.createScope(path))
             .thenCompose(scope ->
                 dot != null
-                    ? restoreVersion(run, scope, dot)
+                    ? restoreVersion(run, guard, scope, dot)
                     : restoreTime(
                         run,
+                        guard,
                         scope,
                         (Time) source,
                         undoneBurst,
@@ -246,7 +252,8 @@ public final class FolderHistory implements HistoryApi {
   }
 
   private RestoreRun addRestore(
-      Destination destination, Source source, Consumer<String> targetListener) throws IOException {
+      Destination destination, Source source, Consumer<String> targetListener, RestoreGuard guard)
+      throws IOException {
     List<RestoreStatus> finished =
         restoresById.values().stream()
             .map(RestoreRun::getStatus)
@@ -261,7 +268,7 @@ public final class FolderHistory implements HistoryApi {
       restoresById.remove(finished.getFirst().id());
     }
     String id = HexFormat.of().toHexDigits(context.environment().random().nextLong());
-    RestoreRun run = new RestoreRun(id, context, destination, source, targetListener);
+    RestoreRun run = new RestoreRun(id, context, destination, source, targetListener, guard);
     restoresById.put(id, run);
     return run;
   }
@@ -290,9 +297,15 @@ public final class FolderHistory implements HistoryApi {
     return isSynced;
   }
 
-  private CompletableFuture<Void> restoreVersion(RestoreRun run, FileScope scope, Dot dot) {
+  private CompletableFuture<Void> restoreVersion(
+      RestoreRun run, RestoreGuard guard, FileScope scope, Dot dot) {
     String path = scope.getRoot();
     return RecentChanges.findChange(search, scope, dot)
+        // No record has the path of a deleted file below a directory that was renamed later.
+        .thenCompose(changes ->
+            changes.changes().isEmpty() && changes.problems().isEmpty()
+                ? RecentChanges.findChangeInFolder(search, dot)
+                : completedFuture(changes))
         .thenCompose(changes -> {
           List<String> problems = changes.problems();
           if (changes.changes().isEmpty()) {
@@ -307,31 +320,59 @@ public final class FolderHistory implements HistoryApi {
           PathChange change = changes.changes().getFirst();
           Version version = change.toVersion();
 
-          if (version == null || version.isAttribute() || !scope.isAtRoot(change)) {
+          if (version == null || version.isAttribute()) {
             return failedFuture(
                 new IOException(
-                    version == null || version.isAttribute()
-                        ? "version %s is a %s; choose an earlier version"
-                            .formatted(dot, describeChange(change, null).kind())
-                        : "version %s belongs to '%s'".formatted(dot, change.getPath())));
+                    "version %s is a %s; choose an earlier version"
+                        .formatted(dot, describeChange(change, null, change.getPath()).kind())));
           }
           if (version.item() instanceof Item.Directory) {
             run.addWarning("a directory's version has no files; restore to a time to get them");
           }
-          return run.restorePaths(new TreeMap<>(Map.of(path, List.of(version))));
+          NavigableMap<String, List<Version>> former =
+              new TreeMap<>(Map.of(path, List.of(version.changePath(change.homePath(), path))));
+          boolean isAtRoot = scope.isAtRoot(change);
+          FileId id = change.getFileId();
+          FileLifetimes lifetimes = new FileLifetimes(context.index(), change.rank());
+          guard.setLifetimes(lifetimes);
+          CompletableFuture<Void> isRead =
+              FileLifetimes.findLivePath(context.index(), id) == null
+                  ? lifetimes.readChanges(
+                      search, isAtRoot ? scope : new FileScope(change.homePath()))
+                  : completedFuture(null);
+          return isRead.thenCompose(_ ->
+              isAtRoot
+                      || movedFiles
+                          .findCurrentPath(id, lifetimes.getLastPath(id, change.getPath()))
+                          .equals(path)
+                  ? run.restorePaths(former)
+                  : failedFuture(
+                      new IOException(
+                          "'%s' has no retained version %s; that belongs to '%s'"
+                              .formatted(path, dot, change.getPath()))));
         });
   }
 
   private CompletableFuture<Void> restoreTime(
       RestoreRun run,
+      RestoreGuard guard,
       FileScope scope,
       Time time,
       PointInTime.@Nullable DeleteBurst undoneBurst,
       boolean followsMoves,
       String firstPath) {
     String path = scope.getRoot();
+    FileLifetimes lifetimes =
+        followsMoves ? new FileLifetimes(context.index(), time.timeMillis()) : null;
+    guard.setLifetimes(lifetimes);
     return PointInTime.readPage(
-            search, scope, time.timeMillis(), undoneBurst, firstPath, MAX_PAGE_PATH_COUNT)
+            search,
+            scope,
+            time.timeMillis(),
+            undoneBurst,
+            lifetimes,
+            firstPath,
+            MAX_PAGE_PATH_COUNT)
         .thenCompose(page -> {
           if (!page.problems().isEmpty()) {
             if (!time.allowsPartialView()) {
@@ -340,13 +381,14 @@ public final class FolderHistory implements HistoryApi {
             run.addWarning(describePartialView(page.problems()));
           }
           String nextPath = page.nextPath();
+          page.outsidePathsByFile().forEach(guard::keepFile);
           return run.restorePaths(
-                  followsMoves
-                      ? movedFiles.mapRestorePaths(page.versionsByPath(), path)
-                      : page.versionsByPath())
+                  lifetimes == null
+                      ? page.versionsByPath()
+                      : movedFiles.mapRestorePaths(page.versionsByPath(), path, lifetimes))
               .thenCompose(_ -> {
                 if (nextPath != null) {
-                  return restoreTime(run, scope, time, undoneBurst, followsMoves, nextPath);
+                  return restoreTime(run, guard, scope, time, undoneBurst, followsMoves, nextPath);
                 }
                 return run.getStatus().totalCount() > 0
                     ? completedFuture(null)
@@ -365,6 +407,10 @@ public final class FolderHistory implements HistoryApi {
   private History describeHistory(String path, RecentChanges.Result changes) {
     record FileContent(String homePath, Hash hash) {}
     Map<FileContent, String> firstAuthors = new HashMap<>();
+    Map<FileId, String> lastPathsByFile = new HashMap<>();
+    changes
+        .changes()
+        .forEach(change -> lastPathsByFile.putIfAbsent(change.getFileId(), change.getPath()));
     List<HistoryEntry> entries = new ArrayList<>();
     for (PathChange change : changes.changes().reversed()) {
       entries.add(
@@ -373,7 +419,8 @@ public final class FolderHistory implements HistoryApi {
               change.item() instanceof Item.File file
                   ? firstAuthors.putIfAbsent(
                       new FileContent(change.homePath(), file.content().hash()), change.author())
-                  : null));
+                  : null,
+              lastPathsByFile.getOrDefault(change.getFileId(), change.getPath())));
     }
     return new History(
         folderName,
@@ -384,13 +431,14 @@ public final class FolderHistory implements HistoryApi {
         changes.problems());
   }
 
-  private HistoryEntry describeChange(PathChange change, @Nullable String originalDevice) {
+  private HistoryEntry describeChange(
+      PathChange change, @Nullable String originalDevice, String lastPath) {
     Item.File file = change.item() instanceof Item.File item ? item : null;
     return new HistoryEntry(
         change.dot().toString(),
         change.getPath(),
         change.item() instanceof Item.Location move ? move.sourcePath() : null,
-        movedFiles.findCurrentPath(change.getFileId(), change.getPath(), ""),
+        movedFiles.findCurrentPath(change.getFileId(), lastPath),
         change.author(),
         originalDevice,
         change.timeMillis(),

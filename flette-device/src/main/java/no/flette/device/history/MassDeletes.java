@@ -102,12 +102,8 @@ public final class MassDeletes {
   /** Receives each segment before it is merged. */
   public void observeSegment(CommittedSegment committed) {
     deleteLog.addSegment(committed);
-    if (streamOpenNotices()
-        .anyMatch(group ->
-            committed.segment().records().stream()
-                .anyMatch(record ->
-                    record.lineage().creationDot() == null
-                        && PathKeys.isWithin(record.getWrittenPath(), group.directory())))) {
+    if (committed.segment().records().stream()
+        .anyMatch(record -> record.lineage().creationDot() == null)) {
       scheduleReview();
     }
   }
@@ -249,6 +245,7 @@ public final class MassDeletes {
   }
 
   private CompletableFuture<Void> visitMissingFiles(DeleteGroup group, Predicate<String> visitor) {
+    MovedFiles movedFiles = new MovedFiles(environment.scheduler(), index);
     return index
         .getDeleteTable()
         .visitDeletes(
@@ -257,6 +254,7 @@ public final class MassDeletes {
                 !delete.isFile()
                     || !group.containsDelete(delete.device(), delete.dot(), delete.timeMillis())
                     || index.getEntry(delete.path()).isLive()
+                    || index.getEntry(movedFiles.followDirectory(delete.path())).isLive()
                     || visitor.test(delete.path()));
   }
 

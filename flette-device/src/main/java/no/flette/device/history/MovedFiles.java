@@ -8,12 +8,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import no.flette.core.FileId;
 import no.flette.core.FileMove;
-import no.flette.core.FileState;
 import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.core.Version;
 import no.flette.device.index.Entry;
 import no.flette.device.index.FolderIndex;
+import no.flette.grid.history.FileLifetimes;
 import no.flette.grid.history.FileScope;
 import no.flette.platform.Scheduler;
 
@@ -34,13 +34,20 @@ record MovedFiles(Scheduler scheduler, FolderIndex index) {
     return result;
   }
 
-  /** Returns the versions {@code former} under the paths to which a restore writes them. */
+  /**
+   * Returns the versions {@code former} under the paths to which a restore of {@code root} writes
+   * them. It follows each file, or the directory of a deleted file, but not out of the root.
+   */
   NavigableMap<String, List<Version>> mapRestorePaths(
-      Map<String, List<Version>> former, String root) {
+      Map<String, List<Version>> former, String root, FileLifetimes lifetimes) {
     NavigableMap<String, List<Version>> mapped = new TreeMap<>();
     former.forEach((path, versions) -> {
       for (Version version : versions) {
-        String target = findCurrentPath(version.getFileId(path), path, root);
+        String current = lifetimes.findCurrentPath(version, path);
+        String target =
+            PathKeys.isWithin(current, root) && PathKeys.findProblem(current).isEmpty()
+                ? current
+                : path;
         mapped
             .computeIfAbsent(target, _ -> new ArrayList<>(1))
             .add(version.changePath(path, target));
@@ -49,20 +56,17 @@ record MovedFiles(Scheduler scheduler, FolderIndex index) {
     return mapped;
   }
 
-  /**
-   * Returns where a restore of {@code root} writes the file {@code id}, which was at {@code
-   * formerPath}. It follows the file, or the directory of a deleted file, but not out of the root.
-   */
-  String findCurrentPath(FileId id, String formerPath, String root) {
-    FileState file = index.findFile(id);
-    if (file != null && !file.isOrphan() && PathKeys.isWithin(file.getPath(), root)) {
-      return file.getPath();
-    }
+  /** Returns where the file {@code id} is, or would be after its delete at {@code lastPath}. */
+  String findCurrentPath(FileId id, String lastPath) {
+    String livePath = FileLifetimes.findLivePath(index, id);
+    return livePath == null ? followDirectory(lastPath) : livePath;
+  }
+
+  /** Returns {@code path} below the directory that last moved away from one of its ancestors. */
+  String followDirectory(String path) {
     FileMove move =
-        MoveRules.planFollowUp(index, formerPath, index.getMoves().vacatedPaths()::findDirectory);
-    return move != null && PathKeys.isWithin(move.targetPath(), root)
-        ? move.targetPath()
-        : formerPath;
+        MoveRules.planFollowUp(index, path, index.getMoves().vacatedPaths()::findDirectory);
+    return move == null ? path : move.targetPath();
   }
 
   private void addDescendants(

@@ -112,7 +112,7 @@ final class OutputDestination implements Destination {
     }
     // The extension is ignored by default, in case the output is in a synced folder.
     String token = HexFormat.of().toHexDigits(context.environment().random().nextLong());
-    String temporaryPath = PathKeys.joinPath(directory, "flette-" + token + ".part");
+    String temporaryPath = PathKeys.joinPath(directory, "flette-" + token + ".restore.part");
     Download download =
         new Download(step.version(), temporaryPath, lane, new CompletableFuture<>());
     long size = download.getItem().content().size();

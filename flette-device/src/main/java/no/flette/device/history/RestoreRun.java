@@ -40,6 +40,7 @@ final class RestoreRun implements HistoryApi.Restore {
   private final boolean isMissingOnly;
   private final boolean isDryRun;
   private final Consumer<String> targetListener;
+  private final RestoreGuard guard;
   private final List<HistoryApi.PlannedChange> planned = new ArrayList<>();
   private final CompletableFuture<RestoreStatus> completion = new CompletableFuture<>();
   private final Map<String, CompletableFuture<Boolean>> directoriesByPath = new HashMap<>();
@@ -65,7 +66,9 @@ final class RestoreRun implements HistoryApi.Restore {
       FolderContext context,
       Destination destination,
       HistoryApi.Source source,
-      Consumer<String> targetListener) {
+      Consumer<String> targetListener,
+      RestoreGuard guard) {
+    this.guard = guard;
     this.id = id;
     this.context = context;
     this.destination = destination;
@@ -172,6 +175,7 @@ final class RestoreRun implements HistoryApi.Restore {
               finishPath();
             },
             error -> {
+              versions.forEach(version -> guard.keepFile(version.getFileId(path), path));
               skipPath(path, error);
               finishPath();
             });
@@ -215,6 +219,11 @@ final class RestoreRun implements HistoryApi.Restore {
             ? ensureDirectory(current.path(), findRestrictedVersion(former))
             : completedFuture(false);
     if (isMissingOnly && (current.isLive() || current.local() != null)) {
+      try {
+        destination.checkIdentity(current, versions);
+      } catch (IOException error) {
+        return CompletableFuture.failedFuture(error);
+      }
       return isChanged;
     }
     for (RestorePlanner.Step step : RestorePlanner.planSteps(former, current)) {

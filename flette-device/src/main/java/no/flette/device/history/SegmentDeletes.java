@@ -1,8 +1,10 @@
 package no.flette.device.history;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import no.flette.core.CommittedSegment;
 import no.flette.core.Dot;
@@ -11,6 +13,7 @@ import no.flette.core.FolderState;
 import no.flette.core.Hash;
 import no.flette.core.Item;
 import no.flette.core.LogRecord;
+import no.flette.core.MoveRules;
 import no.flette.core.PathKeys;
 import no.flette.core.Segment;
 import no.flette.core.Version;
@@ -31,12 +34,14 @@ public final class SegmentDeletes {
     }
     Set<String> parents = new HashSet<>();
     Set<String> newStems = new HashSet<>();
-    List<Hash> newHashes = new ArrayList<>();
+    Map<Hash, List<String>> newPathsByHash = new HashMap<>();
     for (LogRecord record : segment.records()) {
       parents.add(PathKeys.getParent(record.getWrittenPath()));
       if (record.item() instanceof Item.File file) {
         newStems.add(removeExtension(record.getWrittenPath()));
-        newHashes.add(file.content().hash());
+        newPathsByHash
+            .computeIfAbsent(file.content().hash(), _ -> new ArrayList<>(1))
+            .add(record.getWrittenPath());
       }
     }
     DotSet knowledge = folder.getKnowledge();
@@ -63,7 +68,10 @@ public final class SegmentDeletes {
         isFile = !isRepeated && !parents.contains(path);
       } else {
         Item item = live.getFirst().item();
-        isRename = item instanceof Item.File file && newHashes.remove(file.content().hash());
+        isRename =
+            item instanceof Item.File file
+                && newPathsByHash.getOrDefault(file.content().hash(), List.of()).stream()
+                    .anyMatch(newPath -> isChangeOfExtension(path, newPath));
         isFile =
             !(item instanceof Item.Directory)
                 && live.stream()
@@ -76,6 +84,12 @@ public final class SegmentDeletes {
       }
     }
     return deletes;
+  }
+
+  /** Any other rename is a move, so equal bytes under an unrelated name are a copy. */
+  private static boolean isChangeOfExtension(String path, String newPath) {
+    return MoveRules.isBackupName(path, newPath)
+        && PathKeys.getName(newPath).startsWith(removeExtension(PathKeys.getName(path)));
   }
 
   private static String removeExtension(String path) {

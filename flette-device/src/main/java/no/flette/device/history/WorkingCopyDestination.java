@@ -1,8 +1,9 @@
 package no.flette.device.history;
 
+import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import no.flette.core.Version;
 import no.flette.device.engine.Restorations;
 import no.flette.device.index.Entry;
@@ -14,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Restores into the working copy, from which the files are published like saves. */
 final class WorkingCopyDestination implements Destination {
+  private interface Attempt {
+    CompletableFuture<Boolean> startAttempt() throws IOException;
+  }
+
   /** Enough to fill the installer's download and swap batches. */
   private static final int WINDOW_SIZE = 4096;
 
@@ -25,8 +30,10 @@ final class WorkingCopyDestination implements Destination {
 
   private final FolderContext context;
   private final Restorations restorations;
+  private final RestoreGuard guard;
 
-  WorkingCopyDestination(FolderContext context, Restorations restorations) {
+  WorkingCopyDestination(FolderContext context, Restorations restorations, RestoreGuard guard) {
+    this.guard = guard;
     this.context = context;
     this.restorations = restorations;
   }
@@ -49,12 +56,24 @@ final class WorkingCopyDestination implements Destination {
 
   @Override
   public CompletableFuture<Boolean> writeFile(RestorePlanner.Step step, Lane lane) {
-    return retryWhileBusy(
-        () -> restorations.restorePath(step.path(), step.version(), step.mayReplace(), lane));
+    return retryWhileBusy(() -> {
+      if (step.mayReplace()) {
+        guard.checkReplacement(getEntry(step.path()), step.version());
+      }
+      return restorations.restorePath(step.path(), step.version(), step.mayReplace(), lane);
+    });
+  }
+
+  @Override
+  public void checkIdentity(Entry current, List<Version> versions) throws IOException {
+    guard.checkIdentity(current, versions);
   }
 
   CompletableFuture<Boolean> removePath(String path) {
-    return retryWhileBusy(() -> restorations.removePath(path, Lane.BULK));
+    return retryWhileBusy(() -> {
+      guard.checkRemoval(getEntry(path));
+      return restorations.removePath(path, Lane.BULK);
+    });
   }
 
   @Override
@@ -64,8 +83,16 @@ final class WorkingCopyDestination implements Destination {
     return synced;
   }
 
-  private CompletableFuture<Boolean> retryWhileBusy(Supplier<CompletableFuture<Boolean>> attempt) {
+  private CompletableFuture<Boolean> retryWhileBusy(Attempt attempt) {
     return BUSY_RETRY_POLICY.runOperation(
-        context.getScheduler(), attempt, Restorations.BusyException.class::isInstance);
+        context.getScheduler(),
+        () -> {
+          try {
+            return attempt.startAttempt();
+          } catch (IOException error) {
+            return CompletableFuture.failedFuture(error);
+          }
+        },
+        Restorations.BusyException.class::isInstance);
   }
 }

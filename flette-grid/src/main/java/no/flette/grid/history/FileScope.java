@@ -95,6 +95,11 @@ public final class FileScope {
             record.lineage().getFileId(record.path(), segment.getDot(index)),
             record.getWrittenPath());
       }
+      // The move into the root may be in a base, where only the home path leads to it.
+      if (record.item() instanceof Item.Location move && !containsPath(record.path())) {
+        addMovedFile(
+            record.lineage().getFileId(record.path(), segment.getDot(index)), move.sourcePath());
+      }
     }
   }
 

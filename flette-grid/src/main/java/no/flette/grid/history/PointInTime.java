@@ -42,11 +42,13 @@ public final class PointInTime implements LogSearch.Visitor {
   /**
    * The files of a range of home paths, by their paths at the selected time.
    *
+   * @param outsidePathsByFile the files that were elsewhere, and moved to the root later
    * @param nextPath the first home path of the next page; null in the last page
    * @param problems the reasons why the page may be incomplete
    */
   public record Page(
       NavigableMap<String, List<Version>> versionsByPath,
+      Map<FileId, String> outsidePathsByFile,
       @Nullable String nextPath,
       List<String> problems) {}
 
@@ -64,12 +66,14 @@ public final class PointInTime implements LogSearch.Visitor {
 
   private final long timeMillis;
   private final @Nullable DeleteBurst undoneBurst;
+  private final @Nullable FileLifetimes lifetimes;
   private final String firstPath;
   private final int maxPathCount;
   private final NavigableSet<String> pagePaths = new TreeSet<>();
   private final Map<String, List<PathChange>> candidatesByPath = new HashMap<>();
   private final Map<String, DotSet> pendingByPath = new HashMap<>();
   private final Map<Dot, Integer> listingCountByDot = new HashMap<>();
+  private final Set<FileId> undeletedFiles = new HashSet<>();
   private @Nullable String nextPath;
 
   /** The candidates of undecided paths. Empty during the first pass. */
@@ -80,8 +84,10 @@ public final class PointInTime implements LogSearch.Visitor {
       FileScope scope,
       long timeMillis,
       @Nullable DeleteBurst undoneBurst,
+      @Nullable FileLifetimes lifetimes,
       String firstPath,
       int maxPathCount) {
+    this.lifetimes = lifetimes;
     this.undoneBurst = undoneBurst;
     this.history = history;
     this.baseTimeMillis =
@@ -110,11 +116,24 @@ public final class PointInTime implements LogSearch.Visitor {
       @Nullable DeleteBurst undoneBurst,
       String firstPath,
       int maxPathCount) {
+    return readPage(search, scope, timeMillis, undoneBurst, null, firstPath, maxPathCount);
+  }
+
+  /** Also adds the changes of all pages to {@code lifetimes}. */
+  public static CompletableFuture<Page> readPage(
+      LogSearch search,
+      FileScope scope,
+      long timeMillis,
+      @Nullable DeleteBurst undoneBurst,
+      @Nullable FileLifetimes lifetimes,
+      String firstPath,
+      int maxPathCount) {
     return RetainedHistory.runQuery(
         search,
         scope,
         history ->
-            new PointInTime(history, scope, timeMillis, undoneBurst, firstPath, maxPathCount)
+            new PointInTime(
+                    history, scope, timeMillis, undoneBurst, lifetimes, firstPath, maxPathCount)
                 .computePage());
   }
 
@@ -133,6 +152,9 @@ public final class PointInTime implements LogSearch.Visitor {
 
   @Override
   public void onSegment(CommittedSegment committed) {
+    if (lifetimes != null) {
+      lifetimes.addSegment(committed);
+    }
     SegmentMerge merge = new SegmentMerge(committed, DotSet.EMPTY);
     List<LogRecord> records = committed.segment().records();
     for (int index = 0; index < records.size(); index++) {
@@ -156,11 +178,22 @@ public final class PointInTime implements LogSearch.Visitor {
 
   private boolean isMerged(CommittedSegment committed, int index) {
     LogRecord record = committed.segment().records().get(index);
-    return record.timeMillis() <= timeMillis
-        || (undoneBurst != null
-            && !record.isCollection()
-            && !(record.isDelete()
-                && undoneBurst.containsDelete(PathChange.ofRecord(committed, index))));
+    if (undoneBurst != null && record.isDelete()) {
+      return !undeletedFiles.contains(PathChange.ofRecord(committed, index).getFileId());
+    }
+    return record.timeMillis() <= timeMillis || (undoneBurst != null && !record.isCollection());
+  }
+
+  /** An undo also skips other devices' deletes of the burst's files, which arrive in any order. */
+  private CompletableFuture<Void> readUndeletedFiles(DeleteBurst burst) {
+    return history.readSegments(committed -> {
+      for (int index = 0; index < committed.segment().records().size(); index++) {
+        PathChange change = PathChange.ofRecord(committed, index);
+        if (committed.segment().records().get(index).isDelete() && burst.containsDelete(change)) {
+          undeletedFiles.add(change.getFileId());
+        }
+      }
+    });
   }
 
   private boolean isRead(String homePath) {
@@ -197,6 +230,10 @@ public final class PointInTime implements LogSearch.Visitor {
 
     return history
         .readBaseEntries(this::addBaseEntry)
+        .thenCompose(_ ->
+            undoneBurst == null
+                ? CompletableFuture.completedFuture(null)
+                : readUndeletedFiles(undoneBurst))
         .thenCompose(_ -> history.searchSegments(this))
         .thenCompose(_ -> runSecondPass())
         .thenApply(_ -> createPage());
@@ -204,6 +241,9 @@ public final class PointInTime implements LogSearch.Visitor {
 
   /** A version is live if every base that knows it lists it. */
   private void addBaseEntry(CheckpointEntry entry) {
+    if (lifetimes != null) {
+      lifetimes.addBaseEntry(entry);
+    }
     if (!isRead(entry.path())) {
       return;
     }
@@ -235,6 +275,7 @@ public final class PointInTime implements LogSearch.Visitor {
 
   private Page createPage() {
     NavigableMap<String, List<Version>> versionsByPath = new TreeMap<>();
+    Map<FileId, String> outsidePathsByFile = new HashMap<>();
     String formerRoot = findFormerRoot();
     scope.addFormerRoot(formerRoot);
     for (String homePath : pagePaths) {
@@ -244,6 +285,8 @@ public final class PointInTime implements LogSearch.Visitor {
           List<Version> versions = versionsByPath.computeIfAbsent(path, _ -> new ArrayList<>(1));
           file.listContentVersions()
               .forEach(version -> versions.add(version.changePath(file.getPath(), path)));
+        } else {
+          outsidePathsByFile.put(file.id(), file.getPath());
         }
       }
     }
@@ -251,7 +294,7 @@ public final class PointInTime implements LogSearch.Visitor {
     if (timeMillis < baseTimeMillis) {
       problems.addFirst("changes before " + Instant.ofEpochMilli(baseTimeMillis) + " have expired");
     }
-    return new Page(versionsByPath, nextPath, problems);
+    return new Page(versionsByPath, outsidePathsByFile, nextPath, problems);
   }
 
   private String findFormerRoot() {

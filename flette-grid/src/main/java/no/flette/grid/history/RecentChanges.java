@@ -59,6 +59,12 @@ public final class RecentChanges implements LogSearch.Visitor {
                     .thenCompose(_ -> runQuery(search, query)));
   }
 
+  /** Reads the one change {@code dot}, whatever its path. */
+  public static CompletableFuture<Result> findChangeInFolder(LogSearch search, Dot dot) {
+    return runQuery(
+        search, new Query(new FileScope(""), 1, dots -> dots.containsDot(dot), () -> false));
+  }
+
   @Override
   public boolean isCancelled() {
     return query.isCancelled().getAsBoolean();

@@ -102,6 +102,22 @@ final class RetainedHistory {
     return done;
   }
 
+  /** Reads all segments of the scope that no base covers. */
+  CompletableFuture<Void> readSegments(Consumer<CommittedSegment> consumer) {
+    return searchSegments(
+        new LogSearch.Visitor() {
+          @Override
+          public boolean needsSegment(DotSet dots) {
+            return !isInBase(dots);
+          }
+
+          @Override
+          public void onSegment(CommittedSegment committed) {
+            consumer.accept(committed);
+          }
+        });
+  }
+
   /** Reads the log. The visitor must skip the segments for which {@link #isInBase} holds. */
   CompletableFuture<Void> searchSegments(LogSearch.Visitor visitor) {
     LogSearch.Visitor scopeVisitor = new ScopeVisitor(visitor);

@@ -1,0 +1,114 @@
+package no.flette.device.history;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import no.flette.core.DotSet;
+import no.flette.core.FileId;
+import no.flette.core.Version;
+import no.flette.device.index.Entry;
+import no.flette.device.index.LocalFile;
+import no.flette.device.work.FolderContext;
+import no.flette.grid.history.FileLifetimes;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which files of the working copy one restore may replace or remove. */
+final class RestoreGuard {
+  private final FolderContext context;
+  private final boolean removesNewPaths;
+  private final DotSet requestKnowledge;
+  private final long requestMillis;
+
+  /** The files that existed at the restored time and that the restore writes nowhere. */
+  private final Map<FileId, String> formerPathsByKeptFile = new HashMap<>();
+
+  private @Nullable FileLifetimes lifetimes;
+
+  /** Create it when the restore is requested. */
+  RestoreGuard(FolderContext context, boolean removesNewPaths) {
+    this.context = context;
+    this.removesNewPaths = removesNewPaths;
+    requestKnowledge = context.index().getKnowledge();
+    requestMillis = context.environment().clock().getWallMillis();
+  }
+
+  /** Sets what the log says about the deleted files that are restored next. */
+  void setLifetimes(@Nullable FileLifetimes newLifetimes) {
+    lifetimes = newLifetimes;
+  }
+
+  /** Protects the file {@code id}, which does not get its {@code formerPath} back. */
+  void keepFile(FileId id, String formerPath) {
+    if (removesNewPaths) {
+      formerPathsByKeptFile.put(id, formerPath);
+    }
+  }
+
+  /** Fails unless {@code version} may replace the file of {@code entry}, if that differs. */
+  void checkReplacement(Entry entry, Version version) throws IOException {
+    if (hasOtherContent(entry, List.of(version))) {
+      checkRemoval(entry);
+      if (!removesNewPaths) {
+        checkIdentity(entry, List.of(version));
+      }
+    }
+  }
+
+  /** Fails if {@code entry} shows neither the file nor the content of one of {@code versions}. */
+  void checkIdentity(Entry entry, List<Version> versions) throws IOException {
+    if (entry.hasLiveFile()
+        && hasOtherContent(entry, versions)
+        && entry.getLive().stream()
+            .map(live -> live.getFileId(entry.path()))
+            .noneMatch(id ->
+                versions.stream().anyMatch(version -> isSameFile(id, version, entry.path())))) {
+      throw new IOException(
+          "another file has this name now; rename that first, or restore with --output");
+    }
+  }
+
+  /** Fails unless the file of {@code entry} was shown at the request, and is not protected. */
+  void checkRemoval(Entry entry) throws IOException {
+    LocalFile main = entry.getMain();
+    if (main == null || main.isDirectory()) {
+      return;
+    }
+    if (hasChangedSinceRequest(main)) {
+      throw new IOException("the file changed after the restore was requested");
+    }
+    for (Version live : entry.getLive()) {
+      String formerPath = formerPathsByKeptFile.get(live.getFileId(entry.path()));
+      if (formerPath != null) {
+        throw new IOException(
+            "the file was '%s' at that time, which this restore does not write"
+                .formatted(formerPath));
+      }
+    }
+  }
+
+  private static boolean hasOtherContent(Entry entry, List<Version> versions) {
+    LocalFile main = entry.getMain();
+    return main != null
+        && !main.isDirectory()
+        && versions.stream().noneMatch(version -> main.snapshot().hasContentOf(version.item()));
+  }
+
+  private boolean isSameFile(FileId present, Version version, String path) {
+    FileId former = version.getFileId(path);
+    return present.equals(former)
+        || (lifetimes != null && lifetimes.isSuccessor(present, former, version));
+  }
+
+  /** The change time also covers local saves, and versions that were merged but not installed. */
+  private boolean hasChangedSinceRequest(LocalFile main) {
+    Version version = main.version();
+    long changeMillis = TimeUnit.NANOSECONDS.toMillis(main.snapshot().stat().changeNanos());
+    return (changeMillis > requestMillis
+            && changeMillis <= context.environment().clock().getWallMillis())
+        || (version != null
+            && !version.author().equals(context.deviceName())
+            && !requestKnowledge.containsDot(version.dot()));
+  }
+}

@@ -1,0 +1,169 @@
+package no.flette.grid.history;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.CheckpointEntry;
+import no.flette.core.CommittedSegment;
+import no.flette.core.FileId;
+import no.flette.core.FileState;
+import no.flette.core.FolderState;
+import no.flette.core.Hash;
+import no.flette.core.Item;
+import no.flette.core.LogRecord;
+import no.flette.core.PathKeys;
+import no.flette.core.Version;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the files of a scope were created, moved and deleted. The merged state has no trace of a
+ * deleted file, so only the log tells where it belongs, and whether a present file succeeds it.
+ */
+public final class FileLifetimes {
+  private record Creation(long rank, Hash hash) {}
+
+  private record Delete(long rank, String path) {}
+
+  private final FolderState folder;
+  private final long restoredMillis;
+  private final Map<FileId, Set<Hash>> hashesByDeletedFile = new HashMap<>();
+  private final Map<FileId, Creation> creationsByFile = new HashMap<>();
+  private final Map<FileId, Delete> deletesByFile = new HashMap<>();
+  private final Map<String, Set<Long>> deleteRanksByHome = new HashMap<>();
+
+  /** The directories and moved entries that came to each path, by rank. */
+  private final Map<String, NavigableMap<Long, FileId>> arrivalsByPath = new HashMap<>();
+
+  /**
+   * Creates an empty record for a restore of what existed at {@code restoredMillis}.
+   *
+   * @param folder the merged state
+   */
+  public FileLifetimes(FolderState folder, long restoredMillis) {
+    this.folder = folder;
+    this.restoredMillis = restoredMillis;
+  }
+
+  /** Adds the retained changes of {@code scope}. */
+  public CompletableFuture<Void> readChanges(LogSearch search, FileScope scope) {
+    return RetainedHistory.runQuery(
+        search,
+        scope,
+        history ->
+            history
+                .readBaseEntries(this::addBaseEntry)
+                .thenCompose(_ -> history.readSegments(this::addSegment)));
+  }
+
+  void addBaseEntry(CheckpointEntry entry) {
+    entry.state().live().forEach(version -> addChange(PathChange.ofVersion(entry.path(), version)));
+  }
+
+  /** Adding a segment again has no effect. */
+  void addSegment(CommittedSegment committed) {
+    List<LogRecord> records = committed.segment().records();
+    for (int index = 0; index < records.size(); index++) {
+      if (!records.get(index).isCollection()) {
+        addChange(PathChange.ofRecord(committed, index));
+      }
+    }
+  }
+
+  /** Returns the path at which {@code id} was deleted, or else {@code formerPath}. */
+  public String getLastPath(FileId id, String formerPath) {
+    Delete delete = deletesByFile.get(id);
+    return delete == null ? formerPath : delete.path();
+  }
+
+  /**
+   * Returns the path of the file of {@code version}, which was at {@code formerPath}. A deleted
+   * file has its last name, in the directory that held it, wherever that is now.
+   */
+  public String findCurrentPath(Version version, String formerPath) {
+    return findPath(version.getFileId(formerPath), formerPath, version.rank(), new HashSet<>());
+  }
+
+  /**
+   * Returns whether {@code present} succeeds the file of {@code version}: it replaced that without
+   * a delete, as every edit of release 0.1.0 does, or a restore of that file created it.
+   */
+  public boolean isSuccessor(FileId present, FileId former, Version version) {
+    if (findLivePath(folder, former) != null) {
+      return false;
+    }
+    Creation creation = creationsByFile.get(present);
+    if (creation != null
+        && hashesByDeletedFile.getOrDefault(former, Set.of()).contains(creation.hash())) {
+      return true;
+    }
+    long createdRank = creation == null ? Long.MIN_VALUE : creation.rank();
+    return present.homePath().equals(former.homePath())
+        && deleteRanksByHome.getOrDefault(former.homePath(), Set.of()).stream()
+            .noneMatch(rank -> rank >= version.rank() && rank <= createdRank);
+  }
+
+  /** Returns null if the file {@code id} has no live content. */
+  public static @Nullable String findLivePath(FolderState folder, FileId id) {
+    FileState file = folder.findFile(id);
+    return file == null || file.isOrphan() ? null : file.getPath();
+  }
+
+  private String findPath(
+      @Nullable FileId id, String formerPath, long formerRank, Set<FileId> visited) {
+    Delete last = new Delete(formerRank, formerPath);
+    // Crossed moves can leave two deleted directories inside each other.
+    if (id != null && visited.add(id)) {
+      String livePath = findLivePath(folder, id);
+      if (livePath != null) {
+        return livePath;
+      }
+      last = deletesByFile.getOrDefault(id, last);
+    }
+    String parent = PathKeys.getParent(last.path());
+    return parent.isEmpty()
+        ? last.path()
+        : PathKeys.joinPath(
+            findPath(findDirectory(parent, last.rank()), parent, last.rank(), visited),
+            PathKeys.getName(last.path()));
+  }
+
+  private @Nullable FileId findDirectory(String path, long rank) {
+    NavigableMap<Long, FileId> arrivals = arrivalsByPath.get(path);
+    if (arrivals == null) {
+      return null;
+    }
+    Map.Entry<Long, FileId> latest = arrivals.floorEntry(rank);
+    return (latest == null ? arrivals.firstEntry() : latest).getValue();
+  }
+
+  private void addChange(PathChange change) {
+    FileId id = change.getFileId();
+    switch (change.item()) {
+      case null -> {
+        deletesByFile.merge(
+            id,
+            new Delete(change.rank(), change.getPath()),
+            (first, second) -> first.rank() > second.rank() ? first : second);
+        deleteRanksByHome.computeIfAbsent(id.homePath(), _ -> new HashSet<>()).add(change.rank());
+      }
+      case Item.File file -> {
+        if (id.creationDot().equals(change.dot()) && change.rank() >= restoredMillis) {
+          creationsByFile.put(id, new Creation(change.rank(), file.content().hash()));
+        }
+        if (findLivePath(folder, id) == null) {
+          hashesByDeletedFile.computeIfAbsent(id, _ -> new HashSet<>()).add(file.content().hash());
+        }
+      }
+      case Item.Directory _, Item.Location _ ->
+          arrivalsByPath
+              .computeIfAbsent(change.getPath(), _ -> new TreeMap<>())
+              .put(change.rank(), id);
+      case Item.Symlink _, Item.ModifiedTime _ -> {}
+    }
+  }
+}

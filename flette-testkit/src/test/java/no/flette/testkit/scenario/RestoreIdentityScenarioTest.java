@@ -1,0 +1,270 @@
+package no.flette.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import no.flette.core.IgnoreRules;
+import no.flette.device.history.HistoryApi;
+import no.flette.device.history.HistoryApi.HistoryEntry;
+import no.flette.device.history.HistoryApi.RestoreStatus;
+import no.flette.simulation.FileSystemProfile;
+import no.flette.testkit.simulator.SimulatedCluster;
+import no.flette.testkit.simulator.SimulatedDevice;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore replaces and removes only what it has to, by the files' identities. */
+class RestoreIdentityScenarioTest extends BaseHistoryScenarioTest {
+  private static final int FILE_COUNT = 120;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsSavesThatArriveAfterTheRequest(boolean removesNewPaths) throws IOException {
+    alpha.writeText("site/plan", "v1");
+    HistoryApi.Time time = markTime();
+    writeAndSync(alpha, "site/plan", "v2");
+
+    HistoryApi.Restore restore =
+        gamma.awaitResult(() -> {
+          HistoryApi.Restore started =
+              getHistory(gamma)
+                  .startRestore(
+                      "site",
+                      new HistoryApi.Time(time.timeMillis(), false, false, removesNewPaths, false),
+                      null);
+          gamma.getNode().setPaused(true);
+          return CompletableFuture.completedFuture(started);
+        });
+    alpha.writeText("site/plan", "later");
+    alpha.writeText("site/new", "new");
+    alpha.awaitAcknowledged();
+    gamma.getNode().setPaused(false);
+
+    assertThat(gamma.awaitResult(restore::awaitCompletion).skippedCount()).isPositive();
+    assertEverywhere(Map.of("site/plan", "later", "site/new", "new"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletedFileFollowsItsOwnDirectory(boolean isDirectoryDeleted) throws IOException {
+    alpha.writeText("p/current/plan", "week 1");
+    HistoryApi.Time time = markTime();
+    if (isDirectoryDeleted) {
+      alpha.getDisk().deleteRecursively("p/current");
+      waitAndSync();
+    } else {
+      deleteAndSync("p/current/plan");
+      renameAndSync("p/current", "p/first");
+    }
+    writeAndSync(alpha, "p/current/plan", "week 2");
+    renameAndSync("p/current", "p/second");
+
+    assertThat(restorePath(gamma, "p", time).skippedCount()).isZero();
+    assertEverywhere(
+        Map.of(
+            isDirectoryDeleted ? "p/current/plan" : "p/first/plan",
+            "week 1",
+            "p/second/plan",
+            "week 2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"version", "time", "missing"})
+  void renamedAndDeletedFileReturnsUnderItsLastName(String kind) throws IOException {
+    alpha.writeText("plan", "old");
+    HistoryApi.Time time = markTime();
+    renameAndSync("plan", "rejected");
+    writeAndSync(beta, "plan", "new");
+    deleteAndSync("rejected");
+
+    if (kind.equals("version")) {
+      HistoryEntry oldest = listVersions(gamma, "rejected").getLast();
+      restorePath(gamma, oldest.currentPath(), toSource(oldest));
+    } else {
+      restorePath(gamma, "", new HistoryApi.Time(time.timeMillis(), kind.equals("missing"), false));
+    }
+    assertEverywhere(Map.of("plan", "new", "rejected", "old"));
+  }
+
+  @Test
+  void reportsANameThatAnotherFileHas() throws IOException {
+    alpha.writeText("plan", "old");
+    HistoryApi.Time time = markTime();
+    deleteAndSync("plan");
+    writeAndSync(beta, "plan", "new");
+
+    for (HistoryApi.Source source :
+        new HistoryApi.Source[] {
+          time,
+          new HistoryApi.Time(time.timeMillis(), true, false),
+          toSource(listVersions(gamma, "plan").getLast())
+        }) {
+      assertThat(restorePath(gamma, "plan", source).skipped())
+          .singleElement()
+          .satisfies(skipped -> assertThat(skipped.reason()).contains("another file"));
+    }
+    assertEverywhere(Map.of("plan", "new"));
+
+    restorePath(gamma, "", removeNewPaths(time));
+    assertEverywhere(Map.of("plan", "old"));
+  }
+
+  @Test
+  void replacesARestoredFileByAnotherOfItsVersions() throws IOException {
+    writeAndSync(alpha, "plan", "v1");
+    HistoryEntry first = listVersions(gamma, "plan").getFirst();
+    writeAndSync(alpha, "plan", "v2");
+    HistoryEntry second = listVersions(gamma, "plan").getFirst();
+    deleteAndSync("plan");
+    restorePath(gamma, "plan", toSource(first));
+    waitAndSync();
+
+    assertThat(restorePath(beta, "plan", toSource(second)).restoredCount()).isOne();
+    assertEverywhere(Map.of("plan", "v2"));
+  }
+
+  @Test
+  void restoresAListedVersionAfterTheRenameOfItsParent() throws IOException {
+    alpha.writeText("draft/b", "b");
+    writeAndSync(alpha, "draft/a", "a");
+    deleteAndSync("draft/a");
+    renameAndSync("draft", "final");
+
+    HistoryEntry oldest = listVersions(gamma, "draft/a").getLast();
+    assertThat(restorePath(gamma, oldest.currentPath(), toSource(oldest)).error()).isNull();
+    assertEverywhere(Map.of("final/a", "a", "final/b", "b"));
+  }
+
+  @Test
+  void removesNoFileThatMovedIn() throws IOException {
+    alpha.writeText("inbox/survey", "survey");
+    alpha.writeText("site/plan", "plan");
+    HistoryApi.Time time = markTime();
+    renameAndSync("inbox/survey", "site/survey");
+
+    RestoreStatus status = restorePath(gamma, "site", removeNewPaths(time));
+
+    assertThat(status.skipped())
+        .extracting(HistoryApi.SkippedPath::path)
+        .containsExactly("site/survey");
+    assertEverywhere(Map.of("site/plan", "plan", "site/survey", "survey"));
+  }
+
+  @Test
+  void removesNoFileWhoseFormerNameWasSkipped() throws IOException {
+    alpha.writeText("p/archive/survey", "survey");
+    HistoryApi.Time time = markTime();
+    renameAndSync("p/archive/survey", "p/survey");
+    writeAndSync(alpha, ".fletteignore", "archive/\n");
+
+    assertThat(restorePath(gamma, "p", removeNewPaths(time)).removedCount()).isZero();
+    cluster.awaitSynced();
+    assertThat(beta.readText("p/survey")).isEqualTo("survey");
+  }
+
+  @Test
+  void undoesADeleteThatAnotherDeviceRepeated() throws IOException {
+    writeSheets(alpha, "sheets/");
+    cluster.awaitSynced();
+    setPaused(beta, true);
+    alpha.getDisk().deleteRecursively("sheets");
+    alpha.awaitAcknowledged();
+    beta.getDisk().deleteRecursively("sheets");
+    runFor(3);
+    setPaused(beta, false);
+    waitAndSync();
+
+    undoMassDelete(gamma);
+
+    assertThat(alpha.readAllTexts()).hasSize(FILE_COUNT);
+  }
+
+  @Test
+  void noticeEndsEverywhereAfterARenameAndAnUndo() throws IOException {
+    alpha.writeText("p/draft/notes", "notes");
+    alpha.writeText("p/site", "site");
+    writeSheets(alpha, "p/draft/");
+    cluster.awaitSynced();
+    alpha.getDisk().deleteFile("p/site");
+    for (int index = 0; index < FILE_COUNT; index++) {
+      alpha.getDisk().deleteFile("p/draft/" + index);
+    }
+    waitAndSync();
+    renameAndSync("p/draft", "p/final");
+
+    undoMassDelete(gamma);
+
+    assertThat(beta.getProgram().listMassDeletes()).isEmpty();
+  }
+
+  @Test
+  void restoresAFileThatMovedInBeforeTheTruncationAndHasLeft() throws IOException {
+    startCluster(
+        new SimulatedCluster(1, SERVER_COUNT, 3, Duration.ofSeconds(40)), FileSystemProfile.LINUX);
+    alpha.writeText("inbox/survey", "survey");
+    writeAndSync(alpha, "site/plan", "plan");
+    renameAndSync("inbox/survey", "site/survey");
+    runFor(200);
+    HistoryApi.Time time = markTime();
+    renameAndSync("site", "inbox/site");
+
+    restoreToOutput(gamma, "site", time, "out");
+
+    assertThat(gamma.getNode().getDisk(OUTPUT_DISK).listNames("out"))
+        .containsExactlyInAnyOrder("plan", "survey");
+  }
+
+  @Test
+  void publishesNoTemporaryFileOfAnOutput() throws IOException {
+    writeAndSync(alpha, "plan", "v1");
+    HistoryApi.Source source = toSource(listVersions(gamma, "plan").getFirst());
+    List<String> accessedPaths = new ArrayList<>();
+    gamma.getNode().setOperationHook((_, _, path) -> accessedPaths.add(path));
+
+    restoreToOutput(gamma, "plan", source, "out");
+
+    assertThat(accessedPaths)
+        .filteredOn(path -> path.endsWith(".part"))
+        .isNotEmpty()
+        .noneMatch(path -> IgnoreRules.classifyName(path, false) == IgnoreRules.Tier.SYNCED);
+  }
+
+  private static HistoryApi.Time removeNewPaths(HistoryApi.Time time) {
+    return new HistoryApi.Time(time.timeMillis(), false, false, true, false);
+  }
+
+  private static void writeSheets(SimulatedDevice device, String prefix) throws IOException {
+    for (int index = 0; index < FILE_COUNT; index++) {
+      device.writeText(prefix + index, "sheet " + index);
+    }
+  }
+
+  private void undoMassDelete(SimulatedDevice device) throws IOException {
+    assertThat(device.getProgram().listMassDeletes()).as("notices").isNotEmpty();
+    long timeMillis = device.getProgram().listMassDeletes().getFirst().restoreTimeMillis();
+    device.awaitResult(() -> getHistory(device).startUndo(timeMillis, Set.of()).awaitCompletion());
+    waitAndSync();
+  }
+
+  private void deleteAndSync(String path) throws IOException {
+    alpha.getDisk().deleteFile(path);
+    waitAndSync();
+  }
+
+  private void renameAndSync(String source, String target) throws IOException {
+    alpha.getDisk().renamePath(source, target);
+    waitAndSync();
+  }
+
+  private void waitAndSync() throws IOException {
+    cluster.awaitSynced();
+    runFor(2);
+  }
+}
