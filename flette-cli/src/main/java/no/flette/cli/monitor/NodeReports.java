@@ -87,7 +87,9 @@ public final class NodeReports {
         "1 while the server catches up with its peers.",
         status.getIsRecovering() ? 1 : 0);
     report.addMetric("flette_server_full", "1 if the disk is full.", status.getIsFull() ? 1 : 0);
-    if (status.getIsRecovering()) {
+    if (status.getIsRemoved()) {
+      report.addProblem("the server was removed from this grid; stop it");
+    } else if (status.getIsRecovering()) {
       report.addProblem("the server is catching up with its peers");
     }
     if (status.getIsFull()) {

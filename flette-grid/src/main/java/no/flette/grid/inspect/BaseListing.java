@@ -1,11 +1,15 @@
 package no.flette.grid.inspect;
 
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.grid.FolderId;
@@ -27,6 +31,10 @@ final class BaseListing {
   private final Map<Hash, ParsedCheckpoint> checkpoints = new LinkedHashMap<>();
   private final Map<Hash, ParsedCheckpoint> bases = new LinkedHashMap<>();
 
+  // The checkpoints that any server, even a single one, has listed as its base.
+  private final Set<Hash> claimedBaseIds = new HashSet<>();
+  private final Set<Integer> failedServers = new TreeSet<>();
+
   BaseListing(InspectionLinks links, FolderId folderId) {
     this.links = links;
     this.folderId = folderId;
@@ -46,12 +54,30 @@ final class BaseListing {
           CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
           for (int index = 0; index < servers.size(); index++) {
             int server = servers.get(index);
+            if (answers.get(index).isFailure()) {
+              failedServers.add(server);
+            }
             for (CheckpointStatus status : listings.get(index)) {
               result = result.thenCompose(_ -> readHeader(server, status));
             }
           }
           return result.thenRun(() -> selectBases(listings));
         });
+  }
+
+  /** Returns the servers that have failed to answer a refresh. */
+  Set<Integer> getFailedServers() {
+    return failedServers;
+  }
+
+  /** Returns each server's base unless it is superseded, and the newest verified checkpoints. */
+  List<ParsedCheckpoint> listNeededCheckpoints() {
+    return Stream.concat(
+            checkpoints.values().stream()
+                .filter(parsed -> claimedBaseIds.contains(parsed.getId()) && !isSuperseded(parsed)),
+            listNewerCheckpoints().stream().filter(parsed -> parsed.checkpoint().isVerified()))
+        .distinct()
+        .toList();
   }
 
   List<ParsedCheckpoint> listCurrentBases() {
@@ -107,6 +133,9 @@ final class BaseListing {
     } catch (FormatException failure) {
       return CompletableFuture.failedFuture(failure);
     }
+    if (status.getIsBase()) {
+      claimedBaseIds.add(checkpoint.id());
+    }
     if (checkpoints.containsKey(checkpoint.id())) {
       return CompletableFuture.completedFuture(null);
     }
@@ -121,6 +150,8 @@ final class BaseListing {
                   checkpoint.id(),
                   ParsedCheckpoint.parseCheckpoint(
                       checkpoint, answers.getFirst().response().getCheckpointHeader()));
+            } else if (status.getIsBase()) {
+              failedServers.add(server);
             }
           } catch (FormatException failure) {
             throw new UncheckedIOException(failure);

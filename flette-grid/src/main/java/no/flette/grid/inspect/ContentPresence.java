@@ -21,26 +21,38 @@ final class ContentPresence {
   /** A server that does not answer counts as having every range (I7). */
   static CompletableFuture<List<PackRange>> findLostRanges(
       InspectionLinks links, FolderId folderId, List<PackRange> ranges) {
+    return checkRanges(links, links.listNumbers(), folderId, ranges)
+        .thenApply(answers -> findRareRanges(ranges, answers, ReedSolomon.FRAGMENT_COUNT));
+  }
+
+  static CompletableFuture<List<InspectionLinks.Answer>> checkRanges(
+      InspectionLinks links, List<Integer> servers, FolderId folderId, List<PackRange> ranges) {
     Request.Builder request =
         Request.newBuilder()
             .setFolderId(folderId.value())
             .setCheckRanges(CheckRanges.newBuilder().addAllRanges(WireTypes.toRangeProtos(ranges)));
-    return links
-        .sendToEach(links.listNumbers(), _ -> request)
-        .thenApply(answers -> {
-          // Element i has the ranges of which at most i servers have a share.
-          List<List<PackRange>> rare =
-              new ArrayList<>(Collections.nCopies(ReedSolomon.FRAGMENT_COUNT, ranges));
-          for (InspectionLinks.Answer answer : answers) {
-            List<PackRange> held = PackRanges.subtractRanges(ranges, parseMissingRanges(answer));
-            for (int count = rare.size() - 1; count >= 0; count--) {
-              List<PackRange> promoted =
-                  count == 0 ? held : PackRanges.subtractRanges(held, rare.get(count - 1));
-              rare.set(count, PackRanges.subtractRanges(rare.get(count), promoted));
-            }
-          }
-          return rare.getLast();
-        });
+    return links.sendToEach(servers, _ -> request);
+  }
+
+  /** Returns the parts of {@code ranges} that fewer than {@code minCount} answers hold. */
+  static List<PackRange> findRareRanges(
+      List<PackRange> ranges, List<InspectionLinks.Answer> answers, int minCount) {
+    // Element i has the ranges of which at most i servers have a share.
+    List<List<PackRange>> rare = new ArrayList<>(Collections.nCopies(minCount, ranges));
+    for (InspectionLinks.Answer answer : answers) {
+      List<PackRange> held = listHeldRanges(ranges, answer);
+      for (int count = rare.size() - 1; count >= 0; count--) {
+        List<PackRange> promoted =
+            count == 0 ? held : PackRanges.subtractRanges(held, rare.get(count - 1));
+        rare.set(count, PackRanges.subtractRanges(rare.get(count), promoted));
+      }
+    }
+    return rare.getLast();
+  }
+
+  /** Returns all of {@code ranges} if {@code answer} is a failure. */
+  static List<PackRange> listHeldRanges(List<PackRange> ranges, InspectionLinks.Answer answer) {
+    return PackRanges.subtractRanges(ranges, parseMissingRanges(answer));
   }
 
   private static List<PackRange> parseMissingRanges(InspectionLinks.Answer answer) {

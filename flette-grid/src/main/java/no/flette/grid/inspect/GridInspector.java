@@ -2,15 +2,18 @@ package no.flette.grid.inspect;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import no.flette.core.ServerSet;
 import no.flette.grid.FolderId;
 import no.flette.grid.format.FormatException;
@@ -56,7 +59,10 @@ public final class GridInspector {
     this.membership = membership;
   }
 
-  /** Asks each server for its state and space. The cost does not depend on the stored data. */
+  /**
+   * Asks each server for its state and space. The cost depends on the stored data only while a
+   * server is draining.
+   */
   public CompletableFuture<GridStatus> readStatus() {
     Request.Builder request = Request.newBuilder().setGetStatus(GetStatus.getDefaultInstance());
     return runInspection(
@@ -68,7 +74,12 @@ public final class GridInspector {
                   .toList();
           return links
               .sendToEach(servers.stream().map(ServerInfo::number).toList(), _ -> request)
-              .thenApply(answers -> createStatus(servers, answers));
+              .thenApply(answers -> describeServers(servers, answers))
+              .thenCompose(described ->
+                  findDrainedServers(links, described)
+                      .thenApply(drained ->
+                          GridStatus.summarizeServers(
+                              described, membership.getMembership(), drained)));
         });
   }
 
@@ -99,17 +110,8 @@ public final class GridInspector {
         Integer.MAX_VALUE,
         links -> {
           Membership current = membership.getMembership();
-          Optional<DeviceInfo> device = current.findDevice(identity.getFingerprint());
-          List<FolderId> storedIds =
-              current.listFolders().stream()
-                  .map(FolderInfo::id)
-                  .filter(id -> !current.isPurged(id))
-                  .toList();
-          List<FolderId> folderIds =
-              storedIds.stream()
-                  .filter(id -> device.isEmpty() || current.canRead(device.get().name(), id))
-                  .toList();
-          int skippedCount = storedIds.size() - folderIds.size();
+          List<FolderId> folderIds = listReadableFolders();
+          int skippedCount = listStoredFolders().size() - folderIds.size();
           return new Verification(
                   environment.scheduler(),
                   links,
@@ -119,6 +121,43 @@ public final class GridInspector {
                   onProgress)
               .startVerification();
         });
+  }
+
+  /** A device that may not read every folder lacks the evidence, and finds none. */
+  private CompletableFuture<Set<Integer>> findDrainedServers(
+      InspectionLinks links, List<GridStatus.Server> servers) {
+    List<FolderId> folderIds = listStoredFolders();
+    if (!folderIds.equals(listReadableFolders())) {
+      return CompletableFuture.completedFuture(Set.of());
+    }
+    List<Integer> drainingServers = new ArrayList<>();
+    List<Integer> activeServers = new ArrayList<>();
+    for (GridStatus.Server server : servers) {
+      if (server.state() == State.DRAINING) {
+        drainingServers.add(server.number());
+      } else if (server.state() != State.UNREACHABLE
+          && server.isActiveIn(membership.getMembership())) {
+        activeServers.add(server.number());
+      }
+    }
+    return new DrainCheck(environment.scheduler(), links, drainingServers, activeServers)
+        .findDrainedServers(folderIds);
+  }
+
+  private List<FolderId> listStoredFolders() {
+    Membership current = membership.getMembership();
+    return current.listFolders().stream()
+        .map(FolderInfo::id)
+        .filter(id -> !current.isPurged(id))
+        .toList();
+  }
+
+  private List<FolderId> listReadableFolders() {
+    Membership current = membership.getMembership();
+    Optional<DeviceInfo> device = current.findDevice(identity.getFingerprint());
+    return listStoredFolders().stream()
+        .filter(id -> device.isEmpty() || current.canRead(device.get().name(), id))
+        .toList();
   }
 
   private <T> CompletableFuture<T> runInspection(
@@ -142,35 +181,45 @@ public final class GridInspector {
                 DeviceContact::getDevice, contact -> contact, BinaryOperator.maxBy(order)));
   }
 
-  private static GridStatus createStatus(List<ServerInfo> servers, List<Answer> answers) {
-    List<GridStatus.Server> result = new ArrayList<>();
-    for (int index = 0; index < servers.size(); index++) {
-      result.add(describeServer(servers.get(index), answers.get(index)));
-    }
-    return GridStatus.summarizeServers(result);
+  private static List<GridStatus.Server> describeServers(
+      List<ServerInfo> servers, List<Answer> answers) {
+    List<Integer> reachableServers =
+        IntStream.range(0, servers.size())
+            .filter(index -> !answers.get(index).isFailure())
+            .mapToObj(index -> servers.get(index).number())
+            .toList();
+    return IntStream.range(0, servers.size())
+        .mapToObj(index -> describeServer(servers.get(index), answers.get(index), reachableServers))
+        .toList();
   }
 
-  private static GridStatus.Server describeServer(ServerInfo server, Answer answer) {
+  private static GridStatus.Server describeServer(
+      ServerInfo server, Answer answer, List<Integer> reachableServers) {
     ServerStatus status = answer.response().getStatus();
     ServerSet replacedServers;
     try {
       replacedServers = WireTypes.toServerSet(status.getReplacedServers());
     } catch (FormatException failure) {
-      return describeServer(server, InspectionLinks.describeFailure(failure));
+      return describeServer(server, InspectionLinks.describeFailure(failure), reachableServers);
     }
+    // The log of a running peer that the server cannot reach may list work for it.
+    int pendingRepairCount =
+        Math.max(
+            status.getPendingRepairCount(),
+            Collections.disjoint(status.getUnreadServersList(), reachableServers) ? 0 : 1);
     return new GridStatus.Server(
         server.number(),
         server.address(),
-        answer.isFailure() ? State.UNREACHABLE : getState(server, status),
+        answer.isFailure() ? State.UNREACHABLE : getState(server, status, pendingRepairCount),
         status.getShareBytes(),
         status.getUsableBytes(),
         status.getCommitCount(),
-        status.getPendingRepairCount(),
+        pendingRepairCount,
         replacedServers,
         answer.failure());
   }
 
-  private static State getState(ServerInfo server, ServerStatus status) {
+  private static State getState(ServerInfo server, ServerStatus status, int pendingRepairCount) {
     if (status.getIsRecovering()) {
       return State.RECOVERING;
     }
@@ -180,6 +229,6 @@ public final class GridInspector {
     if (status.getIsFull()) {
       return State.FULL;
     }
-    return status.getPendingRepairCount() > 0 ? State.REPAIRING : State.READY;
+    return pendingRepairCount > 0 ? State.REPAIRING : State.READY;
   }
 }

@@ -1,8 +1,11 @@
 package no.flette.grid.inspect;
 
 import java.util.List;
+import java.util.Set;
 import no.flette.core.ServerSet;
 import no.flette.grid.placement.Placement;
+import no.flette.grid.trust.Membership;
+import no.flette.grid.trust.ServerStatements;
 import no.flette.platform.net.Address;
 
 /**
@@ -19,7 +22,7 @@ public record GridStatus(int minShareCount, List<Server> servers) {
     FULL,
     REPAIRING,
     DRAINING,
-    /** Draining, and substitutes hold everything, so the server can be removed. */
+    /** Draining, and 10 active servers confirm all that it holds, so it can be removed. */
     DRAINED,
     READY
   }
@@ -45,12 +48,17 @@ public record GridStatus(int minShareCount, List<Server> servers) {
     public boolean mayLackShares() {
       return state == State.RECOVERING || pendingRepairCount > 0;
     }
+
+    boolean isActiveIn(Membership membership) {
+      return membership.findServer(number).filter(server -> !server.isDraining()).isPresent();
+    }
   }
 
   /**
    * Each server that may lack shares lowers the bound by one, unless substitutes have replaced it.
    */
-  static GridStatus summarizeServers(List<Server> servers) {
+  static GridStatus summarizeServers(
+      List<Server> servers, Membership membership, Set<Integer> drainedNumbers) {
     List<Server> reachable =
         servers.stream().filter(server -> server.state() != State.UNREACHABLE).toList();
     long incompleteCount = reachable.stream().filter(Server::mayLackShares).count();
@@ -59,9 +67,15 @@ public record GridStatus(int minShareCount, List<Server> servers) {
             .filter(server -> server.state() == State.UNREACHABLE)
             .filter(server -> !isReplaced(server, reachable))
             .count();
-    // A full server keeps its shares, but substitutes for no unreachable one.
-    long writableCount = reachable.stream().filter(server -> server.state() != State.FULL).count();
-    int listedCount = Placement.HOLDER_COUNT - (servers.size() - reachable.size());
+    // A full or draining server keeps its shares, but substitutes for no other.
+    long writableCount =
+        reachable.stream()
+            .filter(server -> server.state() != State.FULL && server.isActiveIn(membership))
+            .count();
+    int listedCount =
+        Placement.HOLDER_COUNT
+            - (servers.size() - reachable.size())
+            - ServerStatements.countVacantNumbers(membership);
     long holderCount =
         Math.min(
             Math.min(Placement.HOLDER_COUNT - unreplacedCount, reachable.size()),
@@ -69,22 +83,8 @@ public record GridStatus(int minShareCount, List<Server> servers) {
     return new GridStatus(
         (int) Math.max(0, holderCount - incompleteCount),
         servers.stream()
-            .map(server -> isDrained(server, servers) ? markDrained(server) : server)
+            .map(server -> drainedNumbers.contains(server.number()) ? markDrained(server) : server)
             .toList());
-  }
-
-  /** An unreachable server may be one of the substitutes, unless it is replaced as well. */
-  private static boolean isDrained(Server server, List<Server> servers) {
-    List<Server> others =
-        servers.stream()
-            .filter(other -> other.state() != State.UNREACHABLE && other.state() != State.DRAINING)
-            .toList();
-    return server.state() == State.DRAINING
-        && others.size() >= Placement.HOLDER_COUNT
-        && others.stream().noneMatch(Server::mayLackShares)
-        && servers.stream()
-            .filter(other -> !others.contains(other))
-            .allMatch(other -> isReplaced(other, others));
   }
 
   private static Server markDrained(Server server) {

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import no.flette.grid.FolderId;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
 import no.flette.grid.rpc.RpcChannel;
@@ -79,6 +80,16 @@ final class InspectionLinks implements ServerLink.Listener {
                     .exceptionally(InspectionLinks::describeFailure))
             .toList();
     return Futures.collectResults(answers);
+  }
+
+  ReferenceReader createReferenceReader(FolderId folderId) {
+    return new ReferenceReader(
+        environment.scheduler(),
+        folderId,
+        listNumbers(),
+        (server, request) ->
+            sendToEach(List.of(server), _ -> request)
+                .thenApply(answers -> answers.getFirst().response()));
   }
 
   void close() {

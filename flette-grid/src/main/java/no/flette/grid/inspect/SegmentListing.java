@@ -44,10 +44,20 @@ final class SegmentListing {
 
   /** Lists the segments that end after {@code after}, and adds to {@code failedServers}. */
   SegmentListing(InspectionLinks links, FolderId folderId, Dot after, Set<Integer> failedServers) {
+    this(links, links.listNumbers(), folderId, after, failedServers);
+  }
+
+  /** Lists only the segments of {@code servers}. */
+  SegmentListing(
+      InspectionLinks links,
+      List<Integer> servers,
+      FolderId folderId,
+      Dot after,
+      Set<Integer> failedServers) {
     this.links = links;
     this.folderId = folderId;
     this.failedServers = failedServers;
-    links.listNumbers().forEach(server -> cursors.put(server, after));
+    servers.forEach(server -> cursors.put(server, after));
   }
 
   /** Returns the next segments, at most about {@code limit}, and none at the end. */

@@ -107,7 +107,7 @@ final class Verification {
   /** The base has the versions whose segments are dropped. Any server may hold their content. */
   private CompletableFuture<Void> verifyBase(BaseListing bases, ParsedCheckpoint base) {
     checkpointCount++;
-    ReferenceReader reader = createReader(base);
+    ReferenceReader reader = links.createReferenceReader(base.checkpoint().folder());
     return verifyGroup(
             bases,
             base,
@@ -124,7 +124,7 @@ final class Verification {
    */
   private CompletableFuture<Void> checkContentExists(BaseListing bases, ParsedCheckpoint newer) {
     SignedCheckpoint checkpoint = newer.checkpoint();
-    ReferenceReader reader = createReader(newer);
+    ReferenceReader reader = links.createReferenceReader(checkpoint.folder());
     Function<List<PackRange>, CompletableFuture<Void>> reportLoss =
         lost ->
             lost.isEmpty()
@@ -151,17 +151,6 @@ final class Verification {
                         ContentPresence.findLostRanges(
                             links, checkpoint.folder(), PackRanges.coalesceRanges(ranges)))
                     .thenCompose(reportLoss)));
-  }
-
-  private ReferenceReader createReader(ParsedCheckpoint parsed) {
-    return new ReferenceReader(
-        scheduler,
-        parsed.checkpoint().folder(),
-        links.listNumbers(),
-        (server, request) ->
-            links
-                .sendToEach(List.of(server), _ -> request)
-                .thenApply(answers -> answers.getFirst().response()));
   }
 
   private CompletableFuture<Void> verifyPage(

@@ -60,6 +60,11 @@ final class Gossip {
     return reply;
   }
 
+  /** Has no digest, so the client never takes the exchange for complete. */
+  static Hello.Builder createRemovalReply() {
+    return Hello.newBuilder().setProtocolVersion(ProtocolVersion.CURRENT);
+  }
+
   static ByteString encodeDigest(Membership membership) {
     return ByteString.copyFrom(membership.getDigest().toBytes());
   }

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -14,9 +15,11 @@ import no.flette.grid.proto.MembershipUpdate;
 import no.flette.grid.proto.Notification;
 import no.flette.grid.proto.Request;
 import no.flette.grid.proto.Response;
+import no.flette.grid.proto.Signed;
 import no.flette.grid.trust.Member;
 import no.flette.grid.trust.Membership;
 import no.flette.grid.trust.MembershipStore;
+import no.flette.grid.trust.ServerStatements;
 import no.flette.platform.Environment;
 import no.flette.platform.Scheduler;
 import no.flette.platform.net.Address;
@@ -221,7 +224,17 @@ public final class RpcServer implements Closeable {
       Membership membership = store.getMembership();
       Optional<Member> member = membership.findMember(channel.getPeer());
       if (member.isEmpty()) {
-        return CompletableFuture.failedFuture(createRefusal(membership, channel.getPeer()));
+        // A removed server learns of its removal from the first answer, and the second refuses it.
+        List<Signed> statements =
+            unadmittedHelloCount == 1 && membership.wasEnrolled(channel.getPeer())
+                ? ServerStatements.listStatements(membership, channel.getPeer())
+                : List.of();
+        return statements.isEmpty()
+            ? CompletableFuture.failedFuture(createRefusal(membership, channel.getPeer()))
+            : CompletableFuture.completedFuture(
+                Response.newBuilder()
+                    .setHello(Gossip.createRemovalReply().addAllStatements(statements))
+                    .build());
       }
       if (handler == null && channel.isOpen()) {
         admissionTimer.cancel();

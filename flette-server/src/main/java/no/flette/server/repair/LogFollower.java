@@ -102,7 +102,7 @@ final class LogFollower {
     }
   }
 
-  private boolean isFilteredWith(Availability availability) {
+  boolean isFilteredWith(Availability availability) {
     return availability.equalsEncoded(
         state.getAvailableServers(), state.getFullServers(), state.getSiteIds());
   }
@@ -131,7 +131,7 @@ final class LogFollower {
     if (needsRescan && state.getCursor().getSequence() > 0) {
       next.setRescanCursor(LogCursor.getDefaultInstance());
     }
-    state = next.build();
+    saveState(next.build());
   }
 
   private void readPage(boolean isRescan, Availability availability) {

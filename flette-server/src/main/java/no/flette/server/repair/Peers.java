@@ -95,6 +95,11 @@ public final class Peers {
     return membership.getMembership();
   }
 
+  /** Returns whether this server has left the membership. */
+  boolean isRemoved() {
+    return getMembership().findServer(self.fingerprint()).isEmpty();
+  }
+
   public List<Integer> listNumbers() {
     return List.copyOf(peers.keySet());
   }

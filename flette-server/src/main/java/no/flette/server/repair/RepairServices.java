@@ -87,7 +87,7 @@ public final class RepairServices {
             Table.DAMAGED_EXTENT,
             fromKey -> !store.getExtents().listExtents(Table.DAMAGED_EXTENT, fromKey, 1).isEmpty(),
             damageRepairer::repairExtents);
-    trimmer = new Trimmer(peers, store.getPins());
+    trimmer = new Trimmer(peers, store.getPins(), this::hasAppliedAvailability);
     trimSweep =
         new TableSweep(
             scheduler,
@@ -181,6 +181,18 @@ public final class RepairServices {
     return new ServerSet(replaced);
   }
 
+  /** Returns the unreachable peers whose logs may list segments that this server must take over. */
+  public List<Integer> listUnreadServers() {
+    return peers.listNumbers().stream()
+        .filter(peer -> getDiskState() == DiskState.WRITABLE && !peers.isReachable(peer))
+        .filter(peer -> getFollower(peer).isRescanning())
+        .toList();
+  }
+
+  public boolean isRemoved() {
+    return peers.isRemoved();
+  }
+
   public ServerSet getIncompatibleServers() {
     return peers.getIncompatibleServers();
   }
@@ -217,6 +229,13 @@ public final class RepairServices {
   private boolean isRescanning() {
     return getDiskState() == DiskState.WRITABLE
         && peers.listReachable().stream().anyMatch(peer -> getFollower(peer).isRescanning());
+  }
+
+  private boolean hasAppliedAvailability() {
+    Availability availability = peers.getAvailability();
+    return listUnpinnedBases().isEmpty()
+        && peers.listReachable().stream()
+            .allMatch(peer -> getFollower(peer).isFilteredWith(availability));
   }
 
   private List<StoredCheckpoint> listUnpinnedBases() {

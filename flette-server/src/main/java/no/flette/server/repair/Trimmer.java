@@ -3,6 +3,7 @@ package no.flette.server.repair;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import no.flette.core.ServerSet;
 import no.flette.server.repair.TableSweep.Progress;
@@ -22,7 +23,17 @@ final class Trimmer {
   private final Peers peers;
   private final Pins pins;
 
-  Trimmer(Peers peers, Pins pins) {
+  private final BooleanSupplier hasAppliedAvailability;
+
+  /**
+   * Creates an idle trimmer.
+   *
+   * @param hasAppliedAvailability whether the stored progress of the log followers and the bases
+   *     names the servers that are available now. Otherwise a return to the earlier availability
+   *     would start no pass that pins a released key again.
+   */
+  Trimmer(Peers peers, Pins pins, BooleanSupplier hasAppliedAvailability) {
+    this.hasAppliedAvailability = hasAppliedAvailability;
     this.peers = peers;
     this.pins = pins;
   }
@@ -47,6 +58,9 @@ final class Trimmer {
     }
     return HolderQuery.findHolders(peers, candidates)
         .thenApply(holders -> {
+          if (!hasAppliedAvailability.getAsBoolean()) {
+            return new Progress(lastKey, true);
+          }
           boolean hasPendingWork = false;
           for (int index = 0; index < candidates.size(); index++) {
             if (isSurplus(candidates.get(index), holders.get(index).numbers())) {

@@ -44,6 +44,8 @@ public record ServerContext(
         .addAllIncompatibleServers(repairServices.getIncompatibleServers().numbers())
         .setPendingRepairCount(repairServices.countPendingRepairs())
         .setReplacedServers(WireTypes.toProto(repairServices.getReplacedServers()))
+        .addAllUnreadServers(repairServices.listUnreadServers())
+        .setIsRemoved(repairServices.isRemoved())
         .setUsableBytes(usableBytes)
         .setIsFull(store.getSpaceMonitor().isRefusingWrites())
         .build();

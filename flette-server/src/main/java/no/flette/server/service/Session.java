@@ -43,6 +43,7 @@ public final class Session implements RpcChannel.Handler {
           Request.BodyCase.LIST_CHECKPOINTS,
           Request.BodyCase.GET_CHECKPOINT_HEADER,
           Request.BodyCase.CHECK_RANGES,
+          Request.BodyCase.CHECK_SEGMENTS,
           Request.BodyCase.GET_SHARES);
 
   private final ServerContext context;
@@ -122,6 +123,9 @@ public final class Session implements RpcChannel.Handler {
 
   /** Servers hold every folder's shares. A device needs a grant for the request's folder. */
   private void authorizeRequest(Request request) throws RemoteException {
+    if (context.repairServices().isRemoved()) {
+      throw new RemoteException(Failure.Code.UNAVAILABLE, "the server was removed from this grid");
+    }
     if (peer instanceof AdministratorInfo && !INSPECTION_REQUESTS.contains(request.getBodyCase())) {
       throw new RemoteException(
           Failure.Code.FORBIDDEN, "the administrator may not send " + request.getBodyCase());
@@ -134,6 +138,10 @@ public final class Session implements RpcChannel.Handler {
     boolean isAllowed =
         switch (request.getBodyCase()) {
           case GET_STATUS -> true;
+          case CHECK_SEGMENTS ->
+              membership.canRead(device.name(), folderId)
+                  && request.getCheckSegments().getKeysList().stream()
+                      .allMatch(key -> key.getFolderId() == folderId.value());
           case PUT_SHARES, PREPARE, REPLICATE, ABORT, PUT_CHECKPOINT, LIST_PREPARED ->
               membership.canWrite(device.name(), folderId);
           case GET_SHARES,
