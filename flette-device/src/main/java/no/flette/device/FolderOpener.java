@@ -114,8 +114,15 @@ final class FolderOpener {
           metadata.getRootMarkers().isEmpty()
               ? evidence.markerNames().size() == 1
               : evidence.isNewerThan(metadata);
+      // A file that was saved during the failed attempts does not predate the rebuild.
+      boolean isRetry =
+          metadata.isRebuilding()
+              && metadata.getRootIdentity() == null
+              && !metadata.getRootMarkers().isEmpty();
+      long startMillis =
+          isRetry ? metadata.getRebuildStartMillis() : environment.clock().getWallMillis();
       index.resetIndex();
-      metadata.startRebuild(isRootIntact, environment.clock().getWallMillis());
+      metadata.startRebuild(isRootIntact, startMillis);
       saves.forEach(index.getJournal()::putSpooled);
     }
     // A crash may leave either name on disk, so the index accepts both until the rename is durable.
@@ -168,16 +175,7 @@ final class FolderOpener {
     }
     // A restored file is no successor of a spooled save, so each becomes a concurrent version.
     return evidence.isOlderThan(metadata)
-        ? files.stream()
-            .map(file ->
-                new SpooledFile(
-                    file.sequence(),
-                    file.path(),
-                    file.spoolPath(),
-                    file.snapshot(),
-                    file.diskName(),
-                    DotSet.EMPTY))
-            .toList()
+        ? files.stream().map(file -> file.withDisplacedBase(DotSet.EMPTY)).toList()
         : List.of();
   }
 

@@ -58,6 +58,7 @@ final class FolderStatusReporter {
                 filterLoader.findDownloadProblem(),
                 filterLoader.findSelectionProblem().filter(_ -> isLogMerged),
                 engine.findWriteProblem(),
+                engine.findSpoolProblem(),
                 detector.getPoller().getWatchProblem(),
                 detector.getSideFileState().findWorksharingWarning(),
                 findRebuildProblem(),

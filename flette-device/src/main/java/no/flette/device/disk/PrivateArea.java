@@ -61,6 +61,25 @@ public final class PrivateArea {
     fileSystem.syncPaths(List.of(ROOT, PathKeys.METADATA_DIRECTORY));
   }
 
+  /**
+   * Creates a private directory again, which a tool may have removed because it was empty. Never
+   * creates {@code .flette}. Blocking.
+   */
+  public static void restoreDirectory(FileSystem fileSystem, String directory) throws IOException {
+    if (fileSystem.statPath(directory) == null
+        && fileSystem.statPath(PathKeys.METADATA_DIRECTORY) != null) {
+      FileOperations.ensureDirectory(fileSystem, directory);
+      fileSystem.makePrivate(directory);
+    }
+  }
+
+  /** Calls {@link #restoreDirectory} for every private directory. */
+  public static void restoreDirectories(FileSystem fileSystem) throws IOException {
+    for (int index = 0; index <= BULK_DIRECTORY_COUNT; index++) {
+      restoreDirectory(fileSystem, getDirectory(index));
+    }
+  }
+
   /** Deletes private files. One that remains is only garbage, which the next start retries. */
   static void discardFiles(FileSystem fileSystem, Collection<String> privatePaths) {
     for (String path : privatePaths) {

@@ -66,6 +66,11 @@ public final class EngineStatus {
         .or(() -> state.outbox().findLastFailure().filter(_ -> getQueuedCount() > 0));
   }
 
+  /** Returns why a queued save has no copy in the spool. */
+  public Optional<String> findSpoolProblem() {
+    return state.spool().findProblem();
+  }
+
   /** Returns the oldest changes that are neither acknowledged nor blocked, and the latest saves. */
   public Activity getActivity() {
     RecentSaves recentSaves = state.outbox().getRecentSaves();

@@ -161,10 +161,12 @@ public final class FolderEngine {
     change.statBeforeRebuild = oldStat;
     long nowNanos = context.getMonotonicNanos();
     if (stat == null) {
+      change.isRemovedWhileGridFull = change.isGridFull;
       change.setHint(new DiskState.Absent(), nowNanos);
     } else {
       change.size = stat.size();
       change.diskName = diskName;
+      change.hasUnreadSave |= task.wait != null;
       // The next read tells whether an open file is still quiet.
       change.setHint(
           change.getState() instanceof DiskState.OpenForWriting open
@@ -176,12 +178,10 @@ public final class FolderEngine {
     renames.observeChange(task, entry, stat);
     // The removal of a copy that is found only after this save would publish the save again.
     entry.copyPaths().forEach(path -> state.scans().scanPath(path, lane, generation));
-    // A file that keeps changing must not shorten its own backoff.
-    if (stat == null
-        || (stat.type() == FileStat.Type.DIRECTORY) != entry.isLocalDirectory()
-        || !task.isWaitingFor(WaitCondition.UPLOAD_RETRY)) {
-      table.retryTask(task);
+    if (stat == null || (stat.type() == FileStat.Type.DIRECTORY) != entry.isLocalDirectory()) {
+      change.endBackoff(nowNanos);
     }
+    table.retryTask(task);
   }
 
   /** Reports a directory that the index lacks. */
@@ -259,6 +259,17 @@ public final class FolderEngine {
   public void setBlockedTargets(String directory, Set<String> paths) {
     if (state.blockedTargets().setPaths(directory, paths, state.scans().isSearchingRenames())) {
       retryTasks(task -> task.isWaitingFor(WaitCondition.MOVE_TARGET));
+    }
+  }
+
+  /** Reports a possible write to {@code path} that may have changed none of its metadata. */
+  public void reportWrite(String path) {
+    PathTask task = table.findTask(path);
+    if (task != null && task.status == PathTask.Status.RUNNING) {
+      task.hasDeferredWrite = true;
+      deferScan(task, context.getGeneration());
+    } else if (!table.isSwapping(path)) {
+      index.markRacy(path);
     }
   }
 
@@ -343,6 +354,9 @@ public final class FolderEngine {
             && (canWrite || task.change.getState() instanceof DiskState.Absent)
             && (task.isStalled()
                 || task.isWaitingFor(WaitCondition.READ_RETRY)
+                || (canWrite
+                    && task.isWaitingFor(WaitCondition.CHILD_CHANGES)
+                    && state.spool().findOldest(task.path) != null)
                 || (!canWrite && task.change.partner != null)));
   }
 
@@ -376,7 +390,12 @@ public final class FolderEngine {
   }
 
   private void retryTasks(Predicate<PathTask> filter) {
-    table.streamTasks().filter(filter).toList().forEach(table::retryTask);
+    for (PathTask task : table.streamTasks().filter(filter).toList()) {
+      if (task.change != null) {
+        task.change.endBackoff(context.getMonotonicNanos());
+      }
+      table.retryTask(task);
+    }
   }
 
   private void deferScan(PathTask task, long generation) {

@@ -6,6 +6,7 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.publish.Draft;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.recovery.RestoreBurst;
+import no.flette.device.work.Backoff;
 import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,30 @@ final class LocalChange {
   /** The possible restore that this change is part of. */
   @Nullable RestoreBurst restoreBurst;
 
+  /** When the next upload may start, if the servers have rejected one. */
+  @Nullable Long retryNanos;
+
+  /**
+   * Whether the working copy must be read before the path's spooled saves, as it may have another.
+   */
+  boolean hasUnreadSave;
+
+  /** The last save that was offered to the spool, without its bytes. */
+  DiskState.@Nullable Present spooledState;
+
+  int spoolFailureCount;
+
+  /** Whether the last upload failed because the servers are full. */
+  boolean isGridFull;
+
+  /** Whether the file vanished after that failure. */
+  boolean isRemovedWhileGridFull;
+
+  /** Whether an upload is running, or its draft is not committed yet. */
+  boolean isUploading;
+
+  int uploadCount;
+
   @Nullable Draft draft;
   boolean isFresh;
   private DiskState state = new DiskState.Suspected();
@@ -98,6 +123,7 @@ final class LocalChange {
       isModified = false;
       modifiedHash = null;
     }
+    isUploading &= newState instanceof DiskState.Stored;
     draft = null;
     isFresh = false;
   }
@@ -117,6 +143,33 @@ final class LocalChange {
                 || newState instanceof DiskState.RootMissing
             ? 1
             : 0;
+    if (newState instanceof DiskState.Rejected) {
+      retryNanos = nowNanos + Backoff.getDelay(failureCount - 1).toNanos();
+    }
+    hasUnreadSave &=
+        !(newState instanceof DiskState.Absent
+            || newState instanceof DiskState.Unreadable
+            || (newState instanceof DiskState.Present present && !needsSpoolCopy(present)));
+  }
+
+  void endBackoff(long nowNanos) {
+    retryNanos = retryNanos == null ? null : nowNanos;
+  }
+
+  /** A renamed file needs no copy, because the grid has its content under the old name. */
+  boolean needsSpoolCopy(DiskState.Present present) {
+    return present.stat().type() == FileStat.Type.FILE
+        && !isRenamed(present)
+        && (spooledState == null
+            || !spooledState.stat().equals(present.stat())
+            || (present.hash() != null && !present.hash().equals(spooledState.hash())));
+  }
+
+  /** Returns whether {@code present} is the unchanged file that another path had. */
+  boolean isRenamed(DiskState.Present present) {
+    return renamedFrom != null
+        && renamedFrom.matchesFile(present.stat(), present.hash())
+        && (present.hash() == null || present.hash().equals(renamedFrom.file().snapshot().hash()));
   }
 
   /** Drops the bytes that were read, and remembers that they are new. */

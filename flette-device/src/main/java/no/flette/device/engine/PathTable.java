@@ -32,6 +32,7 @@ final class PathTable {
   private final ScanQueue scans;
   private final TaskCounts counts;
   private final ReadyQueue ready;
+  private final PrivateAreaRepair privateAreaRepair;
   private final Set<PathTask> blockedTasks = new LinkedHashSet<>();
   private final TaskGroups rowChangesByDirectory = new TaskGroups();
   private final TaskGroups dependentsByPath = new TaskGroups();
@@ -47,6 +48,7 @@ final class PathTable {
     this.context = context;
     this.index = context.index();
     this.scans = scans;
+    this.privateAreaRepair = new PrivateAreaRepair(context);
     this.counts = new TaskCounts(context.generations(), context.budgets());
     this.ready = new ReadyQueue(context.getScheduler(), counts.getBulkSteps(), reconciler);
   }
@@ -149,6 +151,7 @@ final class PathTable {
     boolean isOlder = dependent.installGeneration < task.installGeneration;
     task.installGeneration = Math.min(task.installGeneration, dependent.installGeneration);
     if (task.change != null && dependent.change != null) {
+      isOlder |= dependent.change.generation < task.change.generation;
       task.change.generation = Math.min(task.change.generation, dependent.change.generation);
     }
     if (task.wait == null
@@ -206,6 +209,10 @@ final class PathTable {
     }
     // P5 has no exception for a version whose holders are slow to answer.
     task.isExempt &= wait.condition() != WaitCondition.DOWNLOAD_RETRY;
+    if (wait.condition() == WaitCondition.INSTALL_RETRY
+        || wait.condition() == WaitCondition.DOWNLOAD_RETRY) {
+      privateAreaRepair.startRepair();
+    }
     if (wait.timeout() != null) {
       task.timer = context.getScheduler().scheduleTask(wait.timeout(), () -> wakeTask(task));
     }
@@ -260,6 +267,10 @@ final class PathTable {
   /** Repeats the scan, if any, whose result arrived during the task's last step. */
   void repeatScan(PathTask task) {
     if (task.rescanGeneration != Generations.NONE) {
+      if (task.hasDeferredWrite) {
+        task.hasDeferredWrite = false;
+        index.markRacy(task.path);
+      }
       scans.scanPath(task.path, task.lane, task.rescanGeneration);
       task.rescanGeneration = Generations.NONE;
     }

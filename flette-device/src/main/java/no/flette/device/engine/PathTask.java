@@ -48,6 +48,11 @@ final class PathTask {
   /** The generation of a scan result that arrived during a step, and must be repeated. */
   long rescanGeneration = Generations.NONE;
 
+  /**
+   * Whether that scan must compare the content, because the step may have read it before a write.
+   */
+  boolean hasDeferredWrite;
+
   long installGeneration = Generations.NONE;
   final InstallProgress install = new InstallProgress();
 

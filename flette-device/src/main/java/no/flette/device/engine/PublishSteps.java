@@ -20,11 +20,14 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.publish.UploadBatch;
 import no.flette.device.reconcile.DiskState;
+import no.flette.device.reconcile.LocalState;
 import no.flette.device.transfer.FileChangedException;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.grid.Priority;
+import no.flette.grid.proto.Failure;
+import no.flette.grid.rpc.RemoteException;
 import no.flette.platform.Errors;
 import no.flette.platform.Futures;
 import no.flette.platform.fs.FileStat;
@@ -36,6 +39,7 @@ final class PublishSteps {
   private final FolderContext context;
   private final FolderIndex index;
   private final PathTable table;
+  private final SpoolSteps spoolSteps;
 
   // The steps that were decided for the batch that has just been read.
 
@@ -47,6 +51,7 @@ final class PublishSteps {
     this.context = state.context();
     this.index = context.index();
     this.table = state.table();
+    this.spoolSteps = new SpoolSteps(state);
   }
 
   void updateRow(PathTask task, @Nullable LocalFile file) {
@@ -57,8 +62,18 @@ final class PublishSteps {
     } else if (file != null) {
       state.scanIndexedState(task, index.getEntry(task.path).local(), file.snapshot());
     }
+    boolean isNewRow = index.getEntry(task.path).local() == null;
+    long generation = task.getChange().generation;
     table.setRow(task, file);
     state.endChange(task);
+    state.spool().setProblem(task.path, null);
+    PublishView facts = new PublishView(state, task, index.getEntry(task.path));
+    if (isNewRow
+        && facts.getLocalState() instanceof LocalState.Unmatched(LocalFile unmatched)
+        && facts.postdatesRebuild(unmatched.snapshot().stat())) {
+      // The save is spooled only now, because without a row it would be published without a match.
+      table.requireChange(task, generation);
+    }
     table.wakeTask(task);
   }
 
@@ -78,17 +93,7 @@ final class PublishSteps {
   }
 
   void spoolSave(PathTask task, DiskState.Present content) {
-    table.startStep(task, PathTask.Status.RUNNING);
-    LocalChange change = task.getChange();
-    spoolCopies.add(
-        state
-            .spool()
-            .copySave(
-                task.path, change.diskName, content, Priority.of(task.lane, change.size).getLane())
-            .thenRun(() -> {
-              change.setResult(new DiskState.Queued(), context.getMonotonicNanos());
-              table.finishStep(task);
-            }));
+    spoolCopies.add(spoolSteps.spoolSave(task, content));
   }
 
   void addUpload(PathTask task) {
@@ -110,6 +115,11 @@ final class PublishSteps {
     FileStat stat =
         spooled != null ? spooled.snapshot().stat() : content == null ? null : content.stat();
 
+    if (content != null
+        && !content.isDirectory()
+        && (spooled == null || spooled.displacedBase() == null)) {
+      spoolSteps.monitorUpload(task, spooled != null);
+    }
     sources.add(
         new UploadBatch.Source(
             task.path,
@@ -207,6 +217,9 @@ final class PublishSteps {
             yield new DiskState.Rejected();
           }
         };
+    if (next instanceof DiskState.Rejected) {
+      change.isGridFull = isDiskFull(result.error());
+    }
     change.setResult(next, context.getMonotonicNanos());
     change.draft = result.draft();
     SaveTrace.STORED.recordStage(context, task.path);
@@ -220,5 +233,12 @@ final class PublishSteps {
 
   private PathTask getTask(String path) {
     return Objects.requireNonNull(table.findTask(path));
+  }
+
+  static boolean isDiskFull(@Nullable Throwable error) {
+    return error != null
+        && ((error instanceof IOException cause
+                && RemoteException.hasCode(cause, Failure.Code.DISK_FULL))
+            || isDiskFull(error.getCause()));
   }
 }

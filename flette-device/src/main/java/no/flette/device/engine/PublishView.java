@@ -3,6 +3,7 @@ package no.flette.device.engine;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import no.flette.core.FileState;
 import no.flette.core.Hash;
@@ -21,7 +22,7 @@ import no.flette.device.reconcile.RebuildPhase;
 import no.flette.device.reconcile.Step;
 import no.flette.device.reconcile.WaitCondition;
 import no.flette.grid.log.FolderLog;
-import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link PublishFacts} of one task. */
@@ -34,11 +35,6 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   @Override
   public @Nullable String getDiskName() {
     return task.getChange().diskName;
-  }
-
-  @Override
-  public Lane getLane() {
-    return task.lane;
   }
 
   @Override
@@ -115,6 +111,37 @@ record PublishView(EngineState state, PathTask task, Entry entry) implements Pub
   @Override
   public boolean isSpooledBaseKnown() {
     return !(hasSpooledPredecessor() && getLocalState() instanceof LocalState.Unmatched);
+  }
+
+  @Override
+  public boolean needsSpoolCopy(DiskState.Present present) {
+    return task.getChange().needsSpoolCopy(present);
+  }
+
+  /** A restore tool gives its files a new change time, but their old modification time. */
+  @Override
+  public boolean postdatesRebuild(FileStat stat) {
+    return stat.type() == FileStat.Type.FILE
+        && TimeUnit.NANOSECONDS.toMillis(Math.min(stat.modifiedNanos(), stat.getLastChangeNanos()))
+            > state.context().index().getMetadata().getRebuildStartMillis();
+  }
+
+  @Override
+  public Optional<Duration> findRetryDelay() {
+    return Optional.ofNullable(task.getChange().retryNanos)
+        .map(retryNanos ->
+            Duration.ofNanos(Math.max(0, retryNanos - state.context().getMonotonicNanos())));
+  }
+
+  @Override
+  public boolean hasObstructingSave() {
+    SpooledFile oldest = state.spool().findOldest(task.path);
+    if (oldest == null || !hasSpooledPredecessor() || !task.getChange().isGridFull) {
+      return false;
+    }
+    return getDiskState() instanceof DiskState.Present present
+        ? 2 * present.stat().size() < oldest.snapshot().stat().size()
+        : getDiskState() instanceof DiskState.Absent && task.getChange().isRemovedWhileGridFull;
   }
 
   @Override

@@ -89,7 +89,11 @@ final class ReadSteps {
     Entry entry = index.getEntry(task.path);
     PublishFacts facts = new PublishView(state, task, entry);
     SpooledFile spooled =
-        facts.hasSpooledSave() && facts.canWrite() && !DeleteRules.isWithdrawnEdit(facts)
+        facts.hasSpooledSave()
+                && facts.canWrite()
+                && !change.hasUnreadSave
+                && !facts.hasObstructingSave()
+                && !DeleteRules.isWithdrawnEdit(facts)
             ? state.spool().findOldest(task.path)
             : null;
     boolean awaitsClose =

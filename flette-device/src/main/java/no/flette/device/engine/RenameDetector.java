@@ -380,6 +380,15 @@ final class RenameDetector {
     rename.suspension.waitingTasks.stream()
         .filter(task -> task.isWaitingFor(WaitCondition.SUSPENSION))
         .forEach(table::wakeTask);
+    if (rename.diskName != null) {
+      // Without a row, only a listing finds a name that is not in NFC.
+      state
+          .scans()
+          .scanDirectory(
+              PathKeys.getParent(rename.targetPath),
+              Lane.INTERACTIVE,
+              rename.suspension.generation);
+    }
     state.suspensions().resumeRoots(rename.suspension);
   }
 }

@@ -91,6 +91,7 @@ final class SealSteps {
                 getTask(draft)
                     .getChange()
                     .setResult(new DiskState.Rejected(), context.getMonotonicNanos());
+                getTask(draft).getChange().isGridFull = PublishSteps.isDiskFull(error);
                 table.finishStep(getTask(draft));
               }
               done.complete(null);
@@ -136,6 +137,8 @@ final class SealSteps {
     if (spooled != null) {
       state.spool().removeFromQueue(spooled);
       state.retainedFiles().recordPublication(draft);
+    } else if (draft.snapshot() != null) {
+      state.spool().discardCopy(task.path, draft.snapshot());
     }
     markVanishedCopies(task.path);
     table.setRow(
@@ -145,6 +148,7 @@ final class SealSteps {
             : file);
     state.restoreDetector().observeEdit(task.path);
     state.endChange(task);
+    state.spool().setProblem(task.path, null);
     if (spooled != null || draft.isOutdated() || (file != null && file.isUnpublished())) {
       table.requireChange(task, generation);
     }

@@ -33,6 +33,9 @@ final class RowCodec {
   private static final int IS_BULK = 1;
   private static final int IS_LAST_COPY = 1 << 1;
 
+  // The optional flags of a spooled file.
+  private static final int IS_IMPORT = 1;
+
   private RowCodec() {}
 
   /**
@@ -131,6 +134,9 @@ final class RowCodec {
     if (file.displacedBase() != null) {
       row.writeBytes(WireTypes.toProto(file.displacedBase()).toByteArray());
     }
+    if (file.isImport()) {
+      row.writeNumber(IS_IMPORT);
+    }
     return row.toBytes();
   }
 
@@ -142,7 +148,8 @@ final class RowCodec {
         row.readText(),
         LocalFileRows.readSnapshot(row, null),
         toNullIfEmpty(row.readText()),
-        row.readNumber() == 0 ? null : WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes())));
+        row.readNumber() == 0 ? null : WireTypes.fromProto(DotSetProto.parseFrom(row.readBytes())),
+        row.hasRemaining() && (row.readInt() & IS_IMPORT) != 0);
   }
 
   static byte[] encodeRetained(RetainedFile file) {

@@ -24,6 +24,10 @@ final class RowReader {
     this.buffer = ByteBuffer.wrap(bytes);
   }
 
+  boolean hasRemaining() {
+    return buffer.hasRemaining();
+  }
+
   long readNumber() throws FormatException {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE && buffer.hasRemaining(); shift += 7) {

@@ -9,14 +9,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import no.flette.core.DotSet;
 import no.flette.core.Hash;
 import no.flette.core.PathKeys;
+import no.flette.device.disk.PrivateArea;
 import no.flette.device.disk.WorkingCopy;
 import no.flette.device.index.Journal;
 import no.flette.device.index.LocalFile;
@@ -26,9 +30,12 @@ import no.flette.device.index.SpooledFile;
 import no.flette.device.reconcile.DiskState;
 import no.flette.device.transfer.FileChangedException;
 import no.flette.device.work.FolderContext;
-import no.flette.platform.Lane;
+import no.flette.grid.Priority;
+import no.flette.platform.Errors;
+import no.flette.platform.Futures;
 import no.flette.platform.fs.FileStat;
 import no.flette.platform.fs.FileSystem;
+import no.flette.platform.fs.NoSpaceException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,13 +43,8 @@ import org.jspecify.annotations.Nullable;
  * that an install displaced. A path's copies are published in order, before its current state.
  */
 public final class Spool {
-  /** Beyond this, offline saves are not copied; the newest is always in the working copy. */
-  private static final long MAX_BYTES = 2L << 30;
-
-  private static final int MAX_FILE_COUNT = 20_000;
-
-  /** The spool leaves this much of the disk to the user. */
-  private static final long MIN_USABLE_BYTES = 1L << 30;
+  /** A save that is not in the spool. A retry is useful only if {@code isTransient}. */
+  public record Failure(String reason, boolean isTransient) {}
 
   private final FolderContext context;
   private final Map<String, Deque<SpooledFile>> filesByPath = new LinkedHashMap<>();
@@ -50,9 +52,12 @@ public final class Spool {
   /** By path, the files whose commit is not acknowledged. The path's later saves wait for that. */
   private final Map<String, List<SpooledFile>> committedFiles = new HashMap<>();
 
+  /** By path, why its newest save has no copy. */
+  private final SequencedMap<String, String> problemsByPath = new LinkedHashMap<>();
+
+  private final SpoolBudget saveBudget = new SpoolBudget(false);
+  private final SpoolBudget importBudget = new SpoolBudget(true);
   private long nextSequence;
-  private long totalBytes;
-  private int fileCount;
 
   public Spool(FolderContext context) {
     this.context = context;
@@ -83,16 +88,7 @@ public final class Spool {
           if (path.equals(file.path())) {
             return file;
           }
-          SpooledFile moved =
-              new SpooledFile(
-                  file.sequence(),
-                  path,
-                  file.spoolPath(),
-                  file.snapshot(),
-                  PathKeys.getName(path).equals(PathKeys.getName(file.path()))
-                      ? file.diskName()
-                      : null,
-                  file.displacedBase());
+          SpooledFile moved = file.withPath(path);
           context.index().getJournal().putSpooled(moved);
           return moved;
         };
@@ -105,6 +101,23 @@ public final class Spool {
           Objects.requireNonNull(filesByPath.remove(path)).stream().map(move).toList();
       filesByPath.computeIfAbsent(moved.getFirst().path(), _ -> new ArrayDeque<>()).addAll(moved);
     }
+  }
+
+  /** Records why the queued save of {@code path} has no copy; null if it has one or needs none. */
+  public void setProblem(String path, @Nullable String reason) {
+    problemsByPath.compute(path, (_, _) -> reason);
+  }
+
+  public Optional<String> findProblem() {
+    return Optional.ofNullable(problemsByPath.firstEntry())
+        .map(first ->
+            "a later save would replace the queued one of %s%s, which has no copy in the spool: %s"
+                .formatted(
+                    first.getKey(),
+                    problemsByPath.size() > 1
+                        ? " and of " + (problemsByPath.size() - 1) + " other files"
+                        : "",
+                    first.getValue()));
   }
 
   public List<String> listPaths() {
@@ -150,9 +163,7 @@ public final class Spool {
   public boolean requeueCommitted(OutboxCommit commit, String path, @Nullable DotSet base) {
     for (SpooledFile lost : listCommitted(commit)) {
       if (lost.path().equals(path)) {
-        SpooledFile file =
-            new SpooledFile(
-                lost.sequence(), path, lost.spoolPath(), lost.snapshot(), lost.diskName(), base);
+        SpooledFile file = lost.withDisplacedBase(base);
         removeCommitted(lost);
         filesByPath.computeIfAbsent(path, _ -> new ArrayDeque<>()).addFirst(file);
         context.index().getJournal().putSpooled(file);
@@ -170,8 +181,7 @@ public final class Spool {
   public void deleteFiles(List<SpooledFile> files) {
     for (SpooledFile file : files) {
       removeCommitted(file);
-      totalBytes -= file.snapshot().stat().size();
-      fileCount--;
+      getBudget(file.isImport()).removeFile(file.snapshot().stat().size());
       context.index().getJournal().removeSpooled(file);
     }
     context.discardAfterSync(
@@ -181,31 +191,65 @@ public final class Spool {
             .toList());
   }
 
-  /** Copies the save that {@code capture} describes, if it is new and the budget allows. */
-  public CompletableFuture<Void> copySave(
-      String path, @Nullable String diskName, DiskState.Present capture, Lane lane) {
-    if (isRedundant(path, capture.stat(), capture.hash())
-        || totalBytes + capture.stat().size() > MAX_BYTES
-        || fileCount >= MAX_FILE_COUNT) {
-      return CompletableFuture.completedFuture(null);
+  /** Drops the oldest save of {@code path} if it is a copy of {@code committed}. */
+  public void discardCopy(String path, Snapshot committed) {
+    SpooledFile oldest = findOldest(path);
+    if (oldest != null
+        && oldest.displacedBase() == null
+        && oldest.snapshot().hasContentOf(committed)) {
+      discardFile(oldest);
+    }
+  }
+
+  /**
+   * Copies the save that {@code capture} describes, if it is new and the budget allows.
+   *
+   * @param isNeeded called after the copying; if false, the copy is dropped
+   */
+  public CompletableFuture<Optional<Failure>> copySave(
+      String path,
+      @Nullable String diskName,
+      DiskState.Present capture,
+      Priority priority,
+      BooleanSupplier isNeeded) {
+    if (isRedundant(path, capture.stat(), capture.hash())) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    long size = capture.stat().size();
+    boolean isImport = priority == Priority.IMPORT;
+    SpoolBudget budget = getBudget(isImport);
+    Optional<String> limit = budget.findExceededLimit(size);
+    if (limit.isPresent()) {
+      return CompletableFuture.completedFuture(Optional.of(new Failure(limit.get(), false)));
     }
 
     String diskPath = context.index().getDiskPath(path, diskName);
     String spoolPath =
-        context.privateArea().allocatePath(context.privateArea().chooseDirectory(lane));
-    return FolderContext.recoverFromFailure(
         context
-            .getScheduler()
-            .offloadWork(lane, () -> copyFile(diskPath, spoolPath, capture))
-            .thenAccept(snapshot -> {
-              // Only the copying has computed the hash of a large file.
-              if (isRedundant(path, snapshot.stat(), snapshot.hash())) {
-                context.discardFiles(List.of(spoolPath));
-              } else {
-                addFile(new SpooledFile(nextSequence, path, spoolPath, snapshot, diskName, null));
-              }
-            }),
-        _ -> context.discardFiles(List.of(spoolPath)));
+            .privateArea()
+            .allocatePath(context.privateArea().chooseDirectory(priority.getLane()));
+    budget.addFile(size); // Concurrent copies share the limit.
+    return context
+        .getScheduler()
+        .offloadWork(
+            priority.getLane(),
+            () -> copyFile(diskPath, spoolPath, capture, budget.getMinUsableBytes()))
+        .handle((snapshot, error) -> {
+          budget.removeFile(size);
+          // Only the copying has computed the hash of a large file.
+          if (error == null
+              && isNeeded.getAsBoolean()
+              && !isRedundant(path, snapshot.stat(), snapshot.hash())) {
+            addFile(
+                new SpooledFile(nextSequence, path, spoolPath, snapshot, diskName, null, isImport));
+          } else {
+            context.discardFiles(List.of(spoolPath));
+          }
+          return Optional.ofNullable(error)
+              .map(Futures::requireIoException)
+              .map(cause ->
+                  new Failure(Errors.describeError(cause), !(cause instanceof NoSpaceException)));
+        });
   }
 
   /**
@@ -218,10 +262,14 @@ public final class Spool {
     Deque<SpooledFile> files = filesByPath.get(path);
     if (files == null) {
       LocalFile indexed = context.index().getEntry(path).local();
-      return indexed != null
-          && indexed.isPublished()
-          && indexed.snapshot().isFile()
-          && indexed.snapshot().hash().equals(hash);
+      if (indexed == null || !indexed.snapshot().isFile()) {
+        return false;
+      }
+      // A resolution marks the row of a published version as unpublished.
+      Snapshot known = indexed.snapshot();
+      return (indexed.isPublished()
+              || (indexed.version() != null && known.hasContentOf(indexed.version().item())))
+          && (hash == null ? known.isCurrent(stat) : known.hash().equals(hash));
     }
     Snapshot last = files.getLast().snapshot();
     return hash == null
@@ -229,13 +277,16 @@ public final class Spool {
         : last.hash().equals(hash) && last.hasAttributesOf(stat);
   }
 
-  private Snapshot copyFile(String diskPath, String spoolPath, DiskState.Present capture)
+  private Snapshot copyFile(
+      String diskPath, String spoolPath, DiskState.Present capture, long minUsableBytes)
       throws IOException {
     WorkingCopy workingCopy = context.workingCopy();
     FileSystem fileSystem = workingCopy.fileSystem();
-    if (fileSystem.getUsableBytes() < MIN_USABLE_BYTES + capture.stat().size()) {
-      throw new IOException("too little disk space to spool " + diskPath);
+    if (fileSystem.getUsableBytes() < minUsableBytes + capture.stat().size()) {
+      throw new NoSpaceException(
+          diskPath, null, "the spool leaves " + (minUsableBytes >> 30) + " GiB of the disk free");
     }
+    PrivateArea.restoreDirectory(fileSystem, PathKeys.getParent(spoolPath));
     workingCopy.copyFile(diskPath, spoolPath);
     Snapshot copy = workingCopy.takeSnapshot(spoolPath);
     FileStat current = fileSystem.statPath(diskPath);
@@ -265,8 +316,11 @@ public final class Spool {
   private void addToMemory(SpooledFile file) {
     filesByPath.computeIfAbsent(file.path(), _ -> new ArrayDeque<>()).addLast(file);
     nextSequence = file.sequence() + 1;
-    totalBytes += file.snapshot().stat().size();
-    fileCount++;
+    getBudget(file.isImport()).addFile(file.snapshot().stat().size());
+  }
+
+  private SpoolBudget getBudget(boolean isImport) {
+    return isImport ? importBudget : saveBudget;
   }
 
   private Stream<SpooledFile> streamCommitted() {

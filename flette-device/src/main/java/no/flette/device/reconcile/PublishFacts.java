@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.LocalFile;
-import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /** What the decisions on a path's local change depend on. No method has a side effect. */
@@ -36,8 +36,6 @@ public interface PublishFacts {
   /** Returns the name on disk, if it is not in NFC. */
   @Nullable String getDiskName();
 
-  Lane getLane();
-
   LocalState getLocalState();
 
   RebuildPhase getRebuildPhase();
@@ -68,6 +66,21 @@ public interface PublishFacts {
 
   /** Returns whether the oldest spooled save has a base that does not depend on a match. */
   boolean isSpooledBaseKnown();
+
+  /** Returns whether {@code present} is a save that was neither copied to the spool nor refused. */
+  boolean needsSpoolCopy(DiskState.Present present);
+
+  /** Returns whether the file with {@code stat} was written after the index rebuild began. */
+  boolean postdatesRebuild(FileStat stat);
+
+  /** Returns the rest of the backoff, if the servers have rejected the change. */
+  Optional<Duration> findRetryDelay();
+
+  /**
+   * Returns whether full servers have rejected the oldest spooled save, and the user has since
+   * removed the file or reduced it to less than half of that size.
+   */
+  boolean hasObstructingSave();
 
   /** Returns whether a spooled save is the base of the working copy's file. */
   boolean hasSpooledPredecessor();

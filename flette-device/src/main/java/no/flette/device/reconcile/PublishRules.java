@@ -9,8 +9,6 @@ import no.flette.device.index.LocalFile;
 import no.flette.device.index.SpooledFile;
 import no.flette.device.work.Backoff;
 import no.flette.device.work.BlockedPath;
-import no.flette.platform.Lane;
-import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Reconciler}'s rules for a path that may have new content. */
@@ -38,18 +36,41 @@ final class PublishRules {
     if (!facts.canWrite()) {
       return new Step.Wait(WaitCondition.WRITABLE_FOLDER);
     }
+    // A file that keeps changing must not shorten its own backoff.
+    Optional<Duration> retryDelay = facts.findRetryDelay().filter(Duration::isPositive);
+    if (retryDelay.isPresent()) {
+      return new Step.Wait(WaitCondition.UPLOAD_RETRY, retryDelay.get());
+    }
     return facts.hasSpooledSave() && !facts.isSpooledBaseKnown()
         ? new Step.Wait(WaitCondition.HISTORY_SEARCH)
         : new Step.Observe();
   }
 
   static Step decideSpooled(PublishFacts facts, SpooledFile spooled) {
-    if (spooled.displacedBase() != null || facts.getLocalState().file() != null) {
+    LocalFile file = facts.getLocalState().file();
+    if (spooled.displacedBase() != null) {
+      return new Step.Upload();
+    }
+    Step children = DeleteRules.decideChildren(facts, file);
+    if (children != null) {
+      return children;
+    } else if (file != null && !file.hasUnknownBase()) {
       return new Step.Upload();
     }
     return facts.getVerdict() == PathFilter.Verdict.IGNORED
         ? new Step.DiscardSpooled(spooled)
         : Objects.requireNonNullElseGet(decideIgnoreRules(facts), Step.Upload::new);
+  }
+
+  /**
+   * The saves of a removed file must not hold back its delete, which frees space on a full grid.
+   */
+  static Step decideWithdrawal(PublishFacts facts) {
+    Duration settleDelay = DeleteRules.SETTLE_DELAY.minus(facts.getDiskStateAge());
+    if (settleDelay.isPositive()) {
+      return new Step.Wait(WaitCondition.SETTLING, settleDelay);
+    }
+    return facts.isFresh() ? new Step.WithdrawSpooled() : new Step.Observe();
   }
 
   static Step decideStored(PublishFacts facts) {
@@ -90,7 +111,7 @@ final class PublishRules {
     LocalFile file = facts.getLocalState().file();
     Step children = present.isDirectory() ? null : DeleteRules.decideChildren(facts, file);
     if (children != null) {
-      return children;
+      return spoolBefore(children, facts, present);
     }
     if (facts.getVerdict() == PathFilter.Verdict.IGNORED) {
       return new Step.UpdateRow(file == null ? null : getIgnoredRow(facts, file));
@@ -98,6 +119,11 @@ final class PublishRules {
     if (file != null && present.isUnchanged(file)) {
       return new Step.UpdateRow(
           file.withSnapshot(present.toSnapshot()).withDiskName(facts.getDiskName()).markPresent());
+    }
+    if (facts.getLocalState() instanceof LocalState.Unmatched
+        && facts.postdatesRebuild(present.stat())
+        && facts.needsSpoolCopy(present)) {
+      return new Step.Spool(present);
     }
     if (facts.getRebuildPhase() == RebuildPhase.HASHING
         && (file == null || file.base().isEmpty())
@@ -127,7 +153,7 @@ final class PublishRules {
     }
     Step rules = file == null || file.hasUnknownBase() ? decideIgnoreRules(facts) : null;
     if (rules != null) {
-      return rules;
+      return spoolBefore(rules, facts, present);
     }
     Duration restoreDelay = facts.getRestoreDelay();
     if (restoreDelay.isPositive()) {
@@ -137,10 +163,30 @@ final class PublishRules {
     if (restored != null) {
       return new Step.UpdateRow(restored);
     }
-    if (facts.canWrite() && !facts.hasSpooledSave()) {
-      return new Step.Upload();
+    if (facts.hasObstructingSave()) {
+      return new Step.WithdrawSpooled();
     }
-    return isSave(facts, present, file) ? new Step.Spool(present) : decideQueued(facts);
+    if (isDelayed(facts) && facts.needsSpoolCopy(present)) {
+      return new Step.Spool(present);
+    }
+    Step queued = decideQueued(facts);
+    return queued instanceof Step.Wait || facts.hasSpooledSave() ? queued : new Step.Upload();
+  }
+
+  /** Returns whether a save cannot be acknowledged now, even if its path waits for nothing else. */
+  private static boolean isDelayed(PublishFacts facts) {
+    return !facts.canWrite() || facts.hasSpooledSave() || facts.findRetryDelay().isPresent();
+  }
+
+  /**
+   * Returns {@code next}, unless it is a wait during which a later save could overwrite this one.
+   */
+  private static Step spoolBefore(Step next, PublishFacts facts, DiskState.Present present) {
+    return (next instanceof Step.Wait || isDelayed(facts))
+            && facts.getVerdict() != PathFilter.Verdict.IGNORED
+            && facts.needsSpoolCopy(present)
+        ? new Step.Spool(present)
+        : next;
   }
 
   /** A new path waits for rules that may be meant to cover it. */
@@ -164,14 +210,5 @@ final class PublishRules {
     return file.isDirectory() && facts.getLocalChildren() != PublishFacts.LocalChildren.NONE
         ? file.withoutVersion()
         : null;
-  }
-
-  /** Imports and renames are not spooled: they create no version that a later save overwrites. */
-  private static boolean isSave(
-      PublishFacts facts, DiskState.Present present, @Nullable LocalFile file) {
-    return facts.getLane() == Lane.INTERACTIVE
-        && facts.findPartner() == null
-        && present.stat().type() == FileStat.Type.FILE
-        && (file == null || (file.copy() == null && !file.isUnpublished()));
   }
 }

@@ -30,6 +30,8 @@ public final class Reconciler {
       case DiskState.Suspected _ -> PublishRules.decideSuspected(local);
       case DiskState.Queued _ -> PublishRules.decideQueued(local);
       case DiskState.Stored _ -> PublishRules.decideStored(local);
+      case DiskState.Absent _ when local.hasObstructingSave() ->
+          PublishRules.decideWithdrawal(local);
       case DiskState.Absent _ -> DeleteRules.decideStep(local);
       case DiskState _ when !local.isFresh() -> new Step.Observe();
       case DiskState.Unsettled(Duration delay) -> new Step.Wait(WaitCondition.SETTLING, delay);

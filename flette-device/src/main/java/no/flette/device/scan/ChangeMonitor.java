@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import no.flette.core.PathKeys;
 import no.flette.device.engine.FolderEngine;
 import no.flette.device.filter.PathFilter;
+import no.flette.device.index.LocalFile;
 import no.flette.device.work.FolderContext;
 import no.flette.device.work.SaveTrace;
 import no.flette.device.work.ScanQueue;
@@ -129,6 +130,8 @@ public final class ChangeMonitor implements Closeable {
       scans.scanAll();
     } else if (diskPath.startsWith(COOKIE_DIRECTORY + "/")) {
       completeCookie(diskPath);
+    } else if (event.kind() == Watcher.Kind.CLOSED) {
+      engine.reportWrite(PathKeys.normalizePath(diskPath));
     } else if (event.kind() == Watcher.Kind.WRITING) {
       writtenDiskPaths.add(diskPath);
       if (!isWriteTimerRunning) {
@@ -181,9 +184,14 @@ public final class ChangeMonitor implements Closeable {
       scans.scanDirectory(PathKeys.getParent(path), lane, generation);
     }
     if (!isEcho) {
-      if (!hasChangeTime) {
-        // Without a change time, only the event shows a write that restored the size and mtime.
-        context.index().markRacy(path);
+      LocalFile file = context.index().getEntry(path).local();
+      // Without a change time, only the event shows a write that restored the size and mtime. exFAT
+      // reports the mtime as the change time.
+      if (!hasChangeTime
+          || (file != null
+              && file.snapshot().isFile()
+              && file.snapshot().stat().changeNanos() == file.snapshot().stat().modifiedNanos())) {
+        engine.reportWrite(path);
       }
       scans.scanPath(path, lane, generation);
     }

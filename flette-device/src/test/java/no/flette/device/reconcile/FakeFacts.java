@@ -9,6 +9,7 @@ import java.util.Optional;
 import no.flette.device.filter.PathFilter;
 import no.flette.device.index.LocalFile;
 import no.flette.platform.Lane;
+import no.flette.platform.fs.FileStat;
 import org.jspecify.annotations.Nullable;
 
 /** The facts of a synced file on a device that is online. A test changes the fields it needs. */
@@ -27,6 +28,8 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   @Nullable String ignoreFileProblem;
   boolean isAwaitingIgnoreRules;
   boolean hasSpooledSave;
+  boolean isOfferedToSpool;
+  @Nullable Duration retryDelay;
   boolean canWrite = true;
   boolean mayDelete = true;
   boolean isScanning;
@@ -174,6 +177,26 @@ final class FakeFacts implements PublishFacts, InstallFacts {
   @Override
   public boolean isSpooledBaseKnown() {
     return !(getLocalState() instanceof LocalState.Unmatched);
+  }
+
+  @Override
+  public boolean needsSpoolCopy(DiskState.Present present) {
+    return !isOfferedToSpool && partner == null;
+  }
+
+  @Override
+  public boolean postdatesRebuild(FileStat stat) {
+    return false;
+  }
+
+  @Override
+  public Optional<Duration> findRetryDelay() {
+    return Optional.ofNullable(retryDelay);
+  }
+
+  @Override
+  public boolean hasObstructingSave() {
+    return false;
   }
 
   @Override

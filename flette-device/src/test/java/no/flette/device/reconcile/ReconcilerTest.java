@@ -53,12 +53,21 @@ class ReconcilerTest {
           unknown-base edited ignored | UpdateRow null
           edited burst | Wait SETTLING
           edited offline | Spool
-          edited offline bulk | Wait WRITABLE_FOLDER
+          edited offline bulk | Spool
+          edited offline offered| Wait WRITABLE_FOLDER
+          unpublished edited offline| Spool
+          copy edited offline | Spool
+          edited backoff      | Spool
+          edited backoff offered| Wait UPLOAD_RETRY
+          edited retry offered| Upload
           edited offline partner | Wait WRITABLE_FOLDER
           edited invalid-rules | Upload
-          no-row edited invalid-rules | Wait IGNORE_RULES UNSAVED
-          no-row edited pending-rules | Wait IGNORE_RULES
-          directory edited changed-children | Wait CHILD_CHANGES
+          no-row edited invalid-rules | Spool
+          no-row edited invalid-rules offered| Wait IGNORE_RULES UNSAVED
+          no-row edited pending-rules offered| Wait IGNORE_RULES
+          directory edited changed-children | Spool
+          directory spooled changed-children| Wait CHILD_CHANGES
+          directory edited changed-children offered| Wait CHILD_CHANGES
           open-for-writing | Wait SETTLING
           unreadable | Wait READ_RETRY
           unreadable many-failures | Wait READ_RETRY UNSAVED
@@ -258,6 +267,9 @@ class ReconcilerTest {
       case "invalid-rules" -> facts.ignoreFileProblem = "line 1 is invalid";
       case "pending-rules" -> facts.isAwaitingIgnoreRules = true;
       case "has-spool" -> facts.hasSpooledSave = true;
+      case "offered" -> facts.isOfferedToSpool = true;
+      case "backoff" -> facts.retryDelay = Duration.ofSeconds(1);
+      case "retry" -> facts.retryDelay = Duration.ZERO;
       case "offline" -> facts.canWrite = false;
       case "no-access" -> facts.mayDelete = false;
       case "successor-committed" -> facts.isSuccessorUnacknowledged = true;

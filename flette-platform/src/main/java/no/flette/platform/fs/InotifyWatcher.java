@@ -162,6 +162,9 @@ final class InotifyWatcher implements Watcher {
       if ((mask & IN_ISDIR) != 0 && (mask & (IN_MOVED_FROM | IN_MOVED_TO)) != 0) {
         watches.removeMovedWatches(path);
       }
+      if ((mask & IN_CLOSE_WRITE) != 0) {
+        events.add(new Event(Kind.CLOSED, path));
+      }
       events.add(new Event(classifyEvent(mask, path), path));
     }
   }

@@ -13,6 +13,8 @@ public interface Watcher extends Closeable {
      * A file was closed after writing, or an entry was moved in, created or given new attributes.
      */
     CHANGED,
+    /** Precedes the {@link #CHANGED} of a close after writing, on the platforms that can tell. */
+    CLOSED,
     /** An entry was deleted or moved away. */
     REMOVED,
     /** Events were lost. The path is empty. */

@@ -91,6 +91,9 @@ class LinuxFileSystemTest extends HostFileSystemContract {
       waitForEvent(Kind.CHANGED, "file");
       Files.createLink(root.resolve("hard-link"), root.resolve("file"));
       waitForEvent(Kind.CHANGED, "hard-link");
+      assertThat(events)
+          .contains(new Event(Kind.CLOSED, "file"))
+          .doesNotContain(new Event(Kind.CLOSED, "hard-link"));
     }
   }
 
